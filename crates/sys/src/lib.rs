@@ -1,0 +1,2 @@
+//! Kernel interfaces behind safe types. This is the one host-side crate that may use `unsafe`.
+#![allow(unsafe_code)]
