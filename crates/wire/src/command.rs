@@ -1,0 +1,191 @@
+//! What parts and operators ask a rack's controller to commit, and what it answers.
+
+use crate::domain::{Cause, Domain, Seeds, Touch};
+use crate::view::{Extent, PartKind};
+use crate::*;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// A process that wants to become a part's next life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    /// The part's name.
+    pub name: String,
+    /// What it is.
+    pub kind: PartKind,
+    /// Joining again with the same boot changes nothing, and never revives a dead life.
+    pub boot: Boot,
+    /// The machine that it runs on.
+    pub host: String,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// Its process.
+    pub pid: u32,
+    /// Its folder.
+    pub data_dir: String,
+    /// The bytes that a blade can hold.
+    pub capacity: u64,
+}
+
+/// How a task reaches its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TaskKind {
+    /// An unmodified program.
+    Run,
+    /// A client of the library.
+    Library,
+    /// An NBD export or a mounted volume.
+    Export,
+}
+
+/// A task to admit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewTask {
+    /// The controller makes one up if there is none.
+    pub name: Option<String>,
+    /// Whose it is.
+    pub tenant: String,
+    /// Its fate class, or the default.
+    pub class: Option<String>,
+    /// Its declared group.
+    pub group: Option<String>,
+    /// How it reaches its memory.
+    pub kind: TaskKind,
+    /// The first size of its private region, in pages. Zero for none.
+    pub private_pages: u64,
+    /// Regions and volumes to map in the same step.
+    pub maps: Vec<String>,
+}
+
+/// A mapping, as its task needs to know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// What requests name.
+    pub mapping: MapId,
+    /// The region.
+    pub region: RegionId,
+    /// Its size in bytes, a whole number of pages.
+    pub bytes: u64,
+    /// It is a volume.
+    pub durable: bool,
+    /// Its layout. A port that is behind on this loses time, never an answer.
+    pub extents: Vec<Extent>,
+}
+
+/// What a task's class asks of its processor blade when the task fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mitigation {
+    /// The signal that a `run` task gets.
+    pub signal: i32,
+    /// The time from any other signal to SIGKILL.
+    pub grace: std::time::Duration,
+    /// A detached task starts again, as a new task, on another processor.
+    pub restart: bool,
+}
+
+/// A task that has been admitted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// Its id.
+    pub task: TaskId,
+    /// Its name.
+    pub name: String,
+    /// What to do when it fails.
+    pub mitigation: Mitigation,
+    /// Its private region.
+    pub private: Option<Attachment>,
+    /// In the order of [`NewTask::maps`].
+    pub maps: Vec<Attachment>,
+}
+
+/// A domain that the active switch holds, and proposes to end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// What died.
+    pub seeds: Seeds,
+    /// What is held. The controller computes the domain again from its own rows and `touches`, and
+    /// commits the result only if this covers it.
+    pub held: Domain,
+    /// Every edge that the computation consulted and found touched.
+    pub touches: Vec<Touch>,
+}
+
+/// A change to a rack. Those that carry a [`SwitchEpoch`] are accepted only from the active switch's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Command {
+    /// Answers [`Reply::Joined`]. While an earlier life of a blade has not been declared dead, this condemns it and is
+    /// refused as [`Refusal::Busy`]. A switch or controller replica has no domain, so its earlier life ends at once.
+    Join(Join),
+    /// A live standby takes over from reign `replacing` (zero for none), whose switch is declared dead.
+    /// Unless `urgent`, the leader refuses this while it is itself granting that reign leases.
+    Promote { switch: Incarnation, replacing: SwitchEpoch, urgent: bool },
+    /// Ends a domain, or is refused as [`Refusal::Stale`].
+    Declare { switch: SwitchEpoch, proposal: Proposal },
+    /// The newcomer of the group at `epoch` is whole, and for a volume durable up to `floor`. It becomes a member,
+    /// in place of an earlier life of itself, and of absent or draining members that are no longer needed.
+    Whole { switch: SwitchEpoch, group: GroupId, epoch: Epoch, floor: Position },
+    /// The members of a volume's group at `epoch` become exactly `members`, all durable up to `floor`; the rest become
+    /// former. With `lost_writes`, every task that maps the volume is condemned.
+    Settle {
+        switch: SwitchEpoch,
+        group: GroupId,
+        epoch: Epoch,
+        members: Vec<Incarnation>,
+        floor: Position,
+        lost_writes: bool,
+    },
+    /// Answers [`Reply::Admitted`].
+    AddTask { processor: Incarnation, task: NewTask },
+    /// Answers [`Reply::Attached`].
+    Map { task: TaskId, name: String },
+    /// Ends a mapping and its edges.
+    Unmap { task: TaskId, mapping: MapId },
+    /// Adds extents until the task's private region has at least `pages`. Answers [`Reply::Attached`].
+    Grow { task: TaskId, pages: u64 },
+    /// Condemns tasks that failed by themselves.
+    Condemn { tasks: Vec<(TaskId, Cause)> },
+    /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.
+    /// A condemned task stays until it has been declared.
+    EndTasks { tasks: Vec<(TaskId, i32)> },
+}
+
+/// What a command yields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It took effect, in this version or an earlier one.
+    Done(Version),
+    /// The life that was granted.
+    Joined(Incarnation),
+    /// The new task.
+    Admitted(Admission),
+    /// The mapping as it is now.
+    Attached(Attachment),
+}
+
+/// Why a command did not take effect. Each text is one line that names the cause and what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// No leader with a majority answered in time. The command may yet take effect, once.
+    #[error("no controller majority is reachable: {0}")]
+    NoMajority(String),
+    /// It was computed from rows older than this version.
+    #[error("the rack's configuration changed; try again")]
+    Stale(Version),
+    /// The sender's life or reign is over.
+    #[error("{0}")]
+    Fenced(String),
+    /// The same command may succeed in a moment.
+    #[error("{0}")]
+    Busy(String),
+    /// A table, a quota or the rack has no room.
+    #[error("{0}")]
+    Full(String),
+    /// It names something that does not exist, or asks for something that is not allowed.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// How a command ended.
+pub type Outcome = Result<Reply, Refusal>;

@@ -1,0 +1,86 @@
+//! Messages between any client and one controller replica, about one rack.
+//!
+//! A client keeps a link to every replica, so that it hears of a commit from whichever applies it first.
+
+use crate::command::{Command, Outcome};
+use crate::view::{Change, Update, View};
+use crate::{PartId, RackId, SwitchEpoch, Time};
+use serde::{Deserialize, Serialize};
+
+/// Names a command, so that sending it again does not apply it twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    /// Random, and the same for all of one client's commands.
+    pub client: u64,
+    /// Rises with each command.
+    pub serial: u64,
+}
+
+/// The rows that a subscriber wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interest {
+    /// Every row, for a switch.
+    Everything,
+    /// For a blade: parts, the active switch, and the tasks that this part runs.
+    Part(PartId),
+}
+
+impl Interest {
+    /// The share of a snapshot that this subscriber gets.
+    pub fn snapshot(self, view: &View) -> View {
+        let Self::Part(part) = self else { return view.clone() };
+        let tasks = view.tasks.iter().filter(|(_, row)| row.processor == part);
+        View {
+            version: view.version,
+            last_id: view.last_id,
+            active: view.active,
+            parts: view.parts.clone(),
+            tasks: tasks.map(|(id, row)| (*id, row.clone())).collect(),
+            ..View::default()
+        }
+    }
+
+    /// The share of an update that this subscriber gets, if any. A blade does not hear that a task's row has gone.
+    pub fn update(self, update: &Update) -> Option<Update> {
+        let wanted = |change: &&Change| match (self, change) {
+            (Self::Everything, _) | (_, Change::Active(_) | Change::Part(..)) => true,
+            (Self::Part(part), Change::Task(_, Some(row))) => row.processor == part,
+            _ => false,
+        };
+        let changes: Vec<_> = update.changes.iter().filter(wanted).cloned().collect();
+        (self == Self::Everything || !changes.is_empty()).then_some(Update { changes, ..*update })
+    }
+}
+
+/// From a client to a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToController {
+    /// The first message: which rack this link is about.
+    Attach(RackId),
+    /// Asks for a snapshot, and every later update, once this replica has caught up.
+    Subscribe(Interest),
+    /// Asks the leader to commit a command.
+    Propose(RequestId, Command),
+    /// The active switch asks this replica alone for a lease. It is granted only by a replica that has caught up, and in
+    /// whose applied rows that reign is the active one and alive. Otherwise there is no answer.
+    Lease(SwitchEpoch, Time),
+    /// Answered by [`FromController::Pong`].
+    Ping,
+}
+
+/// From a replica to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromController {
+    /// The rows as this replica has applied them. It is sent again whenever updates were skipped.
+    Snapshot(View),
+    /// The next update, sent only after this replica has applied it.
+    Update(Update),
+    /// How a command ended.
+    Outcome(RequestId, Outcome),
+    /// This replica cannot commit. It names the leader that it knows of, or says why there is none.
+    NotLeader(RequestId, Result<String, String>),
+    /// Echoes a request for a lease that it grants.
+    Granted(SwitchEpoch, Time),
+    /// The replica is there.
+    Pong,
+}

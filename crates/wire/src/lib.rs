@@ -1,0 +1,30 @@
+//! The vocabulary that Fatewire's parts share: ids, frames, rows, commands, and the shape of a state machine.
+//!
+//! Nothing here touches a socket, a thread or a clock.
+
+pub mod blade;
+pub mod command;
+pub mod controller;
+pub mod domain;
+pub mod ids;
+pub mod machine;
+pub mod page;
+pub mod switch;
+pub mod time;
+pub mod view;
+
+pub use ids::*;
+pub use machine::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malformed, decode, encode};
+pub use time::{Time, Timing};
+
+/// The version of every message in this crate. Handshakes refuse any other.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// Bytes in a page.
+pub const PAGE_SIZE: usize = 4096;
+
+/// Pages in the largest extent (16 GiB), which keeps a mirror group quick to rebuild.
+pub const EXTENT_PAGES_MAX: u32 = 1 << 22;
+
+/// One page of data.
+pub type Page = [u8; PAGE_SIZE];

@@ -1,0 +1,131 @@
+//! Frames between a task's port and a pipeline.
+//!
+//! The pipeline speaks first, with a [`Greeting`]; a standby switch says nothing and closes the link. The port
+//! need not wait for it. It sends [`Request`]s, each in a free slot, and gets a final [`Reply`] to each, in any order.
+//!
+//! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
+//! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
+
+use crate::{Malformed, PAGE_SIZE, SwitchEpoch};
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
+
+/// A port's credits: requests unanswered on one link. One more closes the link.
+pub const SLOTS_PER_PORT: usize = 256;
+
+/// Ports of one task.
+pub const PORTS_PER_TASK_MAX: u16 = 64;
+
+/// The most pages that one probe covers, so that its bitmap fits in a page.
+pub const PROBE_PAGES_MAX: u32 = 8 * 4096;
+
+/// The largest frame on a port's link.
+pub const PORT_FRAME_BYTES_MAX: usize = size_of::<Request>() + PAGE_SIZE;
+
+/// The first frame from a pipeline, as a control message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The reign that every reply on this link belongs to.
+    pub switch: SwitchEpoch,
+}
+
+/// What a request asks for. A range must lie within one extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(u8)]
+pub enum Op {
+    /// The page. An empty body means a hole, which reads as zeros.
+    Read = 1,
+    /// Puts the body at byte `arg` of the page, in one step. The rest of the page stays.
+    Write,
+    /// Turns `arg` pages into holes.
+    Discard,
+    /// Makes every acknowledged write to the page's extent durable. Not a touch.
+    Flush,
+    /// A bitmap of which of `arg` pages hold data, lowest bit first. Counts as a read.
+    Probe,
+}
+
+/// The head of a request. Only a write has a body.
+#[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Request {
+    /// What to do.
+    pub op: Op,
+    /// Below [`SLOTS_PER_PORT`].
+    pub slot: U16,
+    /// Greater than every serial that this port has used in this slot.
+    pub serial: U64,
+    /// The [`crate::MapId`] to go through.
+    pub mapping: U64,
+    /// The first page, counted from the start of the region.
+    pub page: U64,
+    /// See [`Op`].
+    pub arg: U32,
+}
+
+impl Request {
+    /// Splits a frame into head and body, and checks all that needs no table.
+    pub fn parse(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let (request, body) = Self::try_read_from_prefix(frame).map_err(|_| Malformed)?;
+        let arg = request.arg.get();
+        let fits = match request.op {
+            Op::Read | Op::Flush => body.is_empty(),
+            Op::Write => !body.is_empty() && arg as usize + body.len() <= PAGE_SIZE,
+            Op::Discard => body.is_empty() && arg > 0,
+            Op::Probe => body.is_empty() && (1..=PROBE_PAGES_MAX).contains(&arg),
+        };
+        if fits && usize::from(request.slot.get()) < SLOTS_PER_PORT { Ok((request, body)) } else { Err(Malformed) }
+    }
+
+    /// How many pages it covers.
+    pub fn pages(&self) -> u32 {
+        match self.op {
+            Op::Discard | Op::Probe => self.arg.get(),
+            Op::Read | Op::Write | Op::Flush => 1,
+        }
+    }
+}
+
+/// How a request ended. From `Waiting` on, the body is a line of text that names the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(u8)]
+pub enum Status {
+    /// Done.
+    Ok = 1,
+    /// The group changed under the request. Send it again at once, under the same name.
+    Retry,
+    /// Not final: the request has waited for a while, and the slot stays taken.
+    Waiting,
+    /// The task has failed or ended, for good.
+    Fenced,
+    /// The region is tainted or lost.
+    Broken,
+    /// The task has no such mapping, or the pages lie outside the region.
+    Invalid,
+    /// No copy of the page passes its checksum.
+    Corrupt,
+}
+
+/// The head of a reply.
+#[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Reply {
+    /// How it ended.
+    pub status: Status,
+    /// The request's slot.
+    pub slot: U16,
+    /// The request's serial.
+    pub serial: U64,
+    /// The region's [`crate::Generation`] in which the switch counted the touch.
+    pub generation: U32,
+}
+
+impl Reply {
+    /// Splits a frame into head and body.
+    pub fn parse(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        Self::try_read_from_prefix(frame).map_err(|_| Malformed)
+    }
+}
+
+const _: () = assert!(size_of::<Request>() == 31 && size_of::<Reply>() == 15);
