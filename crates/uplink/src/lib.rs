@@ -1,0 +1,335 @@
+//! A part's links to its rack's controller replicas, as a state machine that other machines embed.
+//!
+//! The uplink joins, follows the rows from whichever replica is furthest ahead, carries commands to the leader
+//! until they are answered or overdue, and gathers switch leases. Offer it every event through
+//! [`Uplink::handle`], drain [`Uplink::poll`] afterwards, and end each turn with [`Uplink::tick`].
+
+use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
+use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
+use fatewire_wire::view::{Change, PartKind, PartState, Update, View};
+use fatewire_wire::{Endpoint, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, Time, Timing, decode};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that says nothing for this long is dialled afresh, in case the link alone is stuck.
+const SILENCE: Duration = Duration::from_secs(3);
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// A command that the supposed leader has not answered in this time goes to another replica.
+const ANSWER_WAIT: Duration = Duration::from_millis(150);
+const RETRY_DELAY: Duration = Duration::from_millis(5);
+const ELECTION_POLL: Duration = Duration::from_millis(25);
+
+/// What the controller has said.
+#[derive(Debug)]
+pub enum Heard {
+    /// This process is now that life of its part. Rows follow.
+    Joined(Incarnation),
+    /// [`Uplink::view`] has just taken this update. The first one holds every row.
+    Update(Update),
+    /// How a command ended. [`Refusal::Busy`] has already been retried until the deadline.
+    Outcome(RequestId, Outcome),
+    /// A majority granted the lease of this reign that was asked for at this time, or a later one.
+    Lease(SwitchEpoch, Time),
+    /// This life has been declared dead. It follows the update that says so.
+    Fenced,
+    /// The controller will never let this process join, for this reason.
+    Rejected(String),
+}
+
+struct Replica {
+    endpoint: Endpoint,
+    link: Option<LinkId>,
+    dial_at: Time,
+    ping_at: Time,
+    heard_at: Time,
+    /// The latest reign that this replica is known to have applied.
+    reign: SwitchEpoch,
+    granted: (SwitchEpoch, Time),
+}
+
+struct Pending {
+    command: Command,
+    deadline: Time,
+    send_at: Time,
+    /// The replica that owes an answer.
+    sent_to: Option<usize>,
+    /// What to report at the deadline.
+    refusal: Refusal,
+}
+
+/// A part's links to the controller.
+pub struct Uplink {
+    rack: RackId,
+    timing: Timing,
+    join: Join,
+    joining: Option<RequestId>,
+    me: Option<Incarnation>,
+    replicas: Vec<Replica>,
+    leader: usize,
+    serial: u64,
+    pending: BTreeMap<RequestId, Pending>,
+    /// No pending command needs attention before this.
+    pending_due: Time,
+    inbox: VecDeque<FromController>,
+    heard: VecDeque<Heard>,
+    view: View,
+}
+
+impl Uplink {
+    /// An uplink that starts to join at its first tick.
+    pub fn new(rack: RackId, controllers: Vec<Endpoint>, timing: Timing, join: Join) -> Self {
+        assert!(!controllers.is_empty(), "a cluster has a controller");
+        let replica = |endpoint| Replica {
+            endpoint,
+            link: None,
+            dial_at: Time(0),
+            ping_at: Time(0),
+            heard_at: Time(0),
+            reign: SwitchEpoch(0),
+            granted: Default::default(),
+        };
+        Self {
+            rack,
+            timing,
+            join,
+            joining: None,
+            me: None,
+            replicas: controllers.into_iter().map(replica).collect(),
+            leader: 0,
+            serial: 0,
+            pending: BTreeMap::new(),
+            pending_due: Time::NEVER,
+            inbox: VecDeque::new(),
+            heard: VecDeque::new(),
+            view: View::default(),
+        }
+    }
+
+    /// The rows, as of the last [`Heard::Update`]. A blade gets only those of [`Interest::Part`].
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// This process's life, once it has joined.
+    pub fn me(&self) -> Option<Incarnation> {
+        self.me
+    }
+
+    /// Sends a command at the end of this turn. Commands in flight together may commit in any order.
+    pub fn propose(&mut self, now: Time, command: Command) -> RequestId {
+        self.serial += 1;
+        let id = RequestId { client: self.join.boot.0, serial: self.serial };
+        let refusal = Refusal::NoMajority("no leader answered; see `fatewire status`".into());
+        let deadline = now + self.timing.command_deadline();
+        self.pending.insert(id, Pending { command, deadline, send_at: now, sent_to: None, refusal });
+        self.pending_due = now;
+        id
+    }
+
+    /// Asks every replica for a lease that counts from `now`.
+    pub fn ask_lease<M>(&mut self, now: Time, reign: SwitchEpoch, io: &mut impl Io<M>) {
+        for link in self.replicas.iter().filter_map(|replica| replica.link) {
+            io.say(link, &ToController::Lease(reign, now));
+        }
+    }
+
+    /// Whether a majority has applied the promotion to `reign`, so that no earlier reign can get another lease.
+    pub fn majority_knows(&self, reign: SwitchEpoch) -> bool {
+        self.majority(|replica| replica.reign) >= reign
+    }
+
+    /// The greatest value that a majority has reached.
+    fn majority<T: Ord + Copy>(&self, value: impl Fn(&Replica) -> T) -> T {
+        let mut values: Vec<_> = self.replicas.iter().map(value).collect();
+        values.sort_unstable();
+        values[(values.len() - 1) / 2]
+    }
+
+    /// Takes the event if it is on one of the uplink's links, and says whether it was.
+    pub fn handle<M>(&mut self, now: Time, event: &Event<'_, M>, io: &mut impl Io<M>) -> bool {
+        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        let Some(index) = self.replicas.iter().position(|replica| replica.link == Some(link)) else { return false };
+        match event {
+            Event::Frame(_, frame) if let Ok(message) = decode(frame) => self.receive(now, index, message, io),
+            _ => self.hang_up(now, index, io),
+        }
+        true
+    }
+
+    fn hang_up<M>(&mut self, now: Time, index: usize, io: &mut impl Io<M>) {
+        let replica = &mut self.replicas[index];
+        replica.link.take().into_iter().for_each(|link| io.close(link));
+        replica.dial_at = now + REDIAL_DELAY;
+        for pending in self.pending.values_mut().filter(|pending| pending.sent_to == Some(index)) {
+            (pending.send_at, self.pending_due) = (now, now);
+        }
+    }
+
+    fn receive<M>(&mut self, now: Time, index: usize, message: FromController, io: &mut impl Io<M>) {
+        let replica = &mut self.replicas[index];
+        replica.heard_at = now;
+        match message {
+            FromController::Snapshot(ref view) => {
+                replica.reign = view.active.map_or(replica.reign, |active| active.epoch);
+                self.inbox.push_back(message);
+            }
+            FromController::Update(ref update) => {
+                for change in &update.changes {
+                    if let Change::Active(active) = change {
+                        replica.reign = active.epoch;
+                    }
+                }
+                self.inbox.push_back(message);
+            }
+            FromController::Granted(reign, asked) => {
+                replica.granted = replica.granted.max((reign, asked));
+                let (majority_reign, since) = self.majority(|replica| replica.granted);
+                if majority_reign == reign {
+                    self.heard.push_back(Heard::Lease(reign, since));
+                }
+            }
+            FromController::NotLeader(id, hint) => {
+                let named = |name: &String| self.replicas.iter().position(|other| other.endpoint.name == *name);
+                let leader = hint.as_ref().ok().and_then(named).filter(|named| self.replicas[*named].link.is_some());
+                self.leader = leader.unwrap_or((index + 1) % self.replicas.len());
+                let delay = if leader.is_some_and(|leader| leader != index) { Duration::ZERO } else { ELECTION_POLL };
+                self.retry(id, now + delay, hint.err().map(Refusal::NoMajority));
+            }
+            FromController::Outcome(id, Err(busy @ Refusal::Busy(_))) => self.retry(id, now + RETRY_DELAY, Some(busy)),
+            FromController::Outcome(id, outcome) => {
+                if self.pending.remove(&id).is_some() {
+                    self.finish(id, outcome, io);
+                }
+            }
+            FromController::Pong => {}
+        }
+    }
+
+    fn retry(&mut self, id: RequestId, at: Time, refusal: Option<Refusal>) {
+        let Some(pending) = self.pending.get_mut(&id) else { return };
+        (pending.send_at, pending.sent_to) = (at, None);
+        if let Some(refusal) = refusal {
+            pending.refusal = refusal;
+        }
+        self.pending_due = self.pending_due.min(at);
+    }
+
+    fn finish<M>(&mut self, id: RequestId, outcome: Outcome, io: &mut impl Io<M>) {
+        if self.joining != Some(id) {
+            return self.heard.push_back(Heard::Outcome(id, outcome));
+        }
+        match outcome {
+            Ok(Reply::Joined(me)) => {
+                self.me = Some(me);
+                self.heard.push_back(Heard::Joined(me));
+                self.replicas.iter().filter_map(|replica| replica.link).for_each(|link| self.subscribe(link, io));
+            }
+            Err(Refusal::Fenced(_)) => self.heard.push_back(Heard::Fenced),
+            Err(refusal @ (Refusal::NoMajority(_) | Refusal::Busy(_) | Refusal::Stale(_))) => {
+                tracing::warn!(%refusal, "still waiting to join");
+                self.joining = None;
+            }
+            Err(refusal) => self.heard.push_back(Heard::Rejected(refusal.to_string())),
+            Ok(reply) => self.heard.push_back(Heard::Rejected(format!("a join was answered with {reply:?}"))),
+        }
+    }
+
+    fn subscribe<M>(&self, link: LinkId, io: &mut impl Io<M>) {
+        let Some(me) = self.me else { return };
+        let interest = if self.join.kind == PartKind::Switch { Interest::Everything } else { Interest::Part(me.part) };
+        io.say(link, &ToController::Subscribe(interest));
+    }
+
+    /// The next thing that the controller has said.
+    pub fn poll(&mut self) -> Option<Heard> {
+        if let Some(heard) = self.heard.pop_front() {
+            return Some(heard);
+        }
+        // Each replica's stream has no gaps, so whatever is newer than the view follows from it.
+        let update = loop {
+            match self.inbox.pop_front()? {
+                FromController::Snapshot(view) if view.version > self.view.version => break self.view.diff(&view),
+                FromController::Update(update) if update.version > self.view.version => break update,
+                _ => {}
+            }
+        };
+        self.view.apply(&update);
+        // A replica that lags may show rows from before the join, so only a later epoch or a death counts.
+        let ends_me = |change: &Change| match (change, self.me) {
+            (Change::Part(part, row), Some(me)) if *part == me.part => row
+                .as_ref()
+                .is_none_or(|row| row.epoch > me.epoch || (row.epoch == me.epoch && row.state == PartState::Dead)),
+            _ => false,
+        };
+        if update.changes.iter().any(ends_me) {
+            self.heard.push_back(Heard::Fenced);
+        }
+        Some(Heard::Update(update))
+    }
+
+    /// Dials, pings and sends what is due, and returns when to call again.
+    ///
+    /// It may leave something to [`Uplink::poll`], and then returns `now`.
+    pub fn tick<M>(&mut self, now: Time, io: &mut impl Io<M>) -> Time {
+        let mut due = Time::NEVER;
+        for index in 0..self.replicas.len() {
+            due = due.min(self.keep_link(now, index, io));
+        }
+        if self.joining.is_none() {
+            self.joining = Some(self.propose(now, Command::Join(self.join.clone())));
+        }
+        if self.pending_due <= now {
+            self.send_pending(now, io);
+        }
+        if self.heard.is_empty() && self.joining.is_some() { due.min(self.pending_due) } else { now }
+    }
+
+    fn keep_link<M>(&mut self, now: Time, index: usize, io: &mut impl Io<M>) -> Time {
+        let replica = &mut self.replicas[index];
+        match replica.link {
+            None if now < replica.dial_at => return replica.dial_at,
+            None => {
+                let link = io.dial(&replica.endpoint);
+                (replica.link, replica.heard_at, replica.ping_at) = (Some(link), now, now + PING_INTERVAL);
+                io.say(link, &ToController::Attach(self.rack));
+                self.subscribe(link, io);
+            }
+            Some(_) if now < replica.ping_at => {}
+            // Silence counts up to when the ping was due, so that this process's own pause is not held against a replica.
+            Some(_) if replica.ping_at.since(replica.heard_at) > SILENCE + self.timing.slack() => {
+                self.hang_up(now, index, io);
+                return self.replicas[index].dial_at;
+            }
+            Some(link) => {
+                replica.heard_at = now.min(replica.heard_at + now.since(replica.ping_at));
+                replica.ping_at = now + PING_INTERVAL;
+                io.say(link, &ToController::Ping);
+            }
+        }
+        self.replicas[index].ping_at
+    }
+
+    fn send_pending<M>(&mut self, now: Time, io: &mut impl Io<M>) {
+        let overdue: Vec<_> = self.pending.extract_if(.., |_, pending| pending.deadline <= now).collect();
+        for (id, pending) in overdue {
+            self.finish(id, Err(pending.refusal), io);
+        }
+        let count = self.replicas.len();
+        let unanswered = self.pending.values().any(|it| it.send_at <= now && it.sent_to == Some(self.leader));
+        let mut candidates = (0..count).map(|step| (self.leader + usize::from(unanswered) + step) % count);
+        let target = candidates.find_map(|index| Some((index, self.replicas[index].link?)));
+        self.leader = target.map_or(self.leader, |(index, _)| index);
+        self.pending_due = Time::NEVER;
+        for (id, pending) in &mut self.pending {
+            if pending.send_at <= now {
+                pending.sent_to = target.map(|(index, _)| index);
+                pending.send_at = now + target.map_or(ELECTION_POLL, |_| ANSWER_WAIT + self.timing.slack());
+                if let Some((_, link)) = target {
+                    io.say(link, &ToController::Propose(*id, pending.command.clone()));
+                }
+            }
+            self.pending_due = self.pending_due.min(pending.send_at).min(pending.deadline);
+        }
+    }
+}
