@@ -1,0 +1,110 @@
+//! Where things are in a cluster folder.
+//!
+//! ```text
+//! cluster.json     the description; anyone may read it
+//! sockets/NAME     each processor blade's socket; anyone may connect, and must then prove who they are
+//! secrets/         credentials
+//! parts/NAME/      what each part stores
+//! locks/NAME       held by the part's process, and kept apart so that wiping parts/NAME frees no lock
+//! logs/NAME.log    what each part logs
+//! ```
+
+use crate::Error;
+use std::fs::{DirBuilder, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+/// A cluster folder, by its absolute path.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// The folder at `dir`, which need not exist.
+    pub fn at(dir: &Path) -> Result<Self, Error> {
+        std::path::absolute(dir).map(Self).map_err(|error| Error::Io(dir.to_owned(), error))
+    }
+
+    /// `FATEWIRE_DIR`, or else this user's own folder.
+    pub fn default_dir() -> PathBuf {
+        let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+        let home = || std::env::home_dir().unwrap_or_default().join(".local/state");
+        variable("FATEWIRE_DIR").unwrap_or_else(|| variable("XDG_STATE_HOME").unwrap_or_else(home).join("fatewire"))
+    }
+
+    /// Makes what is missing of the layout, and sets who may enter each folder.
+    pub fn create(&self) -> Result<(), Error> {
+        let layout =
+            [("", 0o755), ("sockets", 0o755), ("secrets", 0o700), ("parts", 0o700), ("locks", 0o700), ("logs", 0o700)];
+        for (name, mode) in layout {
+            let path = self.0.join(name);
+            let made = DirBuilder::new().recursive(true).mode(mode).create(&path);
+            made.and_then(|()| std::fs::set_permissions(&path, Permissions::from_mode(mode)))
+                .map_err(|error| Error::Io(path, error))?;
+        }
+        Ok(())
+    }
+
+    /// The folder itself.
+    pub fn root(&self) -> &Path {
+        &self.0
+    }
+
+    /// The description.
+    pub fn description(&self) -> PathBuf {
+        self.0.join("cluster.json")
+    }
+
+    /// The folder of credentials, which only the cluster's owner may enter.
+    pub fn secrets(&self) -> PathBuf {
+        self.0.join("secrets")
+    }
+
+    /// A processor blade's socket. The path may be too long for anything but the functions of [`socket`].
+    pub fn socket(&self, part: &str) -> PathBuf {
+        self.0.join("sockets").join(part)
+    }
+
+    /// The file that a running part has locked.
+    pub fn lock(&self, part: &str) -> PathBuf {
+        self.0.join("locks").join(part)
+    }
+
+    /// A part's log.
+    pub fn log(&self, part: &str) -> PathBuf {
+        self.0.join("logs").join(format!("{part}.log"))
+    }
+
+    pub(crate) fn data(&self, part: &str) -> PathBuf {
+        self.0.join("parts").join(part)
+    }
+}
+
+/// Unix sockets at paths of any length. A socket address holds 107 bytes, which a deep folder exceeds.
+pub mod socket {
+    use super::*;
+    use rustix::fs::{Mode, OFlags};
+    use std::os::fd::AsRawFd;
+    use std::os::unix::net::{UnixListener, UnixStream};
+
+    /// Calls `act` with a short path to the same place as `path`, valid for the length of the call.
+    pub fn shortened<T>(path: &Path, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+        let parent = rustix::fs::open(parent, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        act(&Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name))
+    }
+
+    /// Listens at `path` for any local user, in place of a socket that an earlier life left there.
+    pub fn listen(path: &Path) -> io::Result<UnixListener> {
+        std::fs::remove_file(path)
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+        let listener = shortened(path, |short| UnixListener::bind(short))?;
+        std::fs::set_permissions(path, Permissions::from_mode(0o666))?;
+        Ok(listener)
+    }
+
+    /// Connects to the socket at `path`.
+    pub fn connect(path: &Path) -> io::Result<UnixStream> {
+        shortened(path, |short| UnixStream::connect(short))
+    }
+}

@@ -1,0 +1,218 @@
+//! A cluster's description, and the folder that holds it on each host.
+//!
+//! Nothing in a [`Config`] is secret, so any local user may read it to find a processor blade.
+
+mod folder;
+mod part;
+
+pub use folder::{Folder, socket};
+pub use part::{Part, check_name};
+
+use fatewire_wire::command::Join;
+use fatewire_wire::view::{PartKind, TableSizes};
+use fatewire_wire::{Boot, Endpoint, Lane, PipelineId, RackId, Timing};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+/// The version of the folder's layout and of the description in it.
+pub const FORMAT: u32 = 1;
+
+/// The most pipelines in a switch.
+pub const PIPELINES_MAX: u16 = 32;
+
+/// The tenant of a command that names none.
+pub const DEFAULT_TENANT: &str = "default";
+
+/// Why a cluster's description cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The folder has no description.
+    #[error("there is no cluster in {0:?}; start one with `fatewire up`, or name its folder with --dir")]
+    NoCluster(PathBuf),
+    /// A file could not be read or written.
+    #[error("cannot use {0:?}: {1}")]
+    Io(PathBuf, io::Error),
+    /// The description does not parse, or contradicts itself.
+    #[error("{0:?} is damaged ({1}); restore it from a copy, or use a new folder")]
+    Damaged(PathBuf, String),
+    /// Another release wrote the folder.
+    #[error("{0:?} has format {1}, and this fatewire reads format {FORMAT}; use the release that made it")]
+    Format(PathBuf, u32),
+    /// No part has this name.
+    #[error("there is no part named {0:?}; `fatewire status` lists the parts")]
+    NoPart(String),
+    /// No part is in this rack.
+    #[error("there is no rack {0}; `fatewire status` lists the racks")]
+    NoRack(RackId),
+}
+
+/// A cluster, as one host sees it. Only `host`, `cores` and `folder` differ between hosts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    /// Always [`FORMAT`].
+    pub format: u32,
+    /// Where it was loaded from.
+    #[serde(skip)]
+    pub folder: Folder,
+    /// This host's name.
+    pub host: String,
+    /// The cores that this host's parts may use. Never empty.
+    pub cores: Vec<usize>,
+    /// Pipelines in each switch.
+    pub pipelines: u16,
+    /// The timeouts.
+    pub timing: Timing,
+    /// The sizes of each switch's tables.
+    pub tables: TableSizes,
+    /// Every part of the fleet.
+    pub parts: Vec<Part>,
+}
+
+impl Config {
+    /// A cluster on one host, with no parts yet and a pipeline for each core that this thread may use.
+    pub fn new(folder: Folder, host: &str) -> Self {
+        let cores = allowed_cores();
+        let pipelines = u16::try_from(cores.len()).unwrap_or(u16::MAX).min(PIPELINES_MAX);
+        let (timing, tables) = (Timing::LOOPBACK, TableSizes::default());
+        Self { format: FORMAT, folder, host: host.to_owned(), cores, pipelines, timing, tables, parts: Vec::new() }
+    }
+
+    /// Reads the description in a cluster folder. `fatewire up` may add parts and racks to it at any time.
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Stamp {
+            format: u32,
+        }
+        let folder = Folder::at(dir)?;
+        let path = folder.description();
+        let text = std::fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::NoCluster(folder.root().to_owned()),
+            _ => Error::Io(path.clone(), error),
+        })?;
+        let damaged = |error: serde_json::Error| Error::Damaged(path.clone(), error.to_string());
+        match serde_json::from_slice::<Stamp>(&text).map_err(damaged)?.format {
+            FORMAT => {}
+            other => return Err(Error::Format(path, other)),
+        }
+        let config = Self { folder, ..serde_json::from_slice(&text).map_err(damaged)? };
+        config.check().map_err(|flaw| Error::Damaged(path, flaw))?;
+        Ok(config)
+    }
+
+    /// Makes the folder if need be, and replaces the description in one durable step.
+    pub fn save(&self) -> Result<(), Error> {
+        self.folder.create()?;
+        let path = self.folder.description();
+        let write = || -> io::Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(self.folder.root())?;
+            file.write_all(&serde_json::to_vec_pretty(self)?)?;
+            file.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            std::fs::File::open(self.folder.root())?.sync_all()
+        };
+        write().map_err(|error| Error::Io(path.clone(), error))
+    }
+
+    /// Says what keeps the description from being a cluster, if anything does.
+    pub fn check(&self) -> Result<(), String> {
+        let mut names = BTreeSet::new();
+        for part in &self.parts {
+            check_name(&part.name)?;
+            if !names.insert(&part.name) {
+                return Err(format!("two parts are named {}", part.name));
+            }
+        }
+        if !(1..=PIPELINES_MAX).contains(&self.pipelines) {
+            return Err(format!("a switch has 1 to {PIPELINES_MAX} pipelines, not {}", self.pipelines));
+        }
+        if self.cores.is_empty() {
+            return Err("it lists no cores".to_owned());
+        }
+        if self.of_kind(PartKind::Controller).next().is_none() {
+            return Err("a cluster needs at least one controller".to_owned());
+        }
+        Ok(())
+    }
+
+    /// Looks a part up by name.
+    pub fn part(&self, name: &str) -> Result<&Part, Error> {
+        self.parts.iter().find(|part| part.name == name).ok_or_else(|| Error::NoPart(name.to_owned()))
+    }
+
+    /// The fleet's parts of one kind.
+    pub fn of_kind(&self, kind: PartKind) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(move |part| part.kind == kind)
+    }
+
+    /// The parts that run on this host.
+    pub fn local(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| part.host == self.host)
+    }
+
+    /// This host's processor blades in one rack.
+    pub fn local_processors(&self, rack: RackId) -> impl Iterator<Item = &Part> {
+        self.local().filter(move |part| part.kind == PartKind::Processor && part.rack == rack)
+    }
+
+    /// The racks, in order.
+    pub fn racks(&self) -> Vec<RackId> {
+        let racks = self.parts.iter().filter(|part| part.kind != PartKind::Controller).map(|part| part.rack);
+        racks.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The rack that was asked for, or else the first with a processor blade on this host, or else the first.
+    pub fn rack(&self, wanted: Option<RackId>) -> Result<RackId, Error> {
+        let racks = self.racks();
+        let near = || self.local().find(|part| part.kind == PartKind::Processor).map(|part| part.rack);
+        let rack = wanted.or_else(near).or(racks.first().copied()).unwrap_or_default();
+        if racks.contains(&rack) { Ok(rack) } else { Err(Error::NoRack(rack)) }
+    }
+
+    /// Where to dial the controller replicas. Each serves every rack.
+    pub fn controllers(&self) -> Vec<Endpoint> {
+        let endpoint = |part: &Part| Endpoint {
+            name: part.name.clone(),
+            address: part.address(part.bind.port()),
+            lane: Lane::Control,
+        };
+        self.of_kind(PartKind::Controller).map(endpoint).collect()
+    }
+
+    /// The core that a pipeline shares with the blade threads that serve it.
+    ///
+    /// Racks are staggered, so that the first pipelines of several racks on one host fall on different cores.
+    pub fn lane_core(&self, rack: RackId, pipeline: PipelineId) -> usize {
+        let first = usize::from(rack.0) * (usize::from(self.pipelines) + 1);
+        self.cores[(first + usize::from(pipeline.0)) % self.cores.len()]
+    }
+
+    /// The folder in which a part keeps what it stores. `fatewire part` makes it before the part starts.
+    pub fn data_dir(&self, part: &Part) -> PathBuf {
+        part.data_dir.clone().unwrap_or_else(|| self.folder.data(&part.name))
+    }
+
+    /// What this process says to become the next life of `part`, once it listens at `bound`.
+    pub fn join(&self, part: &Part, bound: SocketAddr) -> Join {
+        Join {
+            name: part.name.clone(),
+            kind: part.kind,
+            boot: Boot(rand::random()),
+            host: part.host.clone(),
+            address: part.address(bound.port()),
+            pid: std::process::id(),
+            data_dir: self.data_dir(part).to_string_lossy().into_owned(),
+            capacity: part.capacity,
+        }
+    }
+}
+
+/// The cores that the calling thread may run on.
+pub fn allowed_cores() -> Vec<usize> {
+    let set = rustix::thread::sched_getaffinity(None).expect("a thread may read its own affinity");
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
+}

@@ -1,0 +1,65 @@
+//! One part's entry in the description.
+
+use fatewire_wire::RackId;
+use fatewire_wire::view::PartKind;
+use serde::{Deserialize, Serialize};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+/// The longest name of a part or a host, which becomes a file's name and a label in a certificate.
+const NAME_BYTES_MAX: usize = 63;
+
+/// A blade, a switch or a controller replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Unique in the fleet.
+    pub name: String,
+    /// What it is.
+    pub kind: PartKind,
+    /// Its rack. A controller replica serves every rack, and has zero here.
+    pub rack: RackId,
+    /// The machine that it runs on.
+    pub host: String,
+    /// Where it listens. Any part but a controller replica may have port zero, and report its port as it joins.
+    pub bind: SocketAddr,
+    /// The address at which other parts reach its host.
+    pub advertise: IpAddr,
+    /// Where a controller replica serves the web page and metrics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<SocketAddr>,
+    /// The bytes that a memory or storage blade can hold.
+    pub capacity: u64,
+    /// Set when it stores outside the cluster folder. See [`crate::Config::data_dir`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
+}
+
+impl Part {
+    /// The part of its kind with this number in a rack, listening on any free loopback port.
+    pub fn new(kind: PartKind, rack: RackId, number: usize, host: &str) -> Self {
+        let name = match kind {
+            PartKind::Processor => format!("r{rack}-proc{number}"),
+            PartKind::Memory => format!("r{rack}-mem{number}"),
+            PartKind::Storage => format!("r{rack}-disk{number}"),
+            PartKind::Switch => format!("r{rack}-switch{number}"),
+            PartKind::Controller => format!("ctl{number}"),
+        };
+        let (advertise, host) = (Ipv4Addr::LOCALHOST.into(), host.to_owned());
+        let bind = SocketAddr::new(advertise, 0);
+        Self { name, kind, rack, host, bind, advertise, http: None, capacity: 0, data_dir: None }
+    }
+
+    /// Where others reach it, once it listens on `port`.
+    pub fn address(&self, port: u16) -> SocketAddr {
+        SocketAddr::new(self.advertise, port)
+    }
+}
+
+/// Checks the name of a part or a host.
+pub fn check_name(name: &str) -> Result<(), String> {
+    let plain = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
+    if plain && name.len() <= NAME_BYTES_MAX && name.starts_with(|letter: char| letter.is_ascii_alphanumeric()) {
+        return Ok(());
+    }
+    Err(format!("{name:?} is not a name: use 1 to {NAME_BYTES_MAX} letters, digits, `-`, `_` and `.`"))
+}

@@ -1,0 +1,132 @@
+//! What every subcommand shares: options, errors and output.
+#![allow(dead_code, reason = "until the subcommands land")]
+
+use clap::error::ErrorKind;
+use fatewire_config::{Config, DEFAULT_TENANT, Folder};
+use fatewire_wire::RackId;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+/// Options that work with every subcommand.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Global options", about = None, long_about = None)]
+pub struct Global {
+    /// The cluster's folder
+    #[arg(long, global = true, env = "FATEWIRE_DIR", default_value_os_t = Folder::default_dir())]
+    pub dir: PathBuf,
+    /// Print only JSON on stdout
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// The tenant to act as
+    #[arg(long, global = true, env = "FATEWIRE_TENANT", value_name = "NAME")]
+    pub tenant: Option<String>,
+    /// The rack to act on [default: this host's first; listings cover all]
+    #[arg(long, global = true, value_name = "N", value_parser = |text: &str| text.parse().map(RackId))]
+    pub rack: Option<RackId>,
+}
+
+impl Global {
+    /// The cluster's description.
+    pub fn config(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(&self.dir)?)
+    }
+
+    /// The tenant that new things belong to.
+    pub fn tenant(&self) -> &str {
+        self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
+    }
+
+    /// Prints a result: `value` with `--json`, and otherwise the lines that `text` makes.
+    pub fn print(&self, value: &impl serde::Serialize, text: impl FnOnce() -> String) -> anyhow::Result<()> {
+        let text = if self.json { serde_json::to_string(value)? } else { text() };
+        if !text.is_empty() {
+            writeln!(std::io::stdout(), "{}", text.trim_end_matches('\n'))?;
+        }
+        Ok(())
+    }
+}
+
+/// The option of whatever makes a task, a region or a volume.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct FateArgs {
+    /// Its fate class [default: mirrored]
+    #[arg(long = "fate", value_name = "CLASS")]
+    pub class: Option<String>,
+}
+
+/// The options of whatever makes a task.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct TaskArgs {
+    #[command(flatten)]
+    pub fate: FateArgs,
+    /// The task's name [default: made up]
+    #[arg(long = "name", id = "task_name", value_name = "TASK")]
+    pub name: Option<String>,
+    /// The processor blade to run on
+    #[arg(long, value_name = "PROCESSOR")]
+    pub on: Option<String>,
+    /// A declared group, whose tasks fail together
+    #[arg(long, value_name = "NAME")]
+    pub group: Option<String>,
+}
+
+/// The status of a command line that does not parse.
+const USAGE: u8 = 2;
+
+/// The status of a `run` whose program could not be started, as with `env`.
+pub const CANNOT_START: u8 = 125;
+
+/// Prints an error and its causes as one line.
+pub fn report(error: &anyhow::Error) -> ExitCode {
+    // A reader such as `head` that has seen enough is no failure of ours.
+    if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
+        && error.chain().count() == 1
+    {
+        return ExitCode::SUCCESS;
+    }
+    complain(&format!("{error:#}"));
+    failure(1)
+}
+
+/// Prints help as it is, and a mistake in the command line as one line.
+pub fn report_usage(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let paragraphs = text.split("\n\n").filter(|text| !text.starts_with("Usage:") && !text.starts_with("For more"));
+    let paragraphs: Vec<_> = paragraphs.map(|text| text.split_whitespace().collect::<Vec<_>>().join(" ")).collect();
+    complain(&format!("{}; see --help", paragraphs.join("; ").trim_start_matches("error: ")));
+    failure(USAGE)
+}
+
+/// Prints one line on stderr. Control characters are escaped, since the text may quote a user's.
+pub fn complain(text: &str) {
+    let escape =
+        |letter: char| if letter.is_control() { letter.escape_default().collect() } else { letter.to_string() };
+    let line = format!("fatewire: {}\n", text.chars().map(escape).collect::<String>());
+    let _ = std::io::stderr().write_all(line.as_bytes());
+}
+
+/// `run` passes on its program's status, so its own failures need one that programs leave alone.
+fn failure(status: u8) -> ExitCode {
+    let matches = <crate::Cli as clap::CommandFactory>::command().ignore_errors(true).try_get_matches();
+    ExitCode::from(if matches.is_ok_and(|found| found.subcommand_name() == Some("run")) {
+        CANNOT_START
+    } else {
+        status
+    })
+}
+
+/// Sends `tracing` events to stderr as JSON, one a line, down to the level in `FATEWIRE_LOG` or else `info`.
+pub fn start_logging() {
+    use tracing_subscriber::filter::Targets;
+    use tracing_subscriber::prelude::*;
+    let wanted = std::env::var("FATEWIRE_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
+    let usual = || Targets::new().with_default(tracing::Level::INFO).with_target("openraft", tracing::Level::ERROR);
+    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(std::io::stderr);
+    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(wanted.unwrap_or_else(usual)).init();
+}

@@ -1,0 +1,56 @@
+//! The `fatewire` command.
+
+mod cli;
+mod completions;
+mod part;
+mod units;
+
+use clap::Parser;
+use std::process::ExitCode;
+
+/// Declares the subcommands. Each has an `Args`, whose doc comment is its help, and a function
+/// `fn(&cli::Global, Args) -> anyhow::Result<T>`, where `T` is `()` or an `ExitCode`.
+macro_rules! commands {
+    ($($name:ident($args:ty) => $run:path,)*) => {
+        #[derive(clap::Subcommand)]
+        enum Command {
+            $($name($args),)*
+        }
+
+        impl Command {
+            fn run(self, global: &cli::Global) -> anyhow::Result<ExitCode> {
+                match self {
+                    $(Self::$name(args) => $run(global, args).map(std::process::Termination::report),)*
+                }
+            }
+        }
+    };
+}
+
+commands! {
+    Completions(completions::Args) => completions::run,
+    Part(part::Args) => part::run,
+}
+
+/// An emulated disaggregated rack, in which you choose what dies together.
+#[derive(Parser)]
+#[command(name = "fatewire", version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(flatten)]
+    global: cli::Global,
+    #[command(subcommand)]
+    command: Command,
+}
+
+const EXAMPLES: &str = "Examples:
+  fatewire demo
+  fatewire up --detach
+  fatewire run --local 64MiB -- redis-server
+  fatewire down";
+
+fn main() -> ExitCode {
+    match Cli::try_parse() {
+        Ok(cli) => cli.command.run(&cli.global).unwrap_or_else(|error| cli::report(&error)),
+        Err(error) => cli::report_usage(&error),
+    }
+}

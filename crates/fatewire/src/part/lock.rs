@@ -1,0 +1,23 @@
+//! The lock that makes a process the only one of its part, and tells others which process that is.
+//!
+//! It is a POSIX record lock: the kernel drops it when the process ends, keeps it across `exec`, passes it to no
+//! child, and names its holder. No pid is ever stored, so none can be stale.
+
+use anyhow::{Context, bail};
+use fatewire_config::Folder;
+use rustix::fs::FlockOperation;
+use rustix::io::Errno;
+use std::fs::File;
+
+/// Takes the part's lock for the rest of this process's life.
+pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
+    let path = folder.lock(part);
+    let file = File::options().read(true).append(true).create(true).open(&path);
+    // As stdin, the empty file stays open across `exec`. The first descriptor is closed before the lock is
+    // taken, because closing any descriptor of a file drops the process's lock on it.
+    rustix::stdio::dup2_stdin(file.with_context(|| format!("cannot open {path:?}"))?)?;
+    match rustix::fs::fcntl_lock(std::io::stdin(), FlockOperation::NonBlockingLockExclusive) {
+        Err(Errno::AGAIN | Errno::ACCESS) => bail!("{part} is already running"),
+        other => other.with_context(|| format!("cannot lock {path:?}")),
+    }
+}

@@ -1,0 +1,73 @@
+//! `fatewire part`: one part, in this process.
+
+pub mod lock;
+
+use crate::cli::{self, Global};
+use anyhow::{Context, bail};
+use fatewire_config::{Config, Part};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::view::PartKind;
+use rustix::process::{Resource, Rlimit};
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+/// Run one part in this process, as `up` does for each
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    /// The part
+    name: String,
+    /// This process was the part's last life, and still holds its lock
+    #[arg(long, hide = true)]
+    rejoin: bool,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let config = global.config()?;
+    let part = config.part(&args.name)?;
+    if part.host != config.host {
+        bail!("{} runs on host {}; start it there", part.name, part.host);
+    }
+    if !args.rejoin {
+        lock::take(&config.folder, &part.name)?;
+    }
+    let data_dir = config.data_dir(part);
+    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&data_dir);
+    made.with_context(|| format!("cannot make {data_dir:?}"))?;
+    // A switch has a link for every port and for every lane of every blade.
+    let hard = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard })?;
+
+    cli::start_logging();
+    tracing::info!(part = part.name, pid = std::process::id(), version = env!("CARGO_PKG_VERSION"), "starting");
+    match serve(&config, part)? {
+        Exit::Failed(reason) => bail!(reason),
+        Exit::Fenced => {
+            tracing::warn!(part = part.name, "declared dead; starting afresh");
+            // A new image keeps the pid and the lock, and nothing else of the old life. Going through /proc
+            // still works after an upgrade has replaced the file.
+            let error = command("/proc/self/exe".as_ref(), &config, &part.name).arg("--rejoin").exec();
+            Err(error).context("cannot start afresh")
+        }
+    }
+}
+
+/// The command line that runs a part.
+pub fn command(program: &std::path::Path, config: &Config, name: &str) -> Command {
+    let mut command = Command::new(program);
+    command.arg0("fatewire").args(["part", name, "--dir"]).arg(config.folder.root());
+    command
+}
+
+/// Runs one life of the part.
+fn serve(_config: &Config, part: &Part) -> anyhow::Result<Exit> {
+    match part.kind {
+        PartKind::Controller => bail!("controllers are not built yet"),
+
+        PartKind::Processor => bail!("processors are not built yet"),
+
+        PartKind::Switch => bail!("switches are not built yet"),
+        PartKind::Memory | PartKind::Storage => bail!("blades are not built yet"),
+    }
+}

@@ -1,0 +1,56 @@
+//! Sizes and times as people write them. The parsers suit clap's `value_parser`.
+#![allow(dead_code, reason = "until the subcommands land")]
+
+use bytesize::ByteSize;
+use std::time::Duration;
+
+/// The largest size, far beyond any rack and small enough that sums of sizes cannot overflow.
+const SIZE_MAX: u64 = 1 << 56;
+
+/// Bytes, from `4096`, `256MiB`, `1.5G` or `6 TB`. A lone letter is binary, as with `dd` and `qemu-img`.
+pub fn size(text: &str) -> Result<u64, String> {
+    let lone_letter = text.ends_with(|letter: char| "KMGTP".contains(letter.to_ascii_uppercase()));
+    match format!("{text}{}", if lone_letter { "iB" } else { "" }).parse() {
+        Ok(ByteSize(bytes @ 1..=SIZE_MAX)) => Ok(bytes),
+        Ok(_) => Err(format!("a size must be from 1 byte to {}", show_size(SIZE_MAX))),
+        Err(_) => Err("write a size such as 4096, 256MiB or 1.5G".to_owned()),
+    }
+}
+
+/// A span, from `50ms`, `2s` or `1h 30m`. A bare number is seconds.
+pub fn time(text: &str) -> Result<Duration, String> {
+    let bare = text.ends_with(|letter: char| letter.is_ascii_digit());
+    humantime::parse_duration(&format!("{text}{}", if bare { "s" } else { "" }))
+        .map_err(|_| "write a time such as 50ms, 2s or 10m".to_owned())
+}
+
+/// A size for people, such as `1.5 GiB`.
+pub fn show_size(bytes: u64) -> String {
+    ByteSize(bytes).display().iec().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_read_as_people_write_them() {
+        let good = [("4096", 4096), ("256MiB", 256 << 20), ("1.5G", 3 << 29), ("64k", 65536), ("2 MB", 2_000_000)];
+        for (text, bytes) in good {
+            assert_eq!(size(text), Ok(bytes), "{text}");
+        }
+        for text in ["", "0", "-1", "G", "1.5.5G", "ten", "12 parsecs", "99999999999999999999999", "NaN", "1e3"] {
+            assert!(size(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn times_read_as_people_write_them() {
+        for (text, millis) in [("50ms", 50), ("2", 2000), ("1.5s", 1500), ("1m 1s", 61_000)] {
+            assert_eq!(time(text), Ok(Duration::from_millis(millis)), "{text}");
+        }
+        for text in ["", "-1s", "soon", "5 furlongs"] {
+            assert!(time(text).is_err(), "{text}");
+        }
+    }
+}
