@@ -1,2 +1,4 @@
 //! Kernel interfaces behind safe types. This is the one host-side crate that may use `unsafe`.
 #![allow(unsafe_code)]
+
+pub mod shared;

@@ -1,0 +1,349 @@
+//! The gate: memory that a processor blade shares with one task, and through which it stops the task's answers.
+//!
+//! Two orders make it work, and every access is sequentially consistent:
+//!
+//! - A port records a touch, *then* looks at the state and the reign ([`Gate::pass`]).
+//! - The processor writes the reign ([`Gate::set_switch`]), *then* reads the touches ([`Gate::touch`]).
+//!
+//! So each answer from an old switch is either in the report to the new one, or is never handed over.
+//! The task can write anything here, so the processor keeps its own copy of all that it decides by.
+
+use fatewire_sys::shared::SharedWords;
+use fatewire_wire::domain::Edge;
+use fatewire_wire::{Generation, MapId, SwitchEpoch, Time};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::{fmt, io};
+
+/// The regions and volumes that one task may map at once.
+pub const MAPPINGS_PER_TASK_MAX: usize = 1024;
+
+// The layout, in words. The first cache line is read for every answer, so the task writes nothing there.
+const STATE: usize = 0;
+const REIGN: usize = 1;
+const LEASE: usize = 2;
+const STOP: usize = 3;
+const CELLS_USED: usize = 4;
+const GAUGES: usize = 8;
+const SWITCH: Range<usize> = 16..48;
+const CAUSE: Range<usize> = 48..144;
+const WAITING: Range<usize> = 144..208;
+const CELLS: usize = 208;
+const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
+
+// A cell is the mapping's id, and then a word of tag, generation and edge. The tag is the id's low bits, which keep a
+// late answer out of a cell that has since gone to another mapping.
+const EDGE_MASK: u64 = Edge::TOUCHED.0 as u64;
+const GENERATION_SHIFT: u32 = 2;
+const TAG_SHIFT: u32 = 34;
+
+/// Where a task stands. `Failed` and `Ended` are final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Answers may be handed over.
+    Open,
+    /// The task may be about to fail: answers wait, and a `run` task freezes. Each hold has its own number.
+    Held(u32),
+    /// The task has failed, for the reason in [`Gate::cause`].
+    Failed,
+    /// The task has ended cleanly.
+    Ended,
+}
+
+/// What a port must do with an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pass {
+    /// Hand it over.
+    Deliver,
+    /// Keep the request. The bell rings when the hold ends.
+    Held,
+    /// It came from a switch that is not the gate's. Send the request again, to [`Gate::switch`].
+    OtherReign,
+    /// The task has failed or ended, and gets no more answers.
+    Shut,
+}
+
+/// The active switch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Switch {
+    /// Its reign.
+    pub reign: SwitchEpoch,
+    /// Its name.
+    pub name: String,
+    /// Where it listens.
+    pub address: SocketAddr,
+}
+
+/// Where one mapping's touches are recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cell {
+    /// Below [`MAPPINGS_PER_TASK_MAX`].
+    pub index: usize,
+    /// The mapping.
+    pub mapping: MapId,
+}
+
+/// A number that a task publishes for `status`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gauge {
+    /// The first process of a `run` task.
+    Pid,
+    /// Bytes of its memory that are local.
+    LocalBytes,
+    /// Bytes of its memory that are on memory blades.
+    RemoteBytes,
+    /// Local bytes that cannot be evicted.
+    PinnedBytes,
+}
+
+/// How a port hears that its gate has changed, or that its processor blade has died.
+///
+/// Register the descriptor edge-triggered for *both* reading and writing. Then every ring wakes every waiter, even when
+/// another has already read it. After each wake call [`Bell::answer`], and then look at the gate.
+pub trait Bell: AsFd + Send + Sync {
+    /// Takes the rings that have arrived, without blocking. If the processor has gone, this fails the gate.
+    fn answer(&self);
+}
+
+/// A handle to one task's gate.
+#[derive(Clone)]
+pub struct Gate(Arc<dyn AsRef<[AtomicU64]> + Send + Sync>);
+
+impl Gate {
+    /// An open gate for one process, as in the simulator.
+    pub fn on_heap() -> Self {
+        Self(Arc::new((0..WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>()))
+    }
+
+    /// An open gate, and the descriptor to pass to its task.
+    pub fn create() -> io::Result<(Self, OwnedFd)> {
+        let (words, file) = SharedWords::create("fatewire-gate", WORDS)?;
+        Ok((Self(Arc::new(words)), file))
+    }
+
+    /// The gate that a processor blade has passed.
+    pub fn open(file: impl AsFd) -> io::Result<Self> {
+        Ok(Self(Arc::new(SharedWords::open(file, WORDS)?)))
+    }
+
+    /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `reign`.
+    pub fn pass(&self, cell: Cell, generation: Generation, edge: Edge, reign: SwitchEpoch) -> Pass {
+        if edge != Edge::NONE {
+            let fresh = cell.mapping.0 << TAG_SHIFT | u64::from(generation.0) << GENERATION_SHIFT;
+            let _ = self.word(CELLS + 2 * cell.index + 1).fetch_update(SeqCst, SeqCst, |old| {
+                let new = if old & !EDGE_MASK == fresh { old } else { fresh } | u64::from(edge.0) & EDGE_MASK;
+                (new > old && new >> TAG_SHIFT == old >> TAG_SHIFT).then_some(new)
+            });
+        }
+        match self.state() {
+            State::Open if self.reign() == reign => Pass::Deliver,
+            State::Open => Pass::OtherReign,
+            State::Held(_) => Pass::Held,
+            State::Failed | State::Ended => Pass::Shut,
+        }
+    }
+
+    /// Where the task stands.
+    pub fn state(&self) -> State {
+        match halves(self.word(STATE).load(SeqCst)) {
+            (_, 0) => State::Open,
+            (hold, 1) => State::Held(hold),
+            (_, 2) => State::Ended,
+            _ => State::Failed,
+        }
+    }
+
+    /// Moves the task on, unless its state is final. [`Gate::fail`] also gives a cause.
+    pub fn set_state(&self, state: State) {
+        let word = match state {
+            State::Open => 0,
+            State::Held(hold) => u64::from(hold) << 32 | 1,
+            State::Ended => 2,
+            State::Failed => 3,
+        };
+        let _ = self.word(STATE).fetch_update(SeqCst, SeqCst, |old| (halves(old).1 < 2).then_some(word));
+    }
+
+    /// Fails the task, unless its state is final.
+    pub fn fail(&self, cause: &str) {
+        if matches!(self.state(), State::Open | State::Held(_)) {
+            self.write_text(CAUSE, cause);
+            self.set_state(State::Failed);
+        }
+    }
+
+    /// Why the task failed. Empty until it has.
+    pub fn cause(&self) -> String {
+        self.read_text(CAUSE).unwrap_or_default()
+    }
+
+    /// The reign whose answers may be handed over. Zero until there has been a switch.
+    pub fn reign(&self) -> SwitchEpoch {
+        SwitchEpoch(halves(self.word(REIGN).load(SeqCst)).1)
+    }
+
+    /// The switch to dial. `None` while there is none or it is being changed; the bell rings when there is one.
+    pub fn switch(&self) -> Option<Switch> {
+        let text = self.read_text(SWITCH)?;
+        let mut fields = text.splitn(3, ' ');
+        let (reign, address) = (SwitchEpoch(fields.next()?.parse().ok()?), fields.next()?.parse().ok()?);
+        Some(Switch { reign, address, name: fields.next()?.into() })
+    }
+
+    /// Names the active switch. From here on, no answer from another reign is handed over.
+    pub fn set_switch(&self, switch: &Switch) {
+        self.write_text(SWITCH, &format!("{} {} {}", switch.reign, switch.address, switch.name));
+        self.word(REIGN).store(switch.reign.0.into(), SeqCst);
+    }
+
+    /// The time until which a `run` task may run.
+    pub fn lease(&self) -> Time {
+        Time(self.word(LEASE).load(SeqCst))
+    }
+
+    /// Renews the lease.
+    pub fn set_lease(&self, until: Time) {
+        self.word(LEASE).store(until.0, SeqCst);
+    }
+
+    /// Whether `fatewire stop` has asked the task to end.
+    pub fn stop_asked(&self) -> bool {
+        self.word(STOP).load(SeqCst) != 0
+    }
+
+    /// Asks the task to end cleanly.
+    pub fn ask_stop(&self) {
+        self.word(STOP).store(1, SeqCst);
+    }
+
+    /// Finds the cell of a mapping. This is a search, so a port keeps the result.
+    pub fn cell(&self, mapping: MapId) -> Option<Cell> {
+        let used = (halves(self.word(CELLS_USED).load(SeqCst)).1 as usize).min(MAPPINGS_PER_TASK_MAX);
+        let index = (0..used).find(|index| self.word(CELLS + 2 * index).load(SeqCst) == mapping.0)?;
+        Some(Cell { index, mapping })
+    }
+
+    /// Gives a cell to its mapping, with no touches.
+    pub fn assign(&self, cell: Cell) {
+        self.word(CELLS + 2 * cell.index + 1).store(cell.mapping.0 << TAG_SHIFT, SeqCst);
+        self.word(CELLS + 2 * cell.index).store(cell.mapping.0, SeqCst);
+        self.word(CELLS_USED).fetch_max(cell.index as u64 + 1, SeqCst);
+    }
+
+    /// What has been done through a mapping, in the latest generation that its ports have seen.
+    pub fn touch(&self, cell: Cell) -> (Generation, Edge) {
+        let word = self.word(CELLS + 2 * cell.index + 1).load(SeqCst);
+        (Generation(halves(word >> GENERATION_SHIFT).1), Edge(word.to_le_bytes()[0] & Edge::TOUCHED.0))
+    }
+
+    /// One of the task's numbers, to set or to read.
+    pub fn gauge(&self, gauge: Gauge) -> &AtomicU64 {
+        self.word(GAUGES + gauge as usize)
+    }
+
+    /// Why the task waits, if it does.
+    pub fn waiting(&self) -> Option<String> {
+        self.read_text(WAITING).filter(|text| !text.is_empty())
+    }
+
+    /// Says why the task waits, or with an empty text that it no longer does.
+    pub fn set_waiting(&self, reason: &str) {
+        self.write_text(WAITING, reason);
+    }
+
+    fn word(&self, index: usize) -> &AtomicU64 {
+        &(*self.0).as_ref()[index]
+    }
+
+    /// A text is a serial that is odd during a write, a length, and its bytes. Nobody waits for a writer, which may be
+    /// paused or hostile: a second writer gives way, and a reader gets nothing.
+    fn write_text(&self, field: Range<usize>, text: &str) {
+        let text = &text[..text.floor_char_boundary((field.len() - 2) * 8)];
+        let serial = self.word(field.start);
+        if serial.fetch_or(1, SeqCst) & 1 == 1 {
+            return;
+        }
+        self.word(field.start + 1).store(text.len() as u64, SeqCst);
+        for (index, chunk) in (field.start + 2..).zip(text.as_bytes().chunks(8)) {
+            let mut bytes = [0; 8];
+            bytes[..chunk.len()].copy_from_slice(chunk);
+            self.word(index).store(u64::from_le_bytes(bytes), SeqCst);
+        }
+        serial.fetch_add(1, SeqCst);
+    }
+
+    fn read_text(&self, field: Range<usize>) -> Option<String> {
+        let serial = self.word(field.start).load(SeqCst);
+        let length = halves(self.word(field.start + 1).load(SeqCst)).1 as usize;
+        let words = (field.start + 2..field.end).map(|index| self.word(index).load(SeqCst));
+        let bytes = words.flat_map(u64::to_le_bytes).take(length).collect();
+        (serial & 1 == 0 && serial == self.word(field.start).load(SeqCst)).then(|| String::from_utf8(bytes).ok())?
+    }
+}
+
+impl fmt::Debug for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Gate").field("state", &self.state()).field("reign", &self.reign()).finish_non_exhaustive()
+    }
+}
+
+/// The high and low halves of a word.
+#[allow(clippy::cast_possible_truncation, reason = "that is the point")]
+fn halves(word: u64) -> (u32, u32) {
+    ((word >> 32) as u32, word as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CELL: Cell = Cell { index: 3, mapping: MapId(77) };
+
+    fn switch(reign: u32) -> Switch {
+        Switch { reign: SwitchEpoch(reign), name: "r0 switch".into(), address: "[::1]:7000".parse().unwrap() }
+    }
+
+    #[test]
+    fn both_ends_of_a_shared_gate_see_the_same() {
+        let (processor, file) = Gate::create().unwrap();
+        let task = Gate::open(&file).unwrap();
+        processor.set_switch(&switch(2));
+        processor.assign(CELL);
+        assert_eq!((task.switch(), task.cell(MapId(77)), task.cell(MapId(78))), (Some(switch(2)), Some(CELL), None));
+        assert_eq!(task.pass(CELL, Generation(0), Edge::READ, SwitchEpoch(2)), Pass::Deliver);
+        assert_eq!(task.pass(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Pass::OtherReign);
+        assert_eq!(processor.touch(CELL), (Generation(0), Edge::TOUCHED));
+        assert!(rustix::fs::ftruncate(&file, 0).is_err(), "a task could fault its processor");
+    }
+
+    #[test]
+    fn a_cell_keeps_only_its_own_mapping_in_the_latest_generation() {
+        let gate = Gate::on_heap();
+        gate.assign(CELL);
+        gate.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
+        gate.pass(CELL, Generation(2), Edge::READ, SwitchEpoch(0));
+        gate.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
+        assert_eq!(gate.touch(CELL), (Generation(2), Edge::READ));
+
+        let successor = Cell { mapping: MapId(76), ..CELL };
+        gate.assign(successor);
+        gate.pass(CELL, Generation(2), Edge::WROTE, SwitchEpoch(0));
+        assert_eq!(gate.touch(successor).1, Edge::NONE);
+    }
+
+    #[test]
+    fn the_first_failure_is_final_and_a_long_cause_is_cut_between_characters() {
+        let gate = Gate::on_heap();
+        gate.set_state(State::Held(9));
+        assert_eq!(gate.state(), State::Held(9));
+        let cause = format!("a{}", "é".repeat(2000));
+        gate.fail(&cause);
+        gate.fail("another cause");
+        gate.set_state(State::Open);
+        assert_eq!(gate.pass(CELL, Generation(0), Edge::NONE, SwitchEpoch(0)), Pass::Shut);
+        assert!(gate.cause().len() > 700 && cause.starts_with(&gate.cause()));
+    }
+}

@@ -1,0 +1,3 @@
+//! A task's path to the switch.
+
+pub mod gate;

@@ -1,0 +1,57 @@
+//! Words of memory that two processes share, and only ever touch atomically.
+
+use rustix::fs::{self, MemfdFlags, SealFlags};
+use rustix::mm::{self, MapFlags, ProtFlags};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::ptr::{self, NonNull};
+use std::sync::atomic::AtomicU64;
+
+/// A shared mapping of a sealed memory file.
+#[derive(Debug)]
+pub struct SharedWords {
+    start: NonNull<AtomicU64>,
+    words: usize,
+}
+
+// SAFETY: the mapping belongs to no thread, and is reached only as atomics.
+unsafe impl Send for SharedWords {}
+// SAFETY: as above.
+unsafe impl Sync for SharedWords {}
+
+impl SharedWords {
+    /// Makes `words` zeroed words, and the descriptor with which another process opens them.
+    pub fn create(name: &str, words: usize) -> io::Result<(Self, OwnedFd)> {
+        let file = fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        fs::ftruncate(&file, (words * size_of::<AtomicU64>()) as u64)?;
+        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok((Self::open(&file, words)?, file))
+    }
+
+    /// Maps what another process made. A file that could shrink, and so fault its readers, is refused.
+    pub fn open(file: impl AsFd, words: usize) -> io::Result<Self> {
+        let bytes = words * size_of::<AtomicU64>();
+        if !fs::fcntl_get_seals(&file)?.contains(SealFlags::SHRINK) || fs::fstat(&file)?.st_size.try_into() != Ok(bytes)
+        {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the shared memory has the wrong size"));
+        }
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks the address, so nothing is mapped over.
+        let start = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, MapFlags::SHARED, file, 0) }?;
+        Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns page zero"), words })
+    }
+}
+
+impl AsRef<[AtomicU64]> for SharedWords {
+    fn as_ref(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is page-aligned, cannot shrink, and lasts as long as `self`. Any bits are a valid word.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.words) }
+    }
+}
+
+impl Drop for SharedWords {
+    fn drop(&mut self) {
+        // SAFETY: this is the whole of our own mapping, and no borrow of it is left.
+        let _ = unsafe { mm::munmap(self.start.as_ptr().cast(), self.words * size_of::<AtomicU64>()) };
+    }
+}

@@ -1,0 +1,81 @@
+//! Messages between a task and its processor blade, one to a packet on a Unix socket.
+//!
+//! A task sends one [`Call`] at a time and gets one [`FromProcessor::Answer`] to each. Whatever else it must know
+//! is in its gate, and [`FromProcessor::Ring`] only tells it to look. A connection that ends without
+//! [`Call::Close`] is a crash.
+
+use crate::command::{Admission, Attachment, NewTask, Refusal};
+use crate::domain::Cause;
+use crate::{MapId, RackId, Timing};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The largest packet in either direction.
+pub const PACKET_BYTES_MAX: usize = 128 << 10;
+
+/// How long a task has to close after `fatewire stop`, before its processor ends it.
+pub const STOP_GRACE: Duration = Duration::from_secs(10);
+
+/// From a task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromTask {
+    /// Something that has an answer.
+    Call(Call),
+    /// No thread of this `run` task runs, and none will until the hold with this number ends.
+    Frozen(u32),
+    /// This `run` task has had its signal.
+    Signalled,
+    /// The task has failed by itself, in this way.
+    Crash(Cause),
+}
+
+/// What a task can ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Call {
+    /// The first message, with [`crate::PROTOCOL_VERSION`] and the tenant's credential. Answered by `Welcome`.
+    Open { version: u16, credential: Vec<u8>, task: NewTask },
+    /// Maps a named region or volume. Answered by `Attached`.
+    Map(String),
+    /// Ends a mapping and its edges. Answered by `Done`.
+    Unmap(MapId),
+    /// Grows the private region to at least this many pages. Answered by `Attached`.
+    Grow(u64),
+    /// Ends the task cleanly, with this exit status. Answered by `Done` once that is committed.
+    Close(i32),
+}
+
+/// To a task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromProcessor {
+    /// How its call ended.
+    Answer(Result<Answer, Refusal>),
+    /// The gate has changed.
+    Ring,
+    /// A region that it maps has broken, and its class lets it live.
+    Advice(String),
+}
+
+/// What a call yields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The task has been admitted. The packet carries the descriptor of its gate.
+    Welcome(Box<Welcome>),
+    /// The mapping as it is now. It has a cell in the gate.
+    Attached(Attachment),
+    /// It took effect.
+    Done,
+}
+
+/// All that a new task needs to reach its memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// What the controller committed.
+    pub admission: Admission,
+    /// Its rack.
+    pub rack: RackId,
+    /// What its ports show to the switch.
+    pub ticket: Vec<u8>,
+    /// The cluster's timeouts.
+    pub timing: Timing,
+}
