@@ -1,5 +1,8 @@
 //! What parts and operators ask a rack's controller to commit, and what it answers.
+//!
+//! Commands and outcomes are stored in Raft logs and snapshots, where a variant is its position. Only append variants.
 
+use crate::class::Spec;
 use crate::domain::{Cause, Domain, Seeds, Touch};
 use crate::view::{Extent, PartKind};
 use crate::*;
@@ -111,6 +114,64 @@ pub struct Proposal {
     pub touches: Vec<Touch>,
 }
 
+/// The tenant of whoever names none.
+pub const DEFAULT_TENANT: &str = "default";
+
+/// A region or a volume. Each tenant has one set of names for both.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RegionName {
+    /// Whose it is.
+    pub tenant: String,
+    /// What the tenant calls it.
+    pub name: String,
+}
+
+/// A region or a volume to create.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewRegion {
+    /// Its name.
+    pub name: RegionName,
+    /// Its fate class, or the default.
+    pub class: Option<String>,
+    /// Its size, which is rounded up to whole pages.
+    pub bytes: u64,
+    /// It is a volume.
+    pub durable: bool,
+    /// Blades that must each hold a copy. The controller picks the rest.
+    pub on: Vec<String>,
+    /// Place it as [`crate::class::Placement::Spread`], whatever its class says.
+    pub spread: bool,
+}
+
+impl NewRegion {
+    /// A region of the default tenant and class, placed by the controller.
+    pub fn new(name: &str, bytes: u64) -> Self {
+        let name = RegionName { tenant: DEFAULT_TENANT.to_owned(), name: name.to_owned() };
+        Self { name, class: None, bytes, durable: false, on: Vec::new(), spread: false }
+    }
+}
+
+/// What a tenant may hold in one rack. Sizes count each page once, however many copies it has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// Bytes of regions, private ones included.
+    pub memory: Option<u64>,
+    /// Bytes of volumes.
+    pub storage: Option<u64>,
+    /// Running tasks.
+    pub tasks: Option<u64>,
+}
+
+/// Where a mirror group is to go.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Destination {
+    /// Another pipeline takes it over.
+    Pipeline(PipelineId),
+    /// A copy is built on `to`, and then the one on `from` is dropped.
+    Blade { from: String, to: String },
+}
+
 /// A change to a rack. Those that carry a [`SwitchEpoch`] are accepted only from the active switch's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -149,6 +210,30 @@ pub enum Command {
     /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.
     /// A condemned task stays until it has been declared.
     EndTasks { tasks: Vec<(TaskId, i32)> },
+    /// Time has passed. The leader proposes this while the state machine asks for it.
+    Tick,
+    /// Creates a region or a volume.
+    Create(NewRegion),
+    /// Deletes a region, or with `durable` a volume, that no task maps.
+    Delete { name: RegionName, durable: bool },
+    /// Accepts a tainted region's contents as they are, and drops its edges.
+    Untaint(RegionName),
+    /// Empties a region, placing it anew, and drops its edges.
+    Reset(RegionName),
+    /// Installs a specification as one version, or refuses all of it. With `dry_run` it only checks.
+    ApplySpec { spec: Spec, dry_run: bool },
+    /// Sets a tenant's limits. What the tenant holds already stays.
+    SetQuota { tenant: String, quota: Quota },
+    /// The part takes nothing new, and its copies or its role move away.
+    Drain(String),
+    /// The part may be used again. For a part that was removed, it may join again.
+    Undrain(String),
+    /// Forgets a part that is dead or drained, and holds nothing.
+    Remove(String),
+    /// The operator's verdict on the part's life at `epoch`.
+    DeclareDead { part: String, epoch: Epoch },
+    /// Moves a mirror group. The active switch may ask for this too.
+    Move { group: GroupId, to: Destination },
 }
 
 /// What a command yields.

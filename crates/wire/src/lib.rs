@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a thread or a clock.
 
 pub mod blade;
+pub mod class;
 pub mod command;
 pub mod controller;
 pub mod domain;

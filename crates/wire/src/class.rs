@@ -1,0 +1,73 @@
+//! A fate specification with every default filled in. The controller stores this, never the text, so that replicas
+//! agree on its meaning whichever release parsed it.
+
+use crate::command::Mitigation;
+use crate::view::Detect;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Which of its mappings a task depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DependsOn {
+    /// None but its private region.
+    Nothing,
+    /// Those that it has read.
+    Read,
+    /// Those that it has read or written.
+    Touched,
+    /// All of them.
+    Mapped,
+}
+
+/// Which loss ends a task that depends on a region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiesOn {
+    /// The region breaks.
+    LastCopy,
+    /// The region breaks, or any blade with a copy dies.
+    AnyCopy,
+}
+
+/// How a region's extents lie over the rack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// On as few blades as will hold it, so that few deaths reach it.
+    Packed,
+    /// Over every pipeline and its blades, for bandwidth.
+    Spread,
+}
+
+/// How deaths are detected, how far they spread, and what is done about them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Class {
+    /// How the parts under its tasks and regions are watched.
+    pub detect: Detect,
+    /// For a task.
+    pub depends_on: DependsOn,
+    /// For a task.
+    pub dies_on: DiesOn,
+    /// For a region: a failed task that wrote it breaks it.
+    pub taintable: bool,
+    /// For a region: copies of each page.
+    pub replicas: u8,
+    /// For a region.
+    pub placement: Placement,
+    /// For a region: the pace of one rebuild, in bytes a second.
+    pub rebuild_rate: u64,
+    /// For a task.
+    pub mitigation: Mitigation,
+}
+
+/// Every class that tenants may pick from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spec {
+    /// The class of whatever names none.
+    pub default: String,
+    /// No part is watched more strictly than this.
+    pub floor: Detect,
+    /// By name.
+    pub classes: BTreeMap<String, Class>,
+}
