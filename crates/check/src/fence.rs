@@ -1,0 +1,76 @@
+//! What a declaration must put an end to: acknowledgements to its tasks, and answers from its regions.
+
+use crate::record::{Action, Clock, NEVER, Op, Outcome, Record, Span, Task};
+use crate::{Limits, Promise, Tally};
+
+/// When each task was declared dead, if it was.
+pub(crate) fn declarations(record: &Record) -> Vec<Span> {
+    let mut declared = vec![Span::NEVER; record.tasks.len()];
+    for death in &record.deaths {
+        death.tasks.iter().for_each(|task| declared[*task] = death.declared);
+    }
+    declared
+}
+
+/// Whether the task's processor was paused or cut off at some moment of `during`.
+fn deaf(record: &Record, task: &Task, during: Span) -> bool {
+    record.outages.iter().any(|outage| outage.processor == task.processor && outage.during.overlaps(during))
+}
+
+/// Checks that each failed task heard in time, and returns the longest wait of one that could hear.
+pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, tally: &mut Tally) -> u64 {
+    let mut longest = 0;
+    for (task, declared) in record.tasks.iter().zip(declared) {
+        if declared.end == NEVER || task.admitted.end > declared.start || task.crashed.min(task.closed.start) != NEVER {
+            continue;
+        }
+        let wait = task.noticed.saturating_sub(declared.end);
+        let excused = task.noticed != NEVER && deaf(record, task, Span { start: declared.start, end: task.noticed });
+        tally.expect(Promise::PromptNotice, excused || wait <= limits.notice, || {
+            format!("{} was declared dead at {}, and heard at {}", task.name, Clock(declared.end), Clock(task.noticed))
+        });
+        if !excused && task.noticed != NEVER {
+            longest = longest.max(wait);
+        }
+    }
+    longest
+}
+
+/// Checks each answer against the declarations that came before it.
+pub(crate) fn check_answers(record: &Record, declared: &[Span], limits: Limits, tally: &mut Tally) {
+    let mut broke = vec![Vec::new(); record.regions.len()];
+    for death in &record.deaths {
+        death.regions.iter().for_each(|region| broke[*region].push(death.declared));
+    }
+    let deaf: Vec<_> = record.tasks.iter().zip(declared).map(|(task, at)| deaf(record, task, *at)).collect();
+    for op in &record.ops {
+        let declared = declared[op.task].end;
+        if declared != NEVER && op.end > declared {
+            let handed = if deaf[op.task] { op.start } else { op.pending };
+            tally.expect(Promise::PromptNotice, op.outcome != Outcome::Done || handed <= declared, || {
+                format!("{} was acknowledged after the declaration at {}", record.describe(op), Clock(declared))
+            });
+        }
+        tally.expect(Promise::Resumes, op.pending - op.start <= limits.answer, || {
+            format!("{} was still waiting at {}", record.describe(op), Clock(op.pending))
+        });
+        if op.outcome == Outcome::Broken {
+            let known = broke[op.region].iter().any(|at| at.start <= op.end);
+            tally.expect(Promise::ExactDomain, known, || {
+                format!("{} met a region that never broke", record.describe(op))
+            });
+        } else if op.outcome == Outcome::Done && op.action != Action::Flush && is_broken(record, &broke[op.region], op)
+        {
+            tally.expect(Promise::ExactDomain, false, || {
+                format!("{} went through a broken region", record.describe(op))
+            });
+        }
+    }
+}
+
+/// Whether the region was certainly broken for the whole of an operation.
+fn is_broken(record: &Record, broke: &[Span], op: &Op) -> bool {
+    broke[..broke.partition_point(|at| at.end < op.start)].last().is_some_and(|at| {
+        !record.regions[op.region].healed.iter().any(|heal| heal.overlaps(Span { start: at.start, end: op.end }))
+    })
+}

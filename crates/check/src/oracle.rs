@@ -1,0 +1,267 @@
+//! Who must die together, worked out from the clients' record alone.
+//!
+//! An edge is *certain* if it was acknowledged before the declaration, and *possible* if it was begun by then.
+//! A declared domain is exact if it is closed under the certain edges, and if each of its members can be reached
+//! from what died along possible edges, without leaving the domain.
+
+use crate::record::{Action, Clock, Death, NEVER, Nanos, Op, Record, RegionIndex, Span, Task, TaskIndex};
+use crate::{Promise, Tally};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Which regions a task depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DependsOn {
+    /// None.
+    Nothing,
+    /// Those that it has read.
+    Read,
+    /// Those that it has read or written.
+    Touched,
+    /// Those that it maps.
+    Mapped,
+}
+
+/// What a fate class says about domains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Class {
+    /// Its name in the specification.
+    pub name: &'static str,
+    /// For a task.
+    pub depends_on: DependsOn,
+    /// For a task: `dies_on = any_copy`.
+    pub any_copy: bool,
+    /// For a region.
+    pub taintable: bool,
+}
+
+#[allow(missing_docs, reason = "the built-in classes, by their names")]
+impl Class {
+    pub const MIRRORED: Self =
+        Self { name: "mirrored", depends_on: DependsOn::Touched, any_copy: false, taintable: false };
+    pub const PROCESS: Self = Self { name: "process", any_copy: true, ..Self::MIRRORED };
+    pub const TAINTED: Self = Self { name: "tainted", taintable: true, ..Self::PROCESS };
+    pub const COMPLETE: Self = Self { name: "complete", depends_on: DependsOn::Mapped, ..Self::PROCESS };
+    pub const INDEPENDENT: Self = Self { name: "independent", depends_on: DependsOn::Nothing, ..Self::MIRRORED };
+    pub const UNMIRRORED: Self = Self { name: "unmirrored", ..Self::MIRRORED };
+    pub const BUILT_IN: [Self; 6] =
+        [Self::MIRRORED, Self::PROCESS, Self::TAINTED, Self::COMPLETE, Self::INDEPENDENT, Self::UNMIRRORED];
+}
+
+/// How well the record supports a fact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Support {
+    No,
+    Possible,
+    Certain,
+}
+
+impl Support {
+    fn of(certain: bool, possible: bool) -> Self {
+        match (certain, possible) {
+            (true, _) => Self::Certain,
+            (_, true) => Self::Possible,
+            _ => Self::No,
+        }
+    }
+
+    /// For "`event` came before `moment`".
+    fn before(event: Span, moment: Span) -> Self {
+        Self::of(event.end < moment.start, event.start <= moment.end)
+    }
+
+    fn not(self) -> Self {
+        Self::of(self == Self::No, self == Self::Possible)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Member {
+    Task(TaskIndex),
+    Region(RegionIndex),
+}
+
+/// `to` goes down if `from` does, or in any case if there is no `from`.
+struct Implication {
+    from: Option<Member>,
+    to: Member,
+    support: Support,
+    why: &'static str,
+}
+
+/// The record, indexed for the oracle, and what earlier declarations have ended.
+struct Oracle<'a> {
+    record: &'a Record,
+    /// By task, region and whether they write, in order of start.
+    touches: BTreeMap<(TaskIndex, RegionIndex, bool), Vec<&'a Op>>,
+    ended: BTreeMap<Member, Span>,
+}
+
+/// Checks every declaration. `ops` come in order of start.
+pub(crate) fn check(record: &Record, ops: &[&Op], tally: &mut Tally) {
+    let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new() };
+    for op in ops.iter().filter(|op| op.action != Action::Flush) {
+        oracle.touches.entry((op.task, op.region, !matches!(op.action, Action::Read(_)))).or_default().push(op);
+    }
+    for death in &record.deaths {
+        let members = death.tasks.iter().copied().map(Member::Task);
+        let domain: BTreeSet<_> = members.chain(death.regions.iter().copied().map(Member::Region)).collect();
+        let complaint = oracle.compare(death, &domain).err();
+        tally.expect(Promise::ExactDomain, complaint.is_none(), || {
+            format!("at {}, with {:?} dead, {}", Clock(death.declared.end), death.parts, complaint.unwrap_or_default())
+        });
+        oracle.ended.extend(domain.into_iter().map(|member| (member, death.declared)));
+    }
+    for (index, task) in record.tasks.iter().enumerate() {
+        if task.admitted.end != NEVER && task.closed.start == NEVER && task.crashed.min(task.noticed) != NEVER {
+            tally.expect(Promise::ExactDomain, oracle.ended.contains_key(&Member::Task(index)), || {
+                format!("{} crashed or got a notice, and no declaration names it", task.name)
+            });
+        }
+    }
+}
+
+impl Oracle<'_> {
+    fn compare(&self, death: &Death, domain: &BTreeSet<Member>) -> Result<(), String> {
+        let implications = self.implications(death, domain);
+        let missed = implications.iter().find(|it| {
+            it.support == Support::Certain
+                && it.from.is_none_or(|from| domain.contains(&from))
+                && !domain.contains(&it.to)
+        });
+        if let Some(Implication { from, to, why, .. }) = missed {
+            let from = from.map(|from| self.name(from)).unwrap_or_default();
+            return Err(format!("{} was missed: {why} {from}", self.name(*to)));
+        }
+
+        let mut reached = BTreeSet::new();
+        loop {
+            let before = reached.len();
+            for it in implications.iter().filter(|it| domain.contains(&it.to)) {
+                if it.from.is_none_or(|from| reached.contains(&from)) {
+                    reached.insert(it.to);
+                }
+            }
+            if reached.len() == before {
+                break;
+            }
+        }
+        domain
+            .difference(&reached)
+            .next()
+            .map_or(Ok(()), |extra| Err(format!("{} went down for no reason", self.name(*extra))))
+    }
+
+    /// Each line of the domain's definition, applied to each task and region.
+    fn implications(&self, death: &Death, domain: &BTreeSet<Member>) -> Vec<Implication> {
+        let mut found = Vec::new();
+        let mut imply = |from, to, support, why| {
+            if support != Support::No {
+                found.push(Implication { from, to, support, why });
+            }
+        };
+        let now = death.declared;
+        for &region in death.copies.keys() {
+            // A region that is broken already need not be named again.
+            let lost = self.lost(death, region).min(self.sound(region, now).max(Support::Possible));
+            imply(None, Member::Region(region), lost, "it has a page with no copy left");
+        }
+        let present: Vec<_> = (self.record.tasks.iter().enumerate())
+            .map(|(index, task)| (index, task, self.present(index, task, now)))
+            .filter(|(.., present)| *present != Support::No)
+            .collect();
+        for &(index, task, present) in &present {
+            let me = Member::Task(index);
+            let on_dead = death.parts.contains(&task.processor);
+            imply(None, me, present.min(Support::of(on_dead, on_dead)), "its processor died");
+            imply(None, me, Support::of(false, task.crashed <= now.end), "it crashed");
+            for mapping in &task.mappings {
+                let (region, it) = (mapping.region, &self.record.regions[mapping.region]);
+                let mapped = Support::before(mapping.attached, now).min(Support::before(mapping.detached, now).not());
+                let touched = |write| mapped.min(self.touched(index, region, write, mapping.attached.start, now));
+                let depends = present.min(match task.class.depends_on {
+                    _ if task.private == Some(region) => Support::Certain,
+                    DependsOn::Nothing => Support::No,
+                    DependsOn::Read => touched(false),
+                    DependsOn::Touched => touched(false).max(touched(true)),
+                    DependsOn::Mapped => mapped,
+                });
+                imply(Some(Member::Region(region)), me, depends, "it depends on");
+                if task.class.any_copy {
+                    imply(None, me, depends.min(hurt(death, region)), "it depends on a region that lost a copy");
+                }
+                if death.rolled_back.contains(&region) {
+                    imply(None, me, mapped.min(Support::Possible), "it lost unflushed writes");
+                }
+                if it.class.taintable && !it.durable {
+                    // A failed task's private region is freed, so it need not be named.
+                    let kept = Support::of(task.private != Some(region), true);
+                    let taints = touched(true).min(self.sound(region, now)).min(kept);
+                    imply(Some(me), Member::Region(region), taints, "it was written by");
+                }
+            }
+        }
+        for &(index, task, _) in present.iter().filter(|(index, ..)| domain.contains(&Member::Task(*index))) {
+            for &(mate, _, present) in
+                present.iter().filter(|(_, mate, _)| task.group.is_some() && mate.group == task.group)
+            {
+                imply(Some(Member::Task(index)), Member::Task(mate), present, "it is in a group with");
+            }
+        }
+        found
+    }
+
+    fn present(&self, index: TaskIndex, task: &Task, now: Span) -> Support {
+        if self.ended.contains_key(&Member::Task(index)) {
+            return Support::No;
+        }
+        Support::before(task.admitted, now).min(Support::before(task.closed, now).not())
+    }
+
+    /// For "the region is not broken".
+    fn sound(&self, region: RegionIndex, now: Span) -> Support {
+        let Some(&broke) = self.ended.get(&Member::Region(region)) else { return Support::Certain };
+        let healed = self.record.regions[region].healed.iter();
+        let between = |heal: &Span| Support::before(broke, *heal).min(Support::before(*heal, now));
+        healed.map(between).max().unwrap_or(Support::No)
+    }
+
+    fn lost(&self, death: &Death, region: RegionIndex) -> Support {
+        let copies = &death.copies[&region];
+        let gone = copies.whole.iter().any(|extent| extent.iter().all(|blade| death.parts.contains(blade)));
+        match self.record.regions[region].durable {
+            true => Support::No,
+            false if copies.outdated => hurt(death, region).min(Support::Possible),
+            false => Support::of(gone, gone),
+        }
+    }
+
+    /// For "the task has read, or written, the region since `attached` and since its edges were last dropped".
+    fn touched(&self, task: TaskIndex, region: RegionIndex, write: bool, attached: Nanos, now: Span) -> Support {
+        let healed = &self.record.regions[region].healed;
+        let heals = |support| healed.iter().filter(move |heal| Support::before(**heal, now) >= support);
+        let certainly_from = heals(Support::Possible).map(|heal| heal.end).fold(attached, Nanos::max);
+        let possibly_from = heals(Support::Certain).map(|heal| heal.start).fold(attached, Nanos::max);
+
+        let ops = self.touches.get(&(task, region, write)).map_or(&[][..], Vec::as_slice);
+        let ops = &ops[ops.partition_point(|op| op.start < attached)..ops.partition_point(|op| op.start <= now.end)];
+        let fresh = &ops[ops.partition_point(|op| op.start < certainly_from)..];
+        Support::of(
+            fresh.iter().any(|op| op.acknowledged() < now.start),
+            self.record.tasks[task].unrecorded || ops.iter().rev().any(|op| op.end >= possibly_from),
+        )
+    }
+
+    fn name(&self, member: Member) -> String {
+        match member {
+            Member::Task(task) => format!("task {}", self.record.tasks[task].name),
+            Member::Region(region) => format!("region {}", self.record.regions[region].name),
+        }
+    }
+}
+
+fn hurt(death: &Death, region: RegionIndex) -> Support {
+    death.copies.get(&region).map_or(Support::No, |copies| {
+        let hurt = copies.whole.iter().flatten().chain(&copies.building).any(|blade| death.parts.contains(blade));
+        Support::of(hurt && !copies.outdated, hurt || (copies.outdated && !death.parts.is_empty()))
+    })
+}

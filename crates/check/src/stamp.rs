@@ -1,0 +1,51 @@
+//! Page images that say which write made them, so that a torn or foreign page gives itself away.
+
+/// What a read of anything but a whole stamp or a hole is recorded as. No write stores it.
+pub const GARBAGE: u64 = u64::MAX;
+
+const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The words of an image after its first, which is the value itself.
+fn words(place: u64, value: u64) -> impl Iterator<Item = u64> {
+    let first = (value ^ place.wrapping_mul(STRIDE).rotate_left(32)).wrapping_mul(STRIDE);
+    (1_u64..).map(move |index| first.wrapping_add(index.wrapping_mul(STRIDE)))
+}
+
+/// Fills `image` with the stamp of `value`, for the page that `place` names.
+pub fn fill(image: &mut [u8], place: u64, value: u64) {
+    let (chunks, _) = image.as_chunks_mut::<8>();
+    let Some((head, rest)) = chunks.split_first_mut() else { return };
+    *head = value.to_le_bytes();
+    rest.iter_mut().zip(words(place, value)).for_each(|(chunk, word)| *chunk = word.to_le_bytes());
+}
+
+/// The value stamped on `image`: zero for a hole, and [`GARBAGE`] unless every byte is right for `place`.
+pub fn read(image: &[u8], place: u64) -> u64 {
+    let (chunks, _) = image.as_chunks::<8>();
+    let mut found = chunks.iter().map(|chunk| u64::from_le_bytes(*chunk));
+    let value = found.next().unwrap_or(0);
+    let wrong_bits = match value {
+        0 => found.fold(0, |bits, word| bits | word),
+        _ => found.zip(words(place, value)).fold(0, |bits, (word, wanted)| bits | (word ^ wanted)),
+    };
+    if wrong_bits == 0 { value } else { GARBAGE }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_stamp_in_its_own_place_reads_back() {
+        let (mut old, mut new) = ([0; 4096], [0; 4096]);
+        assert_eq!(read(&old, 7), 0);
+        fill(&mut old, 7, 1);
+        fill(&mut new, 7, 2);
+        assert_eq!((read(&old, 7), read(&new, 7)), (1, 2));
+        assert_eq!(read(&old, 8), GARBAGE, "foreign");
+        new[4088..].copy_from_slice(&old[4088..]);
+        assert_eq!(read(&new, 7), GARBAGE, "torn");
+        old[..512].fill(0);
+        assert_eq!(read(&old, 7), GARBAGE, "partly zeroed");
+    }
+}
