@@ -2,6 +2,7 @@
 
 mod cli;
 mod completions;
+mod launch;
 mod part;
 mod units;
 
@@ -28,6 +29,11 @@ macro_rules! commands {
 }
 
 commands! {
+    Up(launch::up::Args) => launch::up::run,
+    Down(launch::down::Args) => launch::down::run,
+    Start(launch::start::Args) => launch::start::run,
+    Restart(launch::restart::Args) => launch::restart::run,
+    Credentials(launch::bundle::Args) => launch::bundle::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use fatewire_config::Folder;
 use rustix::fs::FlockOperation;
 use rustix::io::Errno;
+use rustix::process::{Flock, FlockType, Pid};
 use std::fs::File;
 
 /// Takes the part's lock for the rest of this process's life.
@@ -20,4 +21,15 @@ pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
         Err(Errno::AGAIN | Errno::ACCESS) => bail!("{part} is already running"),
         other => other.with_context(|| format!("cannot lock {path:?}")),
     }
+}
+
+/// The process that runs the part, if any does. The part itself must not ask.
+pub fn holder(folder: &Folder, part: &str) -> anyhow::Result<Option<Pid>> {
+    let path = folder.lock(part);
+    let file = match File::open(&path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        other => other.with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))?,
+    };
+    let lock = rustix::process::fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?;
+    lock.map(|lock| lock.pid.with_context(|| format!("{part} runs in another container; act on it there"))).transpose()
 }

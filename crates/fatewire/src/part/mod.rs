@@ -35,9 +35,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let data_dir = config.data_dir(part);
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&data_dir);
     made.with_context(|| format!("cannot make {data_dir:?}"))?;
-    // A switch has a link for every port and for every lane of every blade.
-    let hard = rustix::process::getrlimit(Resource::Nofile).maximum;
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard })?;
+    raise_descriptor_limit()?;
 
     cli::start_logging();
     tracing::info!(part = part.name, pid = std::process::id(), version = env!("CARGO_PKG_VERSION"), "starting");
@@ -51,6 +49,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             Err(error).context("cannot start afresh")
         }
     }
+}
+
+/// Takes all the descriptors that the hard limit allows. A switch has one for every port and every blade's lane.
+pub fn raise_descriptor_limit() -> std::io::Result<()> {
+    let hard = rustix::process::getrlimit(Resource::Nofile).maximum;
+    Ok(rustix::process::setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard })?)
 }
 
 /// The command line that runs a part.

@@ -1,0 +1,172 @@
+//! The description of a cluster on one host, from counts of parts.
+
+use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
+use anyhow::{Context, bail};
+use clap::value_parser;
+use fatewire_config::{Config, PIPELINES_MAX, Part};
+use fatewire_wire::RackId;
+use fatewire_wire::view::PartKind;
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Range;
+
+/// The host's name in a cluster that has no other.
+pub const HOST: &str = "localhost";
+
+/// The ports that controllers pick from. The kernel's own choices start above them, so no outgoing connection
+/// takes a replica's port while that replica is down.
+const PORTS: Range<u16> = 10_000..32_768;
+const PORT_TRIES_MAX: usize = 1000;
+
+/// The shape that was asked for. What is left out keeps its present value, or in a new folder gets its default.
+#[derive(Debug, Default, clap::Args)]
+#[group(conflicts_with = "topology")]
+#[command(about = None, long_about = None)]
+pub struct Counts {
+    /// Racks [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(COUNT_MAX)))]
+    pub racks: Option<u16>,
+    /// Processor blades in each rack [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(COUNT_MAX)))]
+    pub processors: Option<u16>,
+    /// Memory blades in each rack [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=i64::from(COUNT_MAX)))]
+    pub memory: Option<u16>,
+    /// Storage blades in each rack [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=i64::from(COUNT_MAX)))]
+    pub storage: Option<u16>,
+    /// Controller replicas, which serve all racks [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(CONTROLLERS_MAX)))]
+    pub controllers: Option<u16>,
+    /// What each new memory or storage blade can hold; blades are sparse [default: 1TiB]
+    #[arg(long, value_name = "SIZE", value_parser = super::blade_size)]
+    pub blade_size: Option<u64>,
+    /// Pipelines in each switch [default: one for each core, at most 32]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(PIPELINES_MAX)))]
+    pub pipelines: Option<u16>,
+}
+
+impl Counts {
+    /// Adds the parts that `config` lacks. With `only`, the counts apply to that rack alone.
+    pub fn grow(&self, config: &mut Config, only: Option<RackId>) -> anyhow::Result<()> {
+        let before = config.parts.len();
+        if before == 0 {
+            config.pipelines = self.pipelines.unwrap_or(config.pipelines);
+            let replica = |number| Part::new(PartKind::Controller, RackId(0), number, HOST);
+            config.parts.extend((0..self.controllers.unwrap_or(3).into()).map(replica));
+        }
+        let controllers = config.of_kind(PartKind::Controller).count();
+        if self.controllers.is_some_and(|wanted| usize::from(wanted) != controllers) {
+            bail!("this cluster has {controllers} controllers, which cannot change; use a new folder with --dir");
+        }
+        if self.pipelines.is_some_and(|wanted| wanted != config.pipelines) {
+            bail!("this cluster has {} pipelines, which cannot change; use a new folder with --dir", config.pipelines);
+        }
+
+        let old = config.racks();
+        let wanted = self.racks.map_or(old.len().max(1), usize::from);
+        if wanted < old.len() {
+            bail!("this cluster has {} racks, and `up` removes none; leave out --racks, or use a new folder", old.len());
+        }
+        let new: Vec<_> = (0..).map(RackId).filter(|rack| !old.contains(rack)).take(wanted - old.len()).collect();
+        if let Some(rack) = only.filter(|rack| !old.contains(rack) && !new.contains(rack)) {
+            bail!("there is no rack {rack}; racks count from 0, and --racks adds more");
+        }
+        let kinds = [
+            (PartKind::Switch, None, 2, ""),
+            (PartKind::Memory, self.memory, 4, "--memory"),
+            (PartKind::Storage, self.storage, 3, "--storage"),
+            (PartKind::Processor, self.processors, 4, "--processors"),
+        ];
+        for &rack in old.iter().chain(&new) {
+            for (kind, asked, default, flag) in kinds {
+                let count = |rack| config.of_kind(kind).filter(|part| part.rack == rack).count();
+                let have = count(rack);
+                // A new rack is built like the first.
+                let usual = if old.contains(&rack) { have } else { old.first().copied().map_or(default, count) };
+                let wanted = asked.filter(|_| only.is_none_or(|only| only == rack)).map_or(usual, usize::from);
+                if wanted < have {
+                    bail!("rack {rack} already has {flag} {have}, and `up` removes no part; see `fatewire remove`");
+                }
+                self.add(config, kind, rack, wanted - have);
+            }
+        }
+
+        let other_size = |part: &Part| holds_pages(part.kind) && Some(part.capacity) != self.blade_size;
+        let blades = || config.parts.iter().filter(|part| holds_pages(part.kind));
+        if self.blade_size.is_some() && blades().next().is_some() && blades().all(other_size) {
+            bail!("--blade-size applies to new blades, and this adds none; raise --memory or --storage as well");
+        }
+        Ok(())
+    }
+
+    fn add(&self, config: &mut Config, kind: PartKind, rack: RackId, count: usize) {
+        let usual = config.of_kind(kind).next().map_or(BLADE_BYTES, |first| first.capacity);
+        let capacity = if holds_pages(kind) { self.blade_size.unwrap_or(usual) } else { 0 };
+        let unused = |part: &Part| config.part(&part.name).is_err();
+        let parts = (0..).map(|number| Part { capacity, ..Part::new(kind, rack, number, HOST) });
+        let parts: Vec<_> = parts.filter(unused).take(count).collect();
+        config.parts.extend(parts);
+    }
+}
+
+/// Gives each controller replica free ports, keeping those it has if they still are. No part may be running.
+pub fn place_controllers(config: &mut Config) -> anyhow::Result<()> {
+    let mut chosen = BTreeSet::new();
+    let mut choose = |old: Option<SocketAddr>| {
+        let random = std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))));
+        let mut tries = old.filter(|old| old.port() != 0).into_iter().chain(random.take(PORT_TRIES_MAX));
+        let free = tries.find(|&address| TcpListener::bind(address).is_ok() && chosen.insert(address));
+        free.context("found no free loopback port; check that the loopback interface is up")
+    };
+    for part in config.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
+        part.bind = choose(Some(part.bind))?;
+        part.http = Some(choose(part.http)?);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn grown(steps: &[(Counts, Option<RackId>)]) -> anyhow::Result<Config> {
+        let mut config = Config::new(Default::default(), HOST);
+        steps.iter().try_for_each(|(counts, only)| counts.grow(&mut config, *only)).map(|()| config)
+    }
+
+    fn memory(config: &Config) -> Vec<(&str, u64)> {
+        config.of_kind(PartKind::Memory).map(|part| (part.name.as_str(), part.capacity >> 30)).collect()
+    }
+
+    #[test]
+    fn a_new_rack_is_built_like_the_first_and_one_rack_can_grow_alone() {
+        let config = grown(&[
+            (Counts { memory: Some(1), blade_size: Some(2 << 30), ..Counts::default() }, None),
+            (Counts { racks: Some(2), ..Counts::default() }, None),
+            (Counts { memory: Some(2), blade_size: Some(5 << 30), ..Counts::default() }, Some(RackId(1))),
+        ]);
+        assert_eq!(memory(&config.unwrap()), [("r0-mem0", 2), ("r1-mem0", 2), ("r1-mem1", 5)]);
+    }
+
+    #[test]
+    fn the_same_counts_again_change_nothing() {
+        let counts = || (Counts { racks: Some(2), blade_size: Some(1 << 30), ..Counts::default() }, None);
+        assert_eq!(grown(&[counts(), counts()]).unwrap(), grown(&[counts()]).unwrap());
+    }
+
+    #[test]
+    fn what_cannot_change_is_refused() {
+        let first = || (Counts { racks: Some(2), pipelines: Some(2), ..Counts::default() }, None);
+        for (counts, says) in [
+            (Counts { memory: Some(3), ..Counts::default() }, "removes no part"),
+            (Counts { racks: Some(1), ..Counts::default() }, "removes none"),
+            (Counts { controllers: Some(5), ..Counts::default() }, "3 controllers"),
+            (Counts { pipelines: Some(3), ..Counts::default() }, "2 pipelines"),
+            (Counts { blade_size: Some(1 << 30), ..Counts::default() }, "adds none"),
+        ] {
+            let error = grown(&[first(), (counts, None)]).unwrap_err().to_string();
+            assert!(error.contains(says), "{error}");
+        }
+    }
+}

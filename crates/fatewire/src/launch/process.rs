@@ -1,0 +1,119 @@
+//! The processes of parts: starting, finding and stopping them.
+
+use crate::part::{self, lock};
+use anyhow::{Context, bail};
+use fatewire_config::{Config, Folder, Part};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+use rustix::process::{PidfdFlags, Signal};
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+
+/// How long a part has between SIGTERM and SIGKILL. A processor blade spends it on its tasks' own grace.
+const TERM_GRACE: Duration = Duration::from_secs(15);
+/// How long the kernel may take to end a killed process, which may have many gigabytes to free.
+const KILL_WAIT: Duration = Duration::from_secs(120);
+/// A log that has grown past this is set aside when its part starts, in place of the one set aside before.
+const LOG_BYTES_MAX: u64 = 16 << 20;
+
+/// Starts a part, and returns once it holds its lock or has exited.
+///
+/// Its own process group keeps the terminal's signals from it. It stays in the caller's session, because the kernel
+/// schedules sessions as groups, and threads that share a lane's core yield to each other only within one.
+pub fn spawn_all<'a>(config: &Config, parts: &[&'a Part]) -> anyhow::Result<Vec<(&'a Part, Child)>> {
+    fatewire_sys::inherit::withhold_descriptors()?;
+    let program = std::env::current_exe()?;
+    let mut children = Vec::new();
+    for &part in parts {
+        let log = open_log(&config.folder, &part.name)?;
+        let mut command = part::command(&program, config, &part.name);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/").process_group(0);
+        let child = command.spawn().with_context(|| format!("cannot start {}; see `fatewire doctor`", part.name))?;
+        children.push((part, child));
+    }
+    for (part, child) in &mut children {
+        while lock::holder(&config.folder, &part.name)?.is_none() && child.try_wait()?.is_none() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    Ok(children)
+}
+
+fn open_log(folder: &Folder, part: &str) -> anyhow::Result<File> {
+    let path = folder.log(part);
+    if path.metadata().is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
+        std::fs::rename(&path, path.with_extension("log.old"))?;
+    }
+    File::options().append(true).create(true).open(&path).with_context(|| format!("cannot open {path:?}"))
+}
+
+/// Why a part's process ended, as far as its log tells.
+pub fn last_words(folder: &Folder, part: &str) -> String {
+    let path = folder.log(part);
+    let tail = || -> std::io::Result<Vec<u8>> {
+        let (mut file, mut tail) = (File::open(&path)?, Vec::new());
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(4096)))?;
+        file.read_to_end(&mut tail).map(|_| tail)
+    };
+    let tail = tail().unwrap_or_default();
+    let tail = String::from_utf8_lossy(&tail);
+    let error = tail.lines().last().and_then(|line| line.strip_prefix("fatewire: "));
+    error.map_or_else(|| format!("see {path:?}"), str::to_owned)
+}
+
+/// A running part. Signals go through a pidfd, so they never reach a process that took over its pid.
+struct Running<'a> {
+    name: &'a str,
+    pidfd: OwnedFd,
+}
+
+impl<'a> Running<'a> {
+    fn find(folder: &Folder, name: &'a str) -> anyhow::Result<Option<Self>> {
+        let Some(pid) = lock::holder(folder, name)? else { return Ok(None) };
+        let pidfd = match rustix::process::pidfd_open(pid, PidfdFlags::empty()) {
+            Err(Errno::SRCH) => return Ok(None),
+            other => other?,
+        };
+        // The pid may have changed hands between the two calls. It has not if it still holds the lock.
+        Ok((lock::holder(folder, name)? == Some(pid)).then_some(Self { name, pidfd }))
+    }
+
+    fn signal(&self, signal: Signal) -> anyhow::Result<()> {
+        match rustix::process::pidfd_send_signal(&self.pidfd, signal) {
+            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot signal {}", self.name)),
+        }
+    }
+
+    fn ends_by(&self, deadline: Instant) -> bool {
+        let poll = || {
+            let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+            rustix::event::poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], left.as_ref())
+        };
+        rustix::io::retry_on_intr(poll) == Ok(1)
+    }
+}
+
+/// Stops those of the parts that run, all at once, and returns their names when they have gone.
+pub fn stop_all<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Vec<&'a str>> {
+    part::raise_descriptor_limit()?;
+    let found = names.into_iter().filter_map(|name| Running::find(folder, name).transpose());
+    let mut running = found.collect::<anyhow::Result<Vec<_>>>()?;
+    let stopped = running.iter().map(|part| part.name).collect();
+    for (signal, wait) in [(Signal::TERM, TERM_GRACE), (Signal::KILL, KILL_WAIT)] {
+        for part in &running {
+            part.signal(signal)?;
+            part.signal(Signal::CONT)?;
+        }
+        let deadline = Instant::now() + wait;
+        running.retain(|part| !part.ends_by(deadline));
+    }
+    match running.first() {
+        Some(part) => bail!("{} outlived SIGKILL; it may be stuck on its disk", part.name),
+        None => Ok(stopped),
+    }
+}

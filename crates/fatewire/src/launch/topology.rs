@@ -1,0 +1,292 @@
+//! The description of a cluster that spans hosts, from a topology file.
+
+use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
+use anyhow::{Context, anyhow, bail, ensure};
+use fatewire_config::{Config, Folder, Part, check_name};
+use fatewire_wire::view::{PartKind, TableSizes};
+use fatewire_wire::{RackId, Timing};
+use serde::{Deserialize, Deserializer};
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const PORTS: RangeInclusive<u16> = 7400..=7999;
+const ROUND_TRIP: Duration = Duration::from_millis(2);
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+/// Every host must use the same number, so it cannot follow from any one host's cores.
+const PIPELINES: u16 = 8;
+
+/// A topology file.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    #[serde(default, deserialize_with = "round_trip")]
+    round_trip: Option<Duration>,
+    pipelines: Option<u16>,
+    #[serde(default, deserialize_with = "ports")]
+    ports: Option<RangeInclusive<u16>>,
+    #[serde(default, deserialize_with = "blade_size")]
+    blade_size: Option<u64>,
+    web_bind: Option<IpAddr>,
+    tables: Option<TableSizes>,
+    hosts: BTreeMap<String, Host>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Host {
+    /// A host name or an IP address. Without one, the host's own name is looked up.
+    address: Option<String>,
+    bind: Option<IpAddr>,
+    #[serde(default, deserialize_with = "ports")]
+    ports: Option<RangeInclusive<u16>>,
+    #[serde(default, deserialize_with = "blade_size")]
+    blade_size: Option<u64>,
+    data_dir: Option<PathBuf>,
+    #[serde(default)]
+    controllers: Vec<String>,
+    #[serde(default)]
+    racks: BTreeMap<u16, Share>,
+}
+
+/// What one host has of one rack.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Share {
+    switches: u16,
+    processors: u16,
+    memory: u16,
+    storage: u16,
+}
+
+fn parsed<'de, D: Deserializer<'de>, T>(from: D, parse: fn(&str) -> Result<T, String>) -> Result<Option<T>, D::Error> {
+    parse(&String::deserialize(from)?).map(Some).map_err(serde::de::Error::custom)
+}
+
+fn blade_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    parsed(from, super::blade_size)
+}
+
+fn round_trip<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+    parsed(from, |text| match crate::units::time(text)? {
+        time if time > ROUND_TRIP_MAX => Err(format!("a round trip is at most {ROUND_TRIP_MAX:?}")),
+        time => Ok(time),
+    })
+}
+
+fn ports<'de, D: Deserializer<'de>>(from: D) -> Result<Option<RangeInclusive<u16>>, D::Error> {
+    parsed(from, |text| {
+        let range = text.split_once('-').and_then(|(low, high)| Some(low.parse().ok()?..=high.parse().ok()?));
+        let range = range.filter(|range| !range.is_empty() && *range.start() > 0);
+        range.ok_or_else(|| "write a range of ports such as \"7400-7999\"".to_owned())
+    })
+}
+
+impl Topology {
+    /// Reads a topology file, and checks all that needs no name to be looked up.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        Self::parse(&text).with_context(|| path.display().to_string())
+    }
+
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        let topology: Self = toml::from_str(text).map_err(|error| {
+            let before = error.span().map_or(0, |span| span.start);
+            let line = 1 + text.bytes().take(before).filter(|&byte| byte == b'\n').count();
+            anyhow!("line {line}: {}", error.message().trim_end())
+        })?;
+        let config = topology.unplaced(Folder::default(), "")?;
+        config.check().map_err(|flaw| anyhow!(flaw))?;
+        let controllers = config.of_kind(PartKind::Controller).count();
+        ensure!(controllers <= CONTROLLERS_MAX.into(), "a cluster has at most {CONTROLLERS_MAX} controllers");
+        ensure!(!config.racks().is_empty(), "no host has a share of a rack; add `racks.0 = {{ switches = 1, … }}`");
+        for rack in config.racks() {
+            let switches = config.of_kind(PartKind::Switch).filter(|part| part.rack == rack).count();
+            ensure!((1..=2).contains(&switches), "rack {rack} has {switches} switches; give it two, or one");
+        }
+        Ok(topology)
+    }
+
+    /// The hosts' names.
+    pub fn hosts(&self) -> impl Iterator<Item = &str> {
+        self.hosts.keys().map(String::as_str)
+    }
+
+    /// The cluster with its parts' names and ports, and no addresses yet.
+    pub fn unplaced(&self, folder: Folder, this_host: &str) -> anyhow::Result<Config> {
+        let mut config = Config::new(folder, this_host);
+        config.pipelines = self.pipelines.unwrap_or(PIPELINES);
+        config.timing = Timing { round_trip: self.round_trip.unwrap_or(ROUND_TRIP) };
+        config.tables = self.tables.unwrap_or_default();
+        for (name, host) in &self.hosts {
+            config.parts.extend(self.parts_of(name, host).with_context(|| format!("host {name:?}"))?);
+        }
+        Ok(config)
+    }
+
+    fn ports_of(&self, host: &Host) -> RangeInclusive<u16> {
+        host.ports.clone().or(self.ports.clone()).unwrap_or(PORTS)
+    }
+
+    /// Controllers take the first ports of the range, two each, so that every host can tell where they listen.
+    fn parts_of(&self, name: &str, host: &Host) -> anyhow::Result<Vec<Part>> {
+        check_name(name).map_err(|flaw| anyhow!(flaw))?;
+        ensure!(host.data_dir.as_deref().is_none_or(Path::is_absolute), "data_dir must be an absolute path");
+        let mut ports = self.ports_of(host);
+        let mut next = |ip: IpAddr| {
+            ports.next().map(|port| SocketAddr::new(ip, port)).context("it has more parts than ports; widen `ports`")
+        };
+        let unknown = Ipv4Addr::UNSPECIFIED.into();
+        let mut parts = Vec::new();
+        for replica in &host.controllers {
+            let (bind, http) = (next(unknown)?, next(self.web_bind.unwrap_or(Ipv4Addr::LOCALHOST.into()))?);
+            let usual = Part::new(PartKind::Controller, RackId(0), 0, name);
+            parts.push(Part { name: replica.clone(), bind, http: Some(http), ..usual });
+        }
+        for (&rack, share) in &host.racks {
+            for (kind, count) in [
+                (PartKind::Switch, share.switches),
+                (PartKind::Memory, share.memory),
+                (PartKind::Storage, share.storage),
+                (PartKind::Processor, share.processors),
+            ] {
+                ensure!(count <= COUNT_MAX, "a host has at most {COUNT_MAX} parts of one kind in a rack");
+                let size = host.blade_size.or(self.blade_size).unwrap_or(BLADE_BYTES);
+                for number in 0..count.into() {
+                    let usual = Part::new(kind, RackId(rack), number, name);
+                    let (name, capacity) = (format!("{name}-{}", usual.name), if holds_pages(kind) { size } else { 0 });
+                    parts.push(Part { name, capacity, bind: next(unknown)?, ..usual });
+                }
+            }
+        }
+        for part in &mut parts {
+            part.advertise = unknown;
+            part.data_dir = host.data_dir.as_ref().map(|dir| dir.join(&part.name));
+        }
+        Ok(parts)
+    }
+
+    /// The cluster as `this_host` sees it. Only its own address and the controllers' are looked up.
+    pub fn config(&self, folder: Folder, this_host: &str, old: Option<&Config>) -> anyhow::Result<Config> {
+        let Some(here) = self.hosts.get(this_host) else {
+            bail!("the topology has no host {this_host:?}; its first is {:?}", self.hosts().next().unwrap_or_default());
+        };
+        let mut config = self.unplaced(folder, this_host)?;
+        for (name, host) in self.hosts.iter().filter(|(name, host)| *name == this_host || !host.controllers.is_empty()) {
+            let address = resolve(host.address.as_ref().unwrap_or(name)).with_context(|| format!("host {name:?}"))?;
+            for part in config.parts.iter_mut().filter(|part| part.host == *name) {
+                part.advertise = address;
+                part.bind.set_ip(host.bind.unwrap_or(address));
+            }
+        }
+        // Many systems map their own name to a loopback address, which other hosts would then dial.
+        if let Some(part) = config.local().find(|part| part.advertise.is_loopback())
+            && config.controllers().iter().any(|replica| !replica.address.ip().is_loopback())
+        {
+            bail!("host {this_host} is {} here, which no other host can reach; set its `address`", part.advertise);
+        }
+        if let Some(old) = old {
+            check_change(old, &config)?;
+            keep_ports(old, &mut config, self.ports_of(here));
+        }
+        Ok(config)
+    }
+}
+
+/// The host's address, IPv4 if it has one.
+fn resolve(name: &str) -> anyhow::Result<IpAddr> {
+    let found = (name, 0).to_socket_addrs().with_context(|| format!("cannot look up {name:?}; set its `address`"))?;
+    let address = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).filter(|ip| !ip.is_unspecified());
+    address.with_context(|| format!("{name:?} is not an address that others can dial; set its `address`"))
+}
+
+/// Refuses a topology that the folder's stored state would not fit.
+fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
+    let replicas = |config: &Config| {
+        let mut names: Vec<_> = config.controllers().into_iter().map(|replica| replica.name).collect();
+        names.sort();
+        names.join(", ")
+    };
+    ensure!(old.host == new.host, "this folder belongs to host {}; use another with --dir", old.host);
+    ensure!(old.pipelines == new.pipelines, "this cluster has {} pipelines, which cannot change", old.pipelines);
+    ensure!(old.tables == new.tables, "a cluster's table sizes cannot change");
+    ensure!(replicas(old) == replicas(new), "this cluster's controllers are {}, which cannot change", replicas(old));
+    for part in old.local() {
+        if new.part(&part.name).is_ok_and(|now| new.data_dir(now) != old.data_dir(part)) && new.data_dir(new.part(&part.name)?).read_dir().is_err() {
+            bail!("{} keeps its data in {:?}; move that folder before changing data_dir", part.name, old.data_dir(part));
+        }
+    }
+    Ok(())
+}
+
+/// Lets each local part keep its port, since it may be running, and gives new parts the ports that are left.
+fn keep_ports(old: &Config, new: &mut Config, range: RangeInclusive<u16>) {
+    let movable = |part: &Part| part.host == old.host && part.kind != PartKind::Controller;
+    let fixed = new.local().filter(|part| !movable(part)).flat_map(|part| part.http.into_iter().chain([part.bind]));
+    let mut free: std::collections::BTreeSet<_> = range.collect();
+    fixed.for_each(|address| _ = free.remove(&address.port()));
+    let mut homeless = Vec::new();
+    for part in new.parts.iter_mut().filter(|part| movable(part)) {
+        match old.part(&part.name).ok().and_then(|was| free.take(&was.bind.port())) {
+            Some(port) => part.bind.set_port(port),
+            None => homeless.push(part),
+        }
+    }
+    homeless.into_iter().zip(free).for_each(|(part, port)| part.bind.set_port(port));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMALL: &str = "[hosts.a]
+        address = '127.0.0.1'
+        controllers = ['ctl0']
+        racks.0 = { switches = 1, memory = 1, processors = 1 }";
+
+    fn config(text: &str, old: Option<&Config>) -> anyhow::Result<Config> {
+        Topology::parse(text)?.config(Folder::default(), "a", old)
+    }
+
+    #[test]
+    fn the_sample_is_a_rack_on_three_hosts() {
+        let sample = Topology::parse(include_str!("../../../../packaging/topology.toml")).unwrap();
+        let config = sample.config(Folder::default(), "b", None).unwrap();
+        let replicas: Vec<_> = config.controllers().iter().map(|replica| replica.address.to_string()).collect();
+        assert_eq!(replicas, ["192.0.2.1:7400", "192.0.2.2:7400", "192.0.2.3:7400"]);
+        assert_eq!(config.part("b-r0-switch0").unwrap().bind.to_string(), "192.0.2.2:7402");
+    }
+
+    #[test]
+    fn a_new_blade_leaves_other_parts_their_ports() {
+        let old = config(SMALL, None).unwrap();
+        let new = config(&SMALL.replace("memory = 1", "memory = 2"), Some(&old)).unwrap();
+        assert!(old.parts.iter().all(|part| new.parts.contains(part)));
+        assert_eq!(new.part("a-r0-mem1").unwrap().bind.port(), 7405);
+    }
+
+    #[test]
+    fn each_mistake_is_named() {
+        let old = config(SMALL, None).unwrap();
+        for (text, says) in [
+            (SMALL.replace("memory", "memroy"), "line 4: unknown field `memroy`"),
+            (SMALL.replace("switches = 1", "switches = 3"), "rack 0 has 3 switches"),
+            (SMALL.replace("['ctl0']", "[]"), "at least one controller"),
+            (SMALL.replace("ctl0", "../ctl"), "is not a name"),
+            (SMALL.replace("ctl0", "ctl1"), "controllers are ctl0"),
+            (SMALL.replace("hosts.a", "hosts.b"), "no host \"a\""),
+            (SMALL.replace("127.0.0.1", "0.0.0.0"), "not an address that others can dial"),
+            (format!("ports = '7400-7402'\n{SMALL}"), "more parts than ports"),
+            (format!("ports = '9-1'\n{SMALL}"), "line 1: write a range"),
+            (format!("round_trip = 'soon'\n{SMALL}"), "line 1: write a time"),
+            (format!("pipelines = 2\n{SMALL}"), "8 pipelines"),
+            (format!("{SMALL}\ndata_dir = '/nonexistent'"), "move that folder"),
+            (format!("{SMALL}\n[hosts.b]\naddress = '192.0.2.1'\ncontrollers = ['c']"), "no other host can reach"),
+        ] {
+            let error = format!("{:#}", config(&text, Some(&old)).unwrap_err());
+            assert!(error.contains(says), "{error}");
+        }
+    }
+}
