@@ -1,5 +1,6 @@
 //! Kernel interfaces behind safe types. This is the one host-side crate that may use `unsafe`.
 #![allow(unsafe_code)]
 
-pub mod shared;
 pub mod inherit;
+pub mod priority;
+pub mod shared;

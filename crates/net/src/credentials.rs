@@ -1,0 +1,217 @@
+//! Keys, and who holds which.
+//!
+//! Every key is derived from one secret, the [`Authority`], which only the cluster's hosts hold. So a part can check
+//! any caller without a table, and the holder of a derived key can be nobody but itself.
+
+use fatewire_wire::{Identity, PortId, RackId, TaskId, decode, encode};
+use ring::hmac;
+use ring::signature::{Ed25519KeyPair, KeyPair};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+/// Why credentials cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    /// The file cannot be read or written.
+    #[error("cannot use the credentials in {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The file holds something else.
+    #[error("{} does not hold credentials of this kind and version; make them again", .0.display())]
+    Format(PathBuf),
+}
+
+/// Bytes that never reach a log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Key(pub [u8; 32]);
+
+impl Key {
+    pub fn random() -> Self {
+        Self(ring::rand::generate(&ring::rand::SystemRandom::new()).expect("the kernel has randomness").expose())
+    }
+
+    /// A key that proves knowledge of this one, and is good for `purpose` alone.
+    pub fn derive(&self, purpose: &Purpose<'_>) -> Self {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), &encode(purpose));
+        Self(tag.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// Whether `proof` is [`Key::derive`]'s result, compared in constant time.
+    pub fn derives(&self, purpose: &Purpose<'_>, proof: &Self) -> bool {
+        hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), &encode(purpose), &proof.0).is_ok()
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Key(..)")
+    }
+}
+
+/// Everything that is ever derived from a key. One enum keeps any two uses apart.
+#[derive(Serialize)]
+pub(crate) enum Purpose<'a> {
+    Tls,
+    Holder(&'a Identity),
+    Task(RackId, TaskId),
+    Token,
+    Listener(&'a [u8]),
+    Dialler(&'a [u8]),
+}
+
+/// The public half of the TLS key that the cluster's parts answer with.
+pub(crate) type PublicKey = [u8; 32];
+
+/// A cluster's secret, which is a host's bundle. Whoever holds it can make any credentials.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Authority {
+    secret: Key,
+    public: PublicKey,
+}
+
+impl Authority {
+    const LABEL: &str = "fatewire-authority-1";
+
+    /// The secret of a new cluster.
+    pub fn generate() -> Self {
+        let secret = Key::random();
+        let pair = Ed25519KeyPair::from_seed_unchecked(&secret.derive(&Purpose::Tls).0).expect("any seed will do");
+        Self { secret, public: pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes") }
+    }
+
+    /// Writes it to a file that only its owner can read, in one step.
+    pub fn save(&self, path: &Path) -> Result<(), CredentialsError> {
+        save(path, Self::LABEL, self)
+    }
+
+    /// Reads what [`Authority::save`] wrote.
+    pub fn load(path: &Path) -> Result<Self, CredentialsError> {
+        load(path, Self::LABEL)
+    }
+
+    /// A part's credentials. Only these can accept links.
+    pub fn part(&self, name: &str) -> Credentials {
+        Credentials { authority: Some(self.clone()), ..self.grant(Identity::Part(name.into())) }
+    }
+
+    /// The operator's credentials.
+    pub fn operator(&self) -> Credentials {
+        self.grant(Identity::Operator)
+    }
+
+    /// A tenant's credentials.
+    pub fn tenant(&self, name: &str) -> Credentials {
+        self.grant(Identity::Tenant(name.into()))
+    }
+
+    /// A ticket for the ports of one task.
+    pub fn ticket(&self, rack: RackId, task: TaskId) -> Ticket {
+        Ticket { rack, task, key: self.secret.derive(&Purpose::Task(rack, task)), public: self.public }
+    }
+
+    /// Whose [`Credentials::token`] this is, if it is genuine.
+    pub fn check_token(&self, token: &str) -> Option<Identity> {
+        let (identity, proof) = decode(&hex::decode(token).ok()?).ok()?;
+        self.key_of(&identity).derives(&Purpose::Token, &proof).then_some(identity)
+    }
+
+    pub(crate) fn key_of(&self, identity: &Identity) -> Key {
+        match identity {
+            Identity::Port(rack, port) => self.ticket(*rack, port.task).port(port.index).key,
+            _ => self.secret.derive(&Purpose::Holder(identity)),
+        }
+    }
+
+    pub(crate) fn tls_seed(&self) -> Key {
+        self.secret.derive(&Purpose::Tls)
+    }
+
+    fn grant(&self, identity: Identity) -> Credentials {
+        Credentials { key: self.key_of(&identity), identity, public: self.public, authority: None }
+    }
+}
+
+/// The means to prove one identity, and to recognise the cluster's parts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credentials {
+    identity: Identity,
+    pub(crate) key: Key,
+    pub(crate) public: PublicKey,
+    authority: Option<Authority>,
+}
+
+impl Credentials {
+    const LABEL: &str = "fatewire-credentials-1";
+
+    /// Whom they prove.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The cluster's secret, if these are a part's.
+    pub fn authority(&self) -> Option<&Authority> {
+        self.authority.as_ref()
+    }
+
+    /// A bearer token, for a Unix socket or a browser. It opens no link.
+    pub fn token(&self) -> String {
+        hex::encode(encode(&(&self.identity, self.key.derive(&Purpose::Token))))
+    }
+
+    /// Writes them to a file that only its owner can read, in one step.
+    pub fn save(&self, path: &Path) -> Result<(), CredentialsError> {
+        save(path, Self::LABEL, self)
+    }
+
+    /// Reads what [`Credentials::save`] wrote.
+    pub fn load(path: &Path) -> Result<Self, CredentialsError> {
+        load(path, Self::LABEL)
+    }
+}
+
+/// What a processor blade gives a task, so that its ports can reach the switch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ticket {
+    rack: RackId,
+    task: TaskId,
+    key: Key,
+    public: PublicKey,
+}
+
+impl Ticket {
+    /// The ticket as it travels to its task.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// Reads [`Ticket::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, fatewire_wire::Malformed> {
+        decode(bytes)
+    }
+
+    /// The credentials of one of the task's ports.
+    pub fn port(&self, index: u16) -> Credentials {
+        let identity = Identity::Port(self.rack, PortId { task: self.task, index });
+        let key = self.key.derive(&Purpose::Holder(&identity));
+        Credentials { identity, key, public: self.public, authority: None }
+    }
+}
+
+fn save(path: &Path, label: &str, value: &impl Serialize) -> Result<(), CredentialsError> {
+    let write = || {
+        // A temporary file is born with mode 0600, so the secret is never exposed.
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        writeln!(file, "{label} {}", hex::encode(encode(value)))?;
+        file.as_file().sync_all()?;
+        Ok(file.persist(path).map(drop)?)
+    };
+    write().map_err(|error| CredentialsError::File(path.into(), error))
+}
+
+fn load<T: DeserializeOwned>(path: &Path, label: &str) -> Result<T, CredentialsError> {
+    let text = fs::read(path).map_err(|error| CredentialsError::File(path.into(), error))?;
+    let parse = || decode(&hex::decode(text.strip_prefix(label.as_bytes())?.trim_ascii()).ok()?).ok();
+    parse().ok_or_else(|| CredentialsError::Format(path.into()))
+}

@@ -1,0 +1,234 @@
+//! The thread that accepts connections and checks who they are from, so that no lane ever waits for a stranger.
+
+use crate::credentials::Credentials;
+use crate::error::LinkError;
+use crate::handshake::{self, Challenged, Host};
+use crate::link::{Deadlines, Table};
+use crate::mail::Mailbox;
+use crate::queue::next_frame;
+use crate::stream::Stream;
+use crate::{now, tls};
+use fatewire_sys::priority::{self, Priority};
+use fatewire_wire::{Identity, Lane, LinkId, Time};
+use rustix::event::epoll::{self, EventData, EventFlags};
+use socket2::{Domain, Socket, Type};
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+/// Handshakes under way. One more pushes out the oldest, so that silent connections cannot lock anyone out.
+const VISITORS_MAX: usize = 4096;
+
+/// Connections accepted in one turn, so that handshakes under way finish during a storm.
+const ACCEPTS_PER_TURN: usize = 64;
+
+/// How long to leave connections waiting when the process has no descriptor for them.
+const EXHAUSTED_PAUSE: Duration = Duration::from_millis(10);
+
+/// Strangers decide how often handshakes fail, so they get one log line in this long.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+const LISTENER: u64 = u64::MAX;
+const STOP: u64 = u64::MAX - 1;
+
+/// A bound address that nobody answers yet.
+#[derive(Debug)]
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+}
+
+impl Listener {
+    /// Listens at `address`. Port 0 picks a free one.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_reuse_address(true)?;
+        // Accepted sockets inherit this.
+        socket.set_tcp_nodelay(true)?;
+        socket.bind(&address.into())?;
+        // A failover redials every port at once. The kernel trims this to its own maximum.
+        socket.listen(i32::MAX)?;
+        let socket = TcpListener::from(socket);
+        Ok(Self { address: socket.local_addr()?, socket })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+/// The running thread. Dropping this ends it and closes the listener.
+pub(crate) struct Door {
+    stop: Mailbox<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Door {
+    /// Starts to answer, and gives `admit` each link whose peer has proved itself.
+    pub fn open(
+        listener: Listener,
+        credentials: &Credentials,
+        pipelines: u16,
+        admit: impl FnMut(Lane, Identity, Stream) + Send + 'static,
+    ) -> io::Result<Self> {
+        let (Identity::Part(name), Some(authority)) = (credentials.identity(), credentials.authority()) else {
+            return Err(io::Error::other("only a part's credentials can accept links"));
+        };
+        let (stop, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
+        epoll::add(&poller, &listener.socket, EventData::new_u64(LISTENER), EventFlags::IN)?;
+        epoll::add(&poller, stop.bell(), EventData::new_u64(STOP), EventFlags::IN)?;
+        let keeper = Keeper {
+            listener,
+            poller,
+            host: Host { authority: authority.clone(), name: name.clone(), pipelines },
+            tls: tls::server(authority),
+            visitors: Table::new(),
+            deadlines: Deadlines::default(),
+            next_warning: Time::default(),
+        };
+        let thread = thread::Builder::new().name("door".into()).spawn(move || keeper.run(admit))?;
+        Ok(Self { stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        self.stop.wake();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+enum Step {
+    FirstByte,
+    Hello,
+    Proof(Challenged),
+}
+
+struct Visitor {
+    stream: Stream,
+    address: SocketAddr,
+    step: Step,
+}
+
+struct Keeper {
+    listener: Listener,
+    poller: OwnedFd,
+    host: Host,
+    tls: Arc<rustls::ServerConfig>,
+    visitors: Table<Visitor>,
+    deadlines: Deadlines,
+    next_warning: Time,
+}
+
+impl Keeper {
+    fn run(mut self, mut admit: impl FnMut(Lane, Identity, Stream)) {
+        // A failover waits for this thread while every core is busy. Without privilege it takes its turn.
+        let _ = priority::set(Priority::Nice(-15));
+        let (mut events, mut scratch) = (Vec::new(), vec![0; 4 * handshake::FRAME_BYTES_MAX]);
+        loop {
+            let deadline = self.oldest().map_or(Time::NEVER, |(deadline, _)| deadline);
+            crate::idle::wait(&self.poller, &mut events, (deadline != Time::NEVER).then(|| deadline.since(now())));
+            for (token, _) in events.drain(..) {
+                match token {
+                    STOP => return,
+                    LISTENER => self.accept(),
+                    token => match self.advance(LinkId(token), &mut scratch) {
+                        Ok(None) => {}
+                        Ok(Some((peer, lane))) => admit(lane, peer, self.release(LinkId(token)).stream),
+                        Err(error) => self.turn_away(LinkId(token), &error),
+                    },
+                }
+            }
+            let time = now();
+            while let Some((_, id)) = self.oldest().filter(|(deadline, _)| *deadline <= time) {
+                self.release(id);
+            }
+        }
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            match self.accept_one() {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    self.warn(format_args!("cannot accept a link: {error}; raise the limit on open files"));
+                    return thread::sleep(EXHAUSTED_PAUSE);
+                }
+            }
+        }
+    }
+
+    fn accept_one(&mut self) -> io::Result<()> {
+        let (socket, address) = self.listener.socket.accept()?;
+        socket.set_nonblocking(true)?;
+        if let Some((_, oldest)) = self.oldest().filter(|_| self.visitors.len() >= VISITORS_MAX) {
+            self.release(oldest);
+        }
+        let (id, visitor) =
+            self.visitors.insert(Visitor { stream: Stream::new(socket), address, step: Step::FirstByte });
+        self.deadlines.push(now() + handshake::TIMEOUT, id);
+        visitor.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.visitors.remove(id)))
+    }
+
+    /// Takes a handshake as far as the bytes that have arrived allow.
+    fn advance(&mut self, id: LinkId, scratch: &mut [u8]) -> Result<Option<(Identity, Lane)>, LinkError> {
+        let Some(Visitor { stream, address, step }) = self.visitors.get(id) else { return Ok(None) };
+        if let Step::FirstByte = step {
+            let mut first = [0];
+            stream.socket().peek(&mut first)?;
+            // Whatever another host sends is read as TLS, so nothing plain is ever accepted from it.
+            if first == [tls::FIRST_BYTE] || !stream.is_local(*address)? {
+                stream.encrypt(rustls::ServerConnection::new(self.tls.clone())?)?;
+            }
+            *step = Step::Hello;
+        }
+        let input = stream.read(scratch)?;
+        let mut bytes = input.bytes();
+        let mut outcome = Ok(None);
+        if let Some(frame) = next_frame(&mut bytes, handshake::FRAME_BYTES_MAX)? {
+            outcome = match std::mem::replace(step, Step::Hello) {
+                Step::Proof(challenged) => challenged.finish(frame).map(Some),
+                Step::FirstByte | Step::Hello => {
+                    let (answer, verdict) = self.host.answer(frame, &stream.binding(stream.socket().local_addr()?)?);
+                    stream.output.push(&answer, &[]);
+                    verdict.map(|challenged| *step = Step::Proof(challenged)).map(|()| None)
+                }
+            };
+        }
+        let unused = bytes.len();
+        stream.hold(input, unused);
+        // A new socket has room for a whole handshake.
+        stream.flush()?;
+        outcome
+    }
+
+    fn oldest(&mut self) -> Option<(Time, LinkId)> {
+        self.deadlines.first(|id| self.visitors.get(id).is_some())
+    }
+
+    fn release(&mut self, id: LinkId) -> Visitor {
+        let visitor = self.visitors.remove(id).expect("the caller found it");
+        visitor.stream.deregister(&self.poller);
+        visitor
+    }
+
+    fn turn_away(&mut self, id: LinkId, error: &LinkError) {
+        let address = self.release(id).address;
+        if !error.is_routine() {
+            self.warn(format_args!("refused a link from {address}: {error}"));
+        }
+    }
+
+    fn warn(&mut self, line: std::fmt::Arguments<'_>) {
+        if now() >= self.next_warning {
+            self.next_warning = now() + WARNING_INTERVAL;
+            tracing::warn!("{line}");
+        }
+    }
+}

@@ -1,0 +1,445 @@
+//! One thread's event loop.
+
+use crate::credentials::Credentials;
+use crate::door::{Door, Listener};
+use crate::error::LinkError;
+use crate::handshake::{self, Dialling};
+use crate::idle::{Idle, wait};
+use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
+use crate::mail::{Mailbox, Post};
+use crate::queue::{Queue, Spares, next_frame};
+use crate::serve::Outbox;
+use crate::stream::{Input, Stream};
+use crate::{now, tls};
+use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
+use rustix::event::epoll::{self, EventData, EventFlags};
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+/// The most that is read from one link in one turn, which is what keeps a turn fair.
+const READ_BYTES_MAX: usize = 512 << 10;
+
+/// How long a closed link may take to drain.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// Marks the tokens of the owner's descriptors. No link's id has this bit.
+const WATCHED: u64 = 1 << 63;
+const BELL: u64 = u64::MAX;
+
+/// What to watch a descriptor for. It is reported in every turn for as long as it is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interest {
+    /// Input, or its end.
+    Read,
+    /// That, or room to write.
+    ReadWrite,
+}
+
+/// A watched descriptor that is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ready {
+    /// As given to [`Driver::watch`].
+    pub token: u64,
+    /// A read will not block: there is input, its end, or an error.
+    pub readable: bool,
+    /// A write will not block.
+    pub writable: bool,
+}
+
+/// One thread's links, as a [`fatewire_wire::Io`].
+///
+/// Call [`Driver::turn`] in a loop to run a [`Machine`], or [`Driver::poll`] to take events in a closure. Inside
+/// another loop, wait until the driver's own descriptor is readable or [`Driver::deadline`] comes, and then call
+/// either with a time in the past. Output that is queued between turns leaves at [`Driver::flush`] or the next turn.
+pub struct Driver<Mail = ()> {
+    credentials: Credentials,
+    tls: Option<Arc<rustls::ClientConfig>>,
+    encrypt_local: bool,
+    poller: OwnedFd,
+    events: Vec<(u64, EventFlags)>,
+    scratch: Vec<u8>,
+    idle: Idle,
+    links: Table<Link>,
+    dirty: Vec<LinkId>,
+    spares: Spares,
+    dials: Deadlines,
+    lingerers: Deadlines,
+    /// Links that are gone, and whose owner has yet to hear of it.
+    failed: VecDeque<(LinkId, LinkError)>,
+    last_failure: Option<LinkError>,
+    mailbox: Mailbox<Mail>,
+    post: Post<Mail>,
+    /// Set on the lanes of a part, whose threads wait nowhere else.
+    pub(crate) outbox: Option<Outbox<Mail>>,
+    ready: Vec<Ready>,
+    next_tick: Time,
+    door: Option<Door>,
+}
+
+impl<Mail> Driver<Mail> {
+    /// A driver that dials as the holder of `credentials`.
+    pub fn new(credentials: &Credentials) -> io::Result<Self> {
+        let (mailbox, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
+        epoll::add(&poller, mailbox.bell(), EventData::new_u64(BELL), EventFlags::IN | EventFlags::ET)?;
+        Ok(Self {
+            credentials: credentials.clone(),
+            tls: None,
+            encrypt_local: false,
+            poller,
+            events: Vec::new(),
+            scratch: vec![0; READ_BYTES_MAX],
+            idle: Idle::default(),
+            links: Table::new(),
+            dirty: Vec::new(),
+            spares: Spares::default(),
+            dials: Deadlines::default(),
+            lingerers: Deadlines::default(),
+            failed: VecDeque::new(),
+            last_failure: None,
+            mailbox,
+            post: Post::default(),
+            outbox: None,
+            ready: Vec::new(),
+            next_tick: Time::default(),
+            door: None,
+        })
+    }
+
+    /// Accepts links to the control lane, with a part's credentials. Handshakes run on a thread of their own.
+    pub fn listen(&mut self, listener: Listener) -> io::Result<()>
+    where
+        Mail: Send + 'static,
+    {
+        let mailbox = self.mailbox();
+        let admit = move |_, peer, stream| mailbox.hand_over(peer, stream);
+        self.door = Some(Door::open(listener, &self.credentials, 0, admit)?);
+        Ok(())
+    }
+
+    /// Lets a wait poll for up to `window` before it sleeps, while work is frequent and the core is free.
+    pub fn spin(&mut self, window: Duration) {
+        self.idle.window = window;
+    }
+
+    /// Uses TLS even for dials that stay on this host.
+    pub fn encrypt_local(&mut self) {
+        self.encrypt_local = true;
+    }
+
+    /// How other threads post to this driver, or wake it.
+    pub fn mailbox(&self) -> Mailbox<Mail> {
+        self.mailbox.clone()
+    }
+
+    /// Watches one of the owner's descriptors, or changes how. `token` is below `2^63 - 1`.
+    pub fn watch(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
+        let data = EventData::new_u64(WATCHED | token);
+        let flags = if interest == Interest::Read { EventFlags::IN } else { EventFlags::IN | EventFlags::OUT };
+        match epoll::add(&self.poller, &fd, data, flags) {
+            Err(rustix::io::Errno::EXIST) => Ok(epoll::modify(&self.poller, &fd, data, flags)?),
+            result => Ok(result?),
+        }
+    }
+
+    /// Stops watching a descriptor.
+    pub fn unwatch(&self, fd: impl AsFd) -> io::Result<()> {
+        Ok(epoll::delete(&self.poller, fd)?)
+    }
+
+    /// Takes the watched descriptors that the last turn found ready.
+    pub fn take_ready(&mut self) -> Vec<Ready> {
+        mem::take(&mut self.ready)
+    }
+
+    /// Takes the reason for the last [`Event::Closed`].
+    pub fn take_failure(&mut self) -> Option<LinkError> {
+        self.last_failure.take()
+    }
+
+    /// When the next turn is due even if nothing arrives: for a handshake's timeout, or the machine's tick.
+    pub fn deadline(&mut self) -> Time {
+        self.link_deadline().min(self.next_tick)
+    }
+
+    /// One turn of `machine`: waits for events, but not past its deadline or `until`, hands them over, and ticks.
+    pub fn turn(&mut self, machine: &mut impl Machine<Mail = Mail>, until: Time) {
+        if self.next_tick != Time::default() {
+            self.gather(until.min(self.next_tick), &mut |now, event, io| machine.handle(now, event, io));
+        }
+        self.next_tick = machine.tick(now(), self).max(Time(1));
+        self.flush();
+    }
+
+    /// Waits for events, but not past `until`, and hands each to `handle` with the time after its arrival.
+    /// It returns after one batch, which may be empty.
+    pub fn poll(&mut self, until: Time, mut handle: impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+        self.next_tick = Time::NEVER;
+        self.gather(until, &mut handle);
+        self.flush();
+    }
+
+    /// Sends what is queued, as far as the kernel takes it. The rest leaves in later turns.
+    pub fn flush(&mut self) {
+        if let Some(outbox) = &mut self.outbox {
+            outbox.deliver();
+        }
+        let mut dirty = mem::take(&mut self.dirty);
+        dirty.drain(..).for_each(|id| self.write(id));
+        self.dirty = dirty;
+    }
+
+    fn gather(&mut self, until: Time, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+        self.flush();
+        self.ready.clear();
+        let until = until.min(self.link_deadline());
+        self.await_events(until);
+        if self.mailbox.is_filled() {
+            self.read_post(handle);
+        }
+        let (mut events, mut scratch) = (mem::take(&mut self.events), mem::take(&mut self.scratch));
+        for (token, flags) in events.drain(..) {
+            let readable = flags.intersects(EventFlags::IN | EventFlags::HUP | EventFlags::ERR);
+            let writable = flags.contains(EventFlags::OUT);
+            match token {
+                BELL => {}
+                token if token & WATCHED != 0 => self.ready.push(Ready { token: token ^ WATCHED, readable, writable }),
+                token => {
+                    if writable {
+                        self.dirty.push(LinkId(token));
+                    }
+                    if readable {
+                        self.read(LinkId(token), &mut scratch, handle);
+                    }
+                }
+            }
+        }
+        (self.events, self.scratch) = (events, scratch);
+        self.expire();
+        // A handler may dial again and fail again at once. That waits for the next turn.
+        for _ in 0..self.failed.len() {
+            let Some((link, error)) = self.failed.pop_front() else { break };
+            let refused = error.refused();
+            self.last_failure = Some(error);
+            handle(now(), Event::Closed { link, refused }, self);
+        }
+    }
+
+    fn await_events(&mut self, until: Time) {
+        let Self { idle, poller, events, mailbox, .. } = self;
+        let start = now();
+        let found = idle.poll(start, until, || {
+            wait(poller, events, Some(Duration::ZERO));
+            !events.is_empty() || mailbox.is_filled()
+        });
+        if !found {
+            mailbox.set_asleep(true);
+            let until = if mailbox.is_filled() { start } else { until };
+            wait(poller, events, (until != Time::NEVER).then(|| until.since(now())));
+            idle.slept(start);
+        }
+        // An owner may wait on the driver's descriptor between turns, and then the bell must ring.
+        let waits_elsewhere = self.outbox.is_none();
+        if !found || waits_elsewhere {
+            mailbox.set_asleep(waits_elsewhere);
+        }
+    }
+
+    fn read_post(&mut self, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+        let mut post = mem::take(&mut self.post);
+        self.mailbox.collect(&mut post);
+        let time = now();
+        post.mail.drain(..).for_each(|mail| handle(time, Event::Mail(mail), self));
+        for (peer, mut stream) in post.links.drain(..) {
+            let input = stream.take_held();
+            if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer)) {
+                handle(now(), Event::Accepted(id, peer), self);
+                self.deliver(id, input, handle);
+            }
+        }
+        self.post = post;
+    }
+
+    fn read(&mut self, id: LinkId, scratch: &mut [u8], handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+        let Some(link) = self.links.get(id) else { return };
+        if link.stream.is_encrypted() {
+            // TLS may have something to say in return.
+            self.dirty.push(id);
+        }
+        match link.stream.read(scratch) {
+            Ok(input) => self.deliver(id, input, handle),
+            Err(error) => self.fail(id, error),
+        }
+    }
+
+    fn deliver(&mut self, id: LinkId, input: Input<'_>, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+        let (time, mut bytes) = (now(), input.bytes());
+        while let Some(link) = self.links.get(id) {
+            let limit = match link.phase {
+                Phase::Open | Phase::Deaf => link.limits.frame,
+                Phase::Dialling(_) => handshake::FRAME_BYTES_MAX,
+                Phase::Lingering => return,
+            };
+            match next_frame(&mut bytes, limit) {
+                Ok(Some(frame)) if matches!(link.phase, Phase::Dialling(_)) => match finish_dial(link, frame) {
+                    Ok(()) => self.dirty.push(id),
+                    Err(error) => self.fail(id, error),
+                },
+                Ok(Some(frame)) => handle(time, Event::Frame(id, frame), self),
+                Ok(None) => {
+                    let unused = bytes.len();
+                    return link.stream.hold(input, unused);
+                }
+                Err(error) => self.fail(id, error),
+            }
+        }
+    }
+
+    fn write(&mut self, id: LinkId) {
+        let Some(link) = self.links.get(id) else { return };
+        link.dirty = false;
+        let drained = match (link.stream.flush(), &link.phase) {
+            (Ok(true), Phase::Lingering) => {
+                link.stream.finish();
+                true
+            }
+            (Ok(drained), _) => drained,
+            (Err(_), Phase::Open | Phase::Deaf) => {
+                (link.phase, link.stream.output) = (Phase::Deaf, Queue::default());
+                true
+            }
+            (Err(error), _) => return self.fail(id, error.into()),
+        };
+        link.stream.await_room(&self.poller, id.0, !drained);
+        self.spares.reclaim(&mut link.stream.output);
+    }
+
+    fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits) -> io::Result<LinkId> {
+        let (id, link) = self.links.insert(Link { stream, phase, limits, dirty: false });
+        link.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.links.remove(id)))?;
+        Ok(id)
+    }
+
+    fn remove(&mut self, id: LinkId) -> Option<Link> {
+        self.links.remove(id).inspect(|link| link.stream.deregister(&self.poller))
+    }
+
+    fn fail(&mut self, id: LinkId, error: LinkError) {
+        let Some(link) = self.remove(id).filter(|link| !matches!(link.phase, Phase::Lingering)) else { return };
+        if !error.is_routine() && matches!(link.phase, Phase::Open) {
+            tracing::warn!(peer = ?link.stream.socket().peer_addr().ok(), "closed a link: {error}");
+        }
+        self.report(id, error);
+    }
+
+    fn report(&mut self, id: LinkId, error: LinkError) {
+        self.failed.push_back((id, error));
+        self.mailbox.wake();
+    }
+
+    /// The first dial or lingering link to run out of time.
+    fn first_timeout(&mut self) -> Option<(Time, LinkId)> {
+        let dialling = |link: &mut Link| matches!(link.phase, Phase::Dialling(_));
+        let dial = self.dials.first(|id| self.links.get(id).is_some_and(dialling));
+        dial.into_iter().chain(self.lingerers.first(|id| self.links.get(id).is_some())).min()
+    }
+
+    fn link_deadline(&mut self) -> Time {
+        self.first_timeout().map_or(Time::NEVER, |(deadline, _)| deadline)
+    }
+
+    fn expire(&mut self) {
+        while let Some((_, id)) = self.first_timeout().filter(|(deadline, _)| *deadline <= now()) {
+            self.fail(id, LinkError::TimedOut);
+        }
+    }
+
+    fn start_dial(&mut self, to: &Endpoint) -> Result<LinkId, LinkError> {
+        let mut stream = Stream::connect(to.address)?;
+        if self.encrypt_local || !stream.is_local(to.address)? {
+            let config = self.tls.get_or_insert_with(|| tls::client(self.credentials.public));
+            stream.encrypt(rustls::ClientConnection::new(config.clone(), to.address.ip().into())?)?;
+        }
+        let handshake = Dialling::new(&self.credentials, to);
+        stream.output.push(handshake.hello(), &[]);
+        let phase = Phase::Dialling(Box::new(Dial { handshake, address: to.address, early: Queue::default() }));
+        let id = self.insert(stream, phase, Limits::dialled_by(self.credentials.identity()))?;
+        self.dirty.push(id);
+        self.dials.push(now() + handshake::TIMEOUT, id);
+        Ok(id)
+    }
+
+    /// Whom this driver dials as.
+    pub fn identity(&self) -> &Identity {
+        self.credentials.identity()
+    }
+}
+
+fn finish_dial(link: &mut Link, answer: &[u8]) -> Result<(), LinkError> {
+    if let Phase::Dialling(dial) = &link.phase {
+        let proof = dial.handshake.finish(answer, &link.stream.binding(dial.address)?)?;
+        link.stream.output.push(&proof.0, &[]);
+        link.stream.output.append(&dial.early);
+        link.phase = Phase::Open;
+    }
+    Ok(())
+}
+
+impl<Mail> Io<Mail> for Driver<Mail> {
+    fn dial(&mut self, to: &Endpoint) -> LinkId {
+        self.start_dial(to).unwrap_or_else(|error| {
+            let id = self.links.void();
+            self.report(id, error);
+            id
+        })
+    }
+
+    #[inline]
+    fn send(&mut self, id: LinkId, head: &[u8], body: &[u8]) {
+        let Some(link) = self.links.get(id) else { return };
+        let queue = match &mut link.phase {
+            Phase::Open => &mut link.stream.output,
+            Phase::Dialling(dial) => &mut dial.early,
+            Phase::Deaf | Phase::Lingering => return,
+        };
+        if queue.unsent().len() + head.len() + body.len() > link.limits.output {
+            return self.fail(id, LinkError::Backlog);
+        }
+        if !mem::replace(&mut link.dirty, true) {
+            self.dirty.push(id);
+            self.spares.lend(queue);
+        }
+        queue.push(head, body);
+    }
+
+    fn close(&mut self, id: LinkId) {
+        match self.links.get(id) {
+            Some(link @ Link { phase: Phase::Open, .. }) => {
+                link.phase = Phase::Lingering;
+                self.dirty.push(id);
+                self.lingerers.push(now() + LINGER, id);
+            }
+            Some(Link { phase: Phase::Lingering, .. }) => {}
+            Some(_) => drop(self.remove(id)),
+            None => self.failed.retain(|(failed, _)| *failed != id),
+        }
+    }
+
+    /// A driver that is no lane of [`crate::serve`] is the only lane of its process, and gets all its own mail.
+    #[inline]
+    fn post(&mut self, to: Lane, mail: Mail) {
+        match &mut self.outbox {
+            Some(outbox) => outbox.post(to, mail),
+            None => self.mailbox.post(mail),
+        }
+    }
+}
+
+impl<Mail> AsFd for Driver<Mail> {
+    /// Readable whenever a turn has something to do.
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.poller.as_fd()
+    }
+}

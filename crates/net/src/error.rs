@@ -1,0 +1,69 @@
+//! Why a link ends.
+
+use fatewire_wire::{Malformed, PROTOCOL_VERSION};
+use std::io;
+
+/// Why a link ended or could not be made.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    /// The peer closed it.
+    #[error("the peer closed the link")]
+    Ended,
+    /// The kernel ended it.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The peer did not answer in time.
+    #[error("no answer in time")]
+    TimedOut,
+    /// Some other part has the address now.
+    #[error("another part listens at that address")]
+    OtherPart,
+    /// The peer speaks this version of the protocol.
+    #[error("the peer speaks protocol version {0} and this build speaks {PROTOCOL_VERSION}; upgrade the older one")]
+    Version(u16),
+    /// The two ends do not share a key.
+    #[error("the credentials do not match the peer's; use those that were made for this cluster")]
+    Untrusted,
+    /// The part has no such lane, or none for this kind of caller.
+    #[error("these credentials may not use that lane")]
+    NoSuchLane,
+    /// TLS failed.
+    #[error("TLS failed ({0}); check that both ends have this cluster's credentials")]
+    Tls(#[from] rustls::Error),
+    /// The peer does not speak the protocol.
+    #[error("the peer sent something that is not Fatewire's protocol")]
+    Malformed,
+    /// A frame was longer than this peer may send.
+    #[error("a frame of {length} bytes is over the limit of {limit}")]
+    Oversized {
+        /// What the peer announced.
+        length: usize,
+        /// What it may send.
+        limit: usize,
+    },
+    /// The peer left too much output unread.
+    #[error("the peer has stopped reading")]
+    Backlog,
+}
+
+impl LinkError {
+    /// The address answered, and the wanted part does not listen there.
+    pub fn refused(&self) -> bool {
+        match self {
+            Self::OtherPart => true,
+            Self::Io(error) => error.kind() == io::ErrorKind::ConnectionRefused,
+            _ => false,
+        }
+    }
+
+    /// Crashes and pauses end links all the time. Anything else deserves a line in the log.
+    pub(crate) fn is_routine(&self) -> bool {
+        matches!(self, Self::Ended | Self::Io(_) | Self::TimedOut | Self::OtherPart)
+    }
+}
+
+impl From<Malformed> for LinkError {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}

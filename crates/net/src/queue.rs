@@ -1,0 +1,80 @@
+//! Frames as bytes: a 32-bit big-endian length, and then that many bytes.
+
+use crate::error::LinkError;
+use std::mem;
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+/// Takes the first frame off `bytes`, if it is whole. A length over `limit` fails before its bytes are awaited.
+#[inline]
+pub fn next_frame<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, LinkError> {
+    let Some((prefix, rest)) = bytes.split_first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
+    let length = u32::from_be_bytes(*prefix) as usize;
+    if length > limit {
+        return Err(LinkError::Oversized { length, limit });
+    }
+    Ok(rest.split_at_checked(length).map(|(frame, rest)| {
+        *bytes = rest;
+        frame
+    }))
+}
+
+/// Frames that wait to be written.
+#[derive(Default)]
+pub struct Queue {
+    bytes: Vec<u8>,
+    sent: usize,
+}
+
+impl Queue {
+    #[inline]
+    pub fn push(&mut self, head: &[u8], body: &[u8]) {
+        let length = head.len() + body.len();
+        self.bytes.reserve(PREFIX_BYTES + length);
+        self.bytes.extend_from_slice(&u32::try_from(length).expect("queues are bounded").to_be_bytes());
+        self.bytes.extend_from_slice(head);
+        self.bytes.extend_from_slice(body);
+    }
+
+    pub fn append(&mut self, other: &Self) {
+        self.bytes.extend_from_slice(other.unsent());
+    }
+
+    #[inline]
+    pub fn unsent(&self) -> &[u8] {
+        &self.bytes[self.sent..]
+    }
+
+    /// Drops `count` bytes that have been written.
+    pub fn advance(&mut self, count: usize) {
+        self.sent += count;
+        // Waiting for half keeps the cost of moving the rest down in proportion to what was sent.
+        if self.sent * 2 >= self.bytes.len() {
+            self.bytes.drain(..mem::take(&mut self.sent));
+        }
+    }
+}
+
+/// Buffers that a thread lends to whichever links have output, so that an idle link holds none.
+#[derive(Default)]
+pub struct Spares(Vec<Vec<u8>>);
+
+impl Spares {
+    const COUNT_MAX: usize = 32;
+    const BYTES_MAX: usize = 2 << 20;
+
+    pub fn lend(&mut self, queue: &mut Queue) {
+        if queue.bytes.capacity() == 0 {
+            queue.bytes = self.0.pop().unwrap_or_default();
+        }
+    }
+
+    pub fn reclaim(&mut self, queue: &mut Queue) {
+        if queue.bytes.is_empty() {
+            let bytes = mem::take(&mut queue.bytes);
+            if self.0.len() < Self::COUNT_MAX && (1..=Self::BYTES_MAX).contains(&bytes.capacity()) {
+                self.0.push(bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A whole part: a control lane, data lanes that start when first needed, and a door.
+
+use crate::credentials::Credentials;
+use crate::door::{Door, Listener};
+use crate::driver::Driver;
+use crate::mail::Mailbox;
+use fatewire_sys::priority::{self, Priority};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::{Lane, Machine, PipelineId, Time};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_setaffinity};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{io, thread};
+
+/// How long a data lane polls before it sleeps. It covers a tenant's usual time from one fault to the next.
+const LANE_SPIN: Duration = Duration::from_micros(200);
+
+/// How a part runs its data lanes.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// One entry for each pipeline of the rack: the core that its lane is pinned to, if any.
+    pub lane_cores: Vec<Option<usize>>,
+}
+
+/// Lets the process open as many descriptors as its hard limit allows.
+pub fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!("the limit on open files stays at {:?}: {error}", limit.current);
+    }
+}
+
+/// Runs the calling thread ahead of ordinary ones, where permitted, so that a busy machine does not delay its
+/// leases and heartbeats. Threads and processes that it starts are ordinary.
+pub fn run_urgently() {
+    if let Err(error) = priority::set(Priority::RealTime) {
+        tracing::debug!("no real-time priority: {error}");
+        // Short slices need no privilege. They are only a hint, so a refusal changes nothing.
+        let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
+    }
+}
+
+/// Runs a part until its control machine, on the calling thread, says why it must end.
+///
+/// `make_lane` is called on a new thread when a data lane gets its first link or mail. Those threads end only with
+/// the process, so the caller must exit or exec once this returns.
+pub fn serve<Control, Data>(
+    listener: Listener,
+    credentials: &Credentials,
+    mut control: Control,
+    make_lane: impl Fn(PipelineId) -> Data + Send + Sync + 'static,
+    options: Options,
+) -> Exit
+where
+    Control: Machine<Mail: Send + 'static>,
+    Data: Machine<Mail = Control::Mail>,
+{
+    raise_descriptor_limit();
+    let start = || {
+        let pipelines = u16::try_from(options.lane_cores.len()).map_err(io::Error::other)?;
+        let mut driver = Driver::new(credentials)?;
+        let lanes = Arc::new(Lanes {
+            credentials: credentials.clone(),
+            control: driver.mailbox(),
+            data: (0..pipelines).map(|_| OnceLock::new()).collect(),
+            failure: OnceLock::new(),
+            run: Box::new(move |pipeline, mut driver| {
+                settle(options.lane_cores[usize::from(pipeline.0)]);
+                driver.spin(LANE_SPIN);
+                let mut machine = make_lane(pipeline);
+                loop {
+                    driver.turn(&mut machine, Time::NEVER);
+                }
+            }),
+        });
+        driver.outbox = Some(Outbox::new(lanes.clone()));
+        let routes = lanes.clone();
+        let door = Door::open(listener, credentials, pipelines, move |lane, peer, stream| {
+            routes.mailbox(lane).map_or((), |mailbox| mailbox.hand_over(peer, stream));
+        })?;
+        io::Result::Ok((driver, lanes, door))
+    };
+    let (mut driver, lanes, _door) = match start() {
+        Ok(started) => started,
+        Err(error) => return Exit::Failed(format!("cannot start to serve: {error}")),
+    };
+    run_urgently();
+    loop {
+        driver.turn(&mut control, Time::NEVER);
+        if let Some(exit) = control.exit().or_else(|| lanes.failure.get().cloned()) {
+            return exit;
+        }
+    }
+}
+
+/// Puts a data lane's thread on its core.
+fn settle(core: Option<usize>) {
+    let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU) else { return };
+    let mut cores = CpuSet::new();
+    cores.set(core);
+    if let Err(error) = sched_setaffinity(None, &cores) {
+        tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
+    }
+}
+
+type RunLane<Mail> = dyn Fn(PipelineId, Driver<Mail>) + Send + Sync;
+
+struct Lanes<Mail> {
+    credentials: Credentials,
+    control: Mailbox<Mail>,
+    data: Vec<OnceLock<Option<Mailbox<Mail>>>>,
+    failure: OnceLock<Exit>,
+    run: Box<RunLane<Mail>>,
+}
+
+impl<Mail: Send + 'static> Lanes<Mail> {
+    /// Starts the lane if need be. If that fails, the part ends: it could not keep its word without the lane.
+    fn mailbox(self: &Arc<Self>, lane: Lane) -> Option<&Mailbox<Mail>> {
+        let Lane::Data(pipeline) = lane else { return Some(&self.control) };
+        let start = || {
+            let fail = |error: &io::Error| {
+                self.failure.get_or_init(|| Exit::Failed(format!("cannot start lane {pipeline}: {error}")));
+                self.control.wake();
+            };
+            self.start(pipeline).inspect_err(fail).ok()
+        };
+        self.data[usize::from(pipeline.0)].get_or_init(start).as_ref()
+    }
+
+    fn start(self: &Arc<Self>, pipeline: PipelineId) -> io::Result<Mailbox<Mail>> {
+        let mut driver = Driver::new(&self.credentials)?;
+        driver.outbox = Some(Outbox::new(self.clone()));
+        let (lanes, mailbox) = (self.clone(), driver.mailbox());
+        thread::Builder::new().name(format!("lane-{pipeline}")).spawn(move || (lanes.run)(pipeline, driver))?;
+        Ok(mailbox)
+    }
+}
+
+type Deliver<Mail> = dyn Fn(Lane, &mut Vec<Mail>) + Send;
+
+/// What one lane posts in one turn, so that each receiver is locked and woken once.
+pub(crate) struct Outbox<Mail> {
+    /// The control lane's first, and then each pipeline's.
+    batches: Vec<Vec<Mail>>,
+    addressed: Vec<Lane>,
+    deliver: Box<Deliver<Mail>>,
+}
+
+fn position(lane: Lane) -> usize {
+    match lane {
+        Lane::Control => 0,
+        Lane::Data(pipeline) => usize::from(pipeline.0) + 1,
+    }
+}
+
+impl<Mail> Outbox<Mail> {
+    fn new(lanes: Arc<Lanes<Mail>>) -> Self
+    where
+        Mail: Send + 'static,
+    {
+        let batches = (0..=lanes.data.len()).map(|_| Vec::new()).collect();
+        let deliver = move |lane, batch: &mut Vec<Mail>| match lanes.mailbox(lane) {
+            Some(mailbox) => mailbox.post_all(batch),
+            None => batch.clear(),
+        };
+        Self { batches, addressed: Vec::new(), deliver: Box::new(deliver) }
+    }
+
+    #[inline]
+    pub fn post(&mut self, to: Lane, mail: Mail) {
+        let batch = &mut self.batches[position(to)];
+        if batch.is_empty() {
+            self.addressed.push(to);
+        }
+        batch.push(mail);
+    }
+
+    pub fn deliver(&mut self) {
+        for lane in self.addressed.drain(..) {
+            (self.deliver)(lane, &mut self.batches[position(lane)]);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! A non-blocking TCP stream, plain or inside TLS, with what is left over in each direction.
+
+use crate::error::LinkError;
+use crate::queue::Queue;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::mem;
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+/// A host that loses power closes nothing. Probes free its links within about this long, and as long again.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    /// The start of a frame whose end has yet to arrive.
+    held: Vec<u8>,
+    pub output: Queue,
+    awaits_room: bool,
+}
+
+/// What one read gave, after whatever was held from the last.
+pub enum Input<'a> {
+    Scratch(&'a [u8]),
+    Gathered(Vec<u8>),
+}
+
+impl Input<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Scratch(bytes) => bytes,
+            Self::Gathered(bytes) => bytes,
+        }
+    }
+}
+
+/// `None` where a non-blocking call has nothing to do now.
+fn progress(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Stream {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, tls: None, held: Vec::new(), output: Queue::default(), awaits_room: false }
+    }
+
+    /// Starts to connect. A failure may also come from a later read or write.
+    pub fn connect(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_nodelay(true)?;
+        match socket.connect(&address.into()) {
+            Err(error) if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::INPROGRESS) => Err(error),
+            // The kernel may pick the very port that a dead part left, and connect the socket to itself.
+            _ if socket.local_addr()?.as_socket() == Some(address) => Err(ErrorKind::ConnectionRefused.into()),
+            _ => Ok(Self::new(socket.into())),
+        }
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Whether traffic with `peer` never leaves this host.
+    pub fn is_local(&self, peer: SocketAddr) -> io::Result<bool> {
+        Ok(peer.ip().to_canonical().is_loopback() || self.socket.local_addr()?.ip() == peer.ip())
+    }
+
+    pub fn encrypt(&mut self, session: impl Into<rustls::Connection>) -> io::Result<()> {
+        self.tls = Some(Box::new(session.into()));
+        SockRef::from(&self.socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9))
+    }
+
+    /// What the two ends agree on only if nobody stands between them: the TLS session, or the address dialled.
+    pub fn binding(&self, listener: SocketAddr) -> Result<Vec<u8>, LinkError> {
+        Ok(match &self.tls {
+            Some(tls) => tls.export_keying_material(vec![0; 32], b"EXPORTER-Channel-Binding", None)?,
+            None => fatewire_wire::encode(&(listener.ip().to_canonical(), listener.port())),
+        })
+    }
+
+    /// Reads once. The caller gives back what it cannot use yet, with [`Stream::hold`].
+    pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> Result<Input<'a>, LinkError> {
+        let in_place = self.tls.is_none() && self.held.len() <= scratch.len() / 4;
+        let start = if in_place { self.held.len() } else { 0 };
+        let count = match progress(self.socket.read(&mut scratch[start..]))? {
+            Some(0) => return Err(LinkError::Ended),
+            count => count.unwrap_or(0),
+        };
+        let mut held = mem::take(&mut self.held);
+        if in_place {
+            scratch[..start].copy_from_slice(&held);
+            return Ok(Input::Scratch(&scratch[..start + count]));
+        }
+        match &mut self.tls {
+            Some(tls) => decrypt(tls, &scratch[..count], &mut held)?,
+            None => held.extend_from_slice(&scratch[..count]),
+        }
+        Ok(Input::Gathered(held))
+    }
+
+    /// What is held, without reading.
+    pub fn take_held(&mut self) -> Input<'static> {
+        Input::Gathered(mem::take(&mut self.held))
+    }
+
+    /// Keeps the last `unused` bytes of `input` for the next read.
+    pub fn hold(&mut self, input: Input<'_>, unused: usize) {
+        self.held = match input {
+            Input::Gathered(bytes) if unused > 0 && unused == bytes.len() => bytes,
+            input => input.bytes()[input.bytes().len() - unused..].to_vec(),
+        };
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
+    /// Writes what the kernel will take, and returns whether that was everything.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        let Some(tls) = &mut self.tls else {
+            if !self.output.unsent().is_empty() {
+                let count = progress(self.socket.write(self.output.unsent()))?;
+                self.output.advance(count.unwrap_or(0));
+            }
+            return Ok(self.output.unsent().is_empty());
+        };
+        loop {
+            let count = tls.writer().write(self.output.unsent())?;
+            self.output.advance(count);
+            if !tls.wants_write() {
+                return Ok(true);
+            }
+            if progress(tls.write_tls(&mut Vectored(&self.socket)))?.is_none() {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Tells the peer that nothing more will come.
+    pub fn finish(&self) {
+        // It fails only if the link is gone already, which the next read reports.
+        let _ = self.socket.shutdown(Shutdown::Write);
+    }
+
+    pub fn register(&mut self, poller: &OwnedFd, token: u64) -> io::Result<()> {
+        self.awaits_room = false;
+        Ok(epoll::add(poller, &self.socket, EventData::new_u64(token), EventFlags::IN)?)
+    }
+
+    /// Closing would not do while a forked child still shares the socket.
+    pub fn deregister(&self, poller: &OwnedFd) {
+        epoll::delete(poller, &self.socket).expect("the socket is registered");
+    }
+
+    /// Says whether the poller should report room to write.
+    pub fn await_room(&mut self, poller: &OwnedFd, token: u64, wanted: bool) {
+        if mem::replace(&mut self.awaits_room, wanted) != wanted {
+            let flags = if wanted { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+            epoll::modify(poller, &self.socket, EventData::new_u64(token), flags).expect("the socket is registered");
+        }
+    }
+}
+
+fn decrypt(tls: &mut rustls::Connection, mut sealed: &[u8], plain: &mut Vec<u8>) -> Result<(), LinkError> {
+    while !sealed.is_empty() {
+        if tls.read_tls(&mut sealed)? == 0 {
+            return Err(LinkError::Ended);
+        }
+        tls.process_new_packets()?;
+        let mut reader = tls.reader();
+        while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+            plain.extend_from_slice(chunk);
+            let count = chunk.len();
+            reader.consume(count);
+        }
+    }
+    Ok(())
+}
+
+/// Writes many records in one call. The standard library's way raises SIGPIPE, which a tenant may not ignore.
+struct Vectored<'a>(&'a TcpStream);
+
+impl Write for Vectored<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        Ok(rustix::net::sendmsg(self.0, slices, &mut Default::default(), rustix::net::SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! TLS 1.3 for links that leave the host.
+//!
+//! The listener shows the cluster's raw public key (RFC 7250), which every credential pins. The dialler proves
+//! itself inside the session, in the same handshake as on one host.
+
+use crate::credentials::{Authority, PublicKey};
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::ring::{cipher_suite, sign};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime, alg_id};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::sign::{CertifiedKey, public_key_to_spki};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
+use std::sync::Arc;
+
+/// The first byte that a TLS client sends. No plain frame starts with it.
+pub const FIRST_BYTE: u8 = 0x16;
+
+/// What precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 10.3).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but it builds with a C compiler alone")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        ..rustls::crypto::ring::default_provider()
+    })
+}
+
+pub fn server(authority: &Authority) -> Arc<ServerConfig> {
+    let key = sign::any_eddsa_type(&[PKCS8_PREFIX, &authority.tls_seed().0].concat().into()).expect("any seed will do");
+    let public = key.public_key().expect("an Ed25519 key has a public half").to_vec();
+    let key = Arc::new(CertifiedKey::new(vec![public.into()], key));
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("the suite is TLS 1.3")
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+    config.send_tls13_tickets = 0;
+    Arc::new(config)
+}
+
+pub fn client(public: PublicKey) -> Arc<ClientConfig> {
+    let provider = provider();
+    let pinned = Pinned { public, algorithms: provider.signature_verification_algorithms };
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the suite is TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(pinned))
+        .with_no_client_auth();
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+/// Accepts one public key and no other.
+#[derive(Debug)]
+struct Pinned {
+    public: PublicKey,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for Pinned {
+    fn verify_server_cert(
+        &self,
+        shown: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        if shown.as_ref() == public_key_to_spki(&alg_id::ED25519, self.public).as_ref() {
+            Ok(ServerCertVerified::assertion())
+        } else {
+            Err(CertificateError::UnknownIssuer.into())
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        shown: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature_with_raw_key(message, &shown.as_ref().into(), signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn requires_raw_public_keys(&self) -> bool {
+        true
+    }
+}

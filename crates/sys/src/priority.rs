@@ -1,0 +1,39 @@
+//! How the kernel schedules the calling thread. Threads and processes that it starts inherit none of it.
+
+use std::io;
+use std::time::Duration;
+
+/// A thread's claim on its core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Runs ahead of every ordinary thread. Needs `CAP_SYS_NICE` or `RLIMIT_RTPRIO`.
+    RealTime,
+    /// An ordinary thread with this nice value. A negative one needs privilege.
+    Nice(i32),
+    /// An ordinary share, taken in slices this short, so that it runs soon after it wakes.
+    Prompt(Duration),
+}
+
+/// Applies `priority` to the calling thread.
+pub fn set(priority: Priority) -> io::Result<()> {
+    let (policy, sched_priority, sched_nice, slice) = match priority {
+        Priority::RealTime => (libc::SCHED_RR, 1, 0, Duration::ZERO),
+        Priority::Nice(nice) => (libc::SCHED_OTHER, 0, nice, Duration::ZERO),
+        Priority::Prompt(slice) => (libc::SCHED_OTHER, 0, rustix::process::getpriority_process(None)?, slice),
+    };
+    let attributes = libc::sched_attr {
+        size: u32::try_from(size_of::<libc::sched_attr>()).expect("a small struct"),
+        sched_policy: policy.cast_unsigned(),
+        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK.cast_unsigned().into(),
+        sched_nice,
+        sched_priority,
+        sched_runtime: u64::try_from(slice.as_nanos()).unwrap_or(u64::MAX),
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: neither libc nor rustix wraps this call. It only reads `attributes`, whose size it is told.
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
