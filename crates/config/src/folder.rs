@@ -15,6 +15,10 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+/// The folders inside, with their modes.
+const LAYOUT: [(&str, u32); 5] =
+    [("sockets", 0o755), ("secrets", 0o700), ("parts", 0o700), ("locks", 0o700), ("logs", 0o700)];
+
 /// A cluster folder, by its absolute path.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Folder(PathBuf);
@@ -34,15 +38,23 @@ impl Folder {
 
     /// Makes what is missing of the layout, and sets who may enter each folder.
     pub fn create(&self) -> Result<(), Error> {
-        let layout =
-            [("", 0o755), ("sockets", 0o755), ("secrets", 0o700), ("parts", 0o700), ("locks", 0o700), ("logs", 0o700)];
-        for (name, mode) in layout {
+        // A folder that the user made keeps its mode, and with it their choice of who may reach the cluster.
+        let made = DirBuilder::new().recursive(true).mode(0o755).create(&self.0);
+        made.map_err(|error| Error::Io(self.0.clone(), error))?;
+        for (name, mode) in LAYOUT {
             let path = self.0.join(name);
             let made = DirBuilder::new().recursive(true).mode(mode).create(&path);
             made.and_then(|()| std::fs::set_permissions(&path, Permissions::from_mode(mode)))
                 .map_err(|error| Error::Io(path, error))?;
         }
         Ok(())
+    }
+
+    /// Checks that a new cluster here would take over no stored state, and no folder of the user's.
+    pub fn check_unused(&self) -> Result<(), Error> {
+        let filled = |path: &PathBuf| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        let taken = ["parts", "logs"].map(|name| self.0.join(name)).into_iter().find(filled);
+        taken.map_or(Ok(()), |path| Err(Error::Taken(path)))
     }
 
     /// The folder itself.

@@ -33,6 +33,9 @@ pub enum Error {
     /// The folder has no description.
     #[error("there is no cluster in {0:?}; start one with `fatewire up`, or name its folder with --dir")]
     NoCluster(PathBuf),
+    /// A folder with no description holds files where a cluster would keep its own.
+    #[error("{0:?} holds files, and there is no cluster.json beside it; restore that, or use a new folder with --dir")]
+    Taken(PathBuf),
     /// A file could not be read or written.
     #[error("cannot use {0:?}: {1}")]
     Io(PathBuf, io::Error),

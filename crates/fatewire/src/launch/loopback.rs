@@ -19,7 +19,7 @@ const PORTS: Range<u16> = 10_000..32_768;
 const PORT_TRIES_MAX: usize = 1000;
 
 /// The shape that was asked for. What is left out keeps its present value, or in a new folder gets its default.
-#[derive(Debug, Default, clap::Args)]
+#[derive(Debug, Default, PartialEq, Eq, clap::Args)]
 #[group(conflicts_with = "topology")]
 #[command(about = None, long_about = None)]
 pub struct Counts {
@@ -66,7 +66,10 @@ impl Counts {
         let old = config.racks();
         let wanted = self.racks.map_or(old.len().max(1), usize::from);
         if wanted < old.len() {
-            bail!("this cluster has {} racks, and `up` removes none; leave out --racks, or use a new folder", old.len());
+            bail!(
+                "this cluster has {} racks, and `up` removes none; leave out --racks, or use a new folder",
+                old.len()
+            );
         }
         let new: Vec<_> = (0..).map(RackId).filter(|rack| !old.contains(rack)).take(wanted - old.len()).collect();
         if let Some(rack) = only.filter(|rack| !old.contains(rack) && !new.contains(rack)) {

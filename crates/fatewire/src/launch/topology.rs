@@ -174,7 +174,8 @@ impl Topology {
             bail!("the topology has no host {this_host:?}; its first is {:?}", self.hosts().next().unwrap_or_default());
         };
         let mut config = self.unplaced(folder, this_host)?;
-        for (name, host) in self.hosts.iter().filter(|(name, host)| *name == this_host || !host.controllers.is_empty()) {
+        for (name, host) in self.hosts.iter().filter(|(name, host)| *name == this_host || !host.controllers.is_empty())
+        {
             let address = resolve(host.address.as_ref().unwrap_or(name)).with_context(|| format!("host {name:?}"))?;
             for part in config.parts.iter_mut().filter(|part| part.host == *name) {
                 part.advertise = address;
@@ -214,8 +215,14 @@ fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
     ensure!(old.tables == new.tables, "a cluster's table sizes cannot change");
     ensure!(replicas(old) == replicas(new), "this cluster's controllers are {}, which cannot change", replicas(old));
     for part in old.local() {
-        if new.part(&part.name).is_ok_and(|now| new.data_dir(now) != old.data_dir(part)) && new.data_dir(new.part(&part.name)?).read_dir().is_err() {
-            bail!("{} keeps its data in {:?}; move that folder before changing data_dir", part.name, old.data_dir(part));
+        if new.part(&part.name).is_ok_and(|now| new.data_dir(now) != old.data_dir(part))
+            && new.data_dir(new.part(&part.name)?).read_dir().is_err()
+        {
+            bail!(
+                "{} keeps its data in {:?}; move that folder before changing data_dir",
+                part.name,
+                old.data_dir(part)
+            );
         }
     }
     Ok(())

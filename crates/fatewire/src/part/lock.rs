@@ -28,8 +28,23 @@ pub fn holder(folder: &Folder, part: &str) -> anyhow::Result<Option<Pid>> {
     let path = folder.lock(part);
     let file = match File::open(&path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        other => other.with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))?,
+        other => {
+            other.with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))?
+        }
     };
     let lock = rustix::process::fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?;
     lock.map(|lock| lock.pid.with_context(|| format!("{part} runs in another container; act on it there"))).transpose()
+}
+
+/// Every part that has ever run in the folder. This needs no description, so it works when that is damaged.
+pub fn names(folder: &Folder) -> anyhow::Result<Vec<String>> {
+    let path = folder.lock("");
+    let entries = match path.read_dir() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(Vec::new()),
+        other => {
+            other.with_context(|| format!("cannot read {path:?}, which takes the user who started the cluster"))?
+        }
+    };
+    let names = entries.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+    Ok(names.filter(|name| fatewire_config::check_name(name).is_ok()).collect())
 }

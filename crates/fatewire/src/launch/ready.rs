@@ -1,0 +1,86 @@
+//! Waiting until parts that were started serve.
+
+use super::process;
+use crate::part::lock;
+use anyhow::bail;
+use fatewire_config::{Config, Part};
+use fatewire_rack::status::{PartHealth, Status};
+use fatewire_wire::view::PartKind;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+/// How long a command waits unless told otherwise. A part's last life may first have to be declared dead.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
+
+/// What a wait still lacks, in words, or `None` when it is over.
+pub type Lack = Option<String>;
+
+/// The whole fleet's status.
+pub fn status(config: &Config) -> anyhow::Result<Status> {
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let output = command.args(["status", "--json", "--dir"]).arg(config.folder.root()).output()?;
+    serde_json::from_slice(&output.stdout)
+        .map_err(|_| anyhow::anyhow!(String::from_utf8_lossy(&output.stderr).trim().to_owned()))
+}
+
+/// Calls `look` until it lacks nothing or `patience` runs out, and reports progress meanwhile.
+pub fn wait(patience: Duration, mut look: impl FnMut() -> anyhow::Result<Lack>) -> anyhow::Result<Lack> {
+    let start = Instant::now();
+    let mut reported = start;
+    loop {
+        let Some(lack) = look()? else { return Ok(None) };
+        if start.elapsed() >= patience {
+            return Ok(Some(lack));
+        }
+        if reported.elapsed() >= PROGRESS_INTERVAL {
+            crate::cli::complain(&format!("waiting: {lack}"));
+            reported = Instant::now();
+        }
+        std::thread::sleep((start.elapsed() / 10).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX));
+    }
+}
+
+/// What keeps these local parts from being live in their present processes, and their racks from serving.
+/// It is an error if one of them has exited.
+pub fn serving(config: &Config, parts: &[&Part]) -> anyhow::Result<Lack> {
+    joined_and(config, parts, |status| {
+        let racks: BTreeSet<_> =
+            parts.iter().filter(|part| part.kind != PartKind::Controller).map(|p| p.rack).collect();
+        racks.into_iter().find_map(|id| match status.racks.iter().find(|rack| rack.rack == id) {
+            Some(rack) if rack.stale.is_some() => rack.stale.clone(),
+            Some(rack) if rack.serving => None,
+            _ => Some(format!("rack {id} has no active switch")),
+        })
+    })
+}
+
+/// What keeps these local parts from being live in their present processes, or else what `more` lacks.
+pub fn joined_and(config: &Config, parts: &[&Part], more: impl FnOnce(&Status) -> Lack) -> anyhow::Result<Lack> {
+    let mut awaited = BTreeMap::new();
+    for part in parts {
+        let Some(pid) = lock::holder(&config.folder, &part.name)? else {
+            bail!("{} stopped: {}", part.name, process::last_words(&config.folder, &part.name));
+        };
+        awaited.insert(part.name.as_str(), pid.as_raw_nonzero().get().unsigned_abs());
+    }
+    let status = match status(config) {
+        Ok(status) => status,
+        Err(error) => return Ok(Some(format!("{error:#}"))),
+    };
+    // A used folder's rows still show the last lives, which only the pids tell from the new ones.
+    for row in status.parts.iter().filter(|row| row.state == PartHealth::Live) {
+        if awaited.get(row.name.as_str()) == Some(&row.pid) {
+            awaited.remove(row.name.as_str());
+        }
+    }
+    let stale = status.racks.iter().find_map(|rack| rack.stale.as_ref()).map(|why| format!(" ({why})"));
+    let stale = stale.unwrap_or_default();
+    Ok(match (awaited.keys().next(), awaited.len()) {
+        (None, _) => more(&status),
+        (Some(first), 1) => Some(format!("{first} has not joined{stale}")),
+        (Some(first), all) => Some(format!("{first} and {} more have not joined{stale}", all - 1)),
+    })
+}

@@ -1,0 +1,55 @@
+//! `fatewire start`.
+
+use super::{process, ready};
+use crate::cli::Global;
+use crate::part::lock;
+use anyhow::bail;
+use std::time::Duration;
+
+/// How long `start` waits. A part may be unable to join until others are started, by the next command.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Start parts whose processes have exited
+///
+/// Each joins as a new life. This returns once they have, or says what they still wait for and leaves them to it.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire start r0-mem2
+  fatewire start ctl0 ctl1 --wait 1m")]
+pub struct Args {
+    /// The parts
+    #[arg(required = true, value_name = "PART")]
+    parts: Vec<String>,
+    /// Fail unless they have joined within this time
+    #[arg(long, value_name = "TIME", value_parser = crate::units::time)]
+    wait: Option<Duration>,
+    /// Return as soon as their processes run
+    #[arg(long, conflicts_with = "wait")]
+    no_wait: bool,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let config = global.config()?;
+    let parts = super::local_parts(&config, &args.parts)?;
+    config.folder.create()?;
+    let turn = super::take_turn(&config.folder)?;
+    for part in &parts {
+        if let Some(pid) = lock::holder(&config.folder, &part.name)? {
+            bail!("{} is already running, as process {pid}; `fatewire restart` starts it afresh", part.name);
+        }
+    }
+    let children = process::spawn_all(&config, &parts)?;
+    drop(turn);
+
+    let lack = match args.no_wait {
+        true => Some("not waiting for them to join".to_owned()),
+        false => ready::wait(args.wait.unwrap_or(PATIENCE), || ready::joined_and(&config, &parts, |_| None))?,
+    };
+    if let (Some(lack), Some(wait)) = (&lack, args.wait) {
+        bail!("after {wait:?}, {lack}; it keeps trying, and `fatewire status` shows when it has");
+    }
+    let started = children.iter().map(|(part, child)| serde_json::json!({ "name": part.name, "pid": child.id() }));
+    let result = serde_json::json!({ "started": started.collect::<Vec<_>>(), "joined": lack.is_none() });
+    let lack = lack.map(|lack| format!("; {lack}")).unwrap_or_default();
+    global.print(&result, || format!("started {}{lack}", args.parts.join(", ")))
+}

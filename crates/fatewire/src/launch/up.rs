@@ -1,0 +1,211 @@
+//! `fatewire up`.
+
+use super::loopback::{self, Counts};
+use super::topology::Topology;
+use super::{bundle, down, process, ready};
+use crate::cli::{self, Global};
+use crate::part::lock;
+use anyhow::bail;
+use fatewire_config::{Config, Folder, Part};
+use fatewire_wire::view::PartKind;
+use rustix::process::WaitOptions;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+/// How long a host waits for the others, which may be started only after it, before it leaves its parts to it.
+const OTHER_HOSTS_PATIENCE: Duration = Duration::from_secs(15);
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Start a cluster, bring a stopped one back, or add parts to one
+///
+/// Each part is a process of its own. Counts are per rack; in a used folder, greater counts add parts and racks,
+/// and with --rack they apply to that rack alone.
+#[derive(Default, clap::Args)]
+#[command(after_help = "Examples:
+  fatewire up --detach
+  fatewire up --processors 32 --memory 16 --storage 8
+  fatewire up --memory 6 --detach                        # add blades to a running cluster
+  fatewire up --topology topology.toml --host a")]
+pub struct Args {
+    #[command(flatten)]
+    pub counts: Counts,
+    /// Return once the cluster serves, and leave it running
+    #[arg(long)]
+    detach: bool,
+    /// Fail unless the cluster serves within this time [default: 60s; with --topology, other hosts may come later]
+    #[arg(long, value_name = "TIME", value_parser = crate::units::time)]
+    wait: Option<Duration>,
+    /// Start this host's share of the cluster that FILE describes
+    #[arg(long, value_name = "FILE", requires = "host")]
+    topology: Option<PathBuf>,
+    /// This host's name in the topology
+    #[arg(long, value_name = "NAME", requires = "topology")]
+    host: Option<String>,
+    /// This host's bundle from `fatewire credentials` [default: credentials/NAME beside FILE]
+    #[arg(long, value_name = "DIR", requires = "topology")]
+    bundle: Option<PathBuf>,
+}
+
+/// What `up --json` prints.
+#[derive(serde::Serialize)]
+struct Summary<'a> {
+    dir: std::borrow::Cow<'a, str>,
+    serving: bool,
+    started: Vec<&'a str>,
+    web: Option<String>,
+}
+
+/// What [`bring_up`] did.
+pub struct Launched {
+    /// The cluster.
+    pub config: Config,
+    /// The parts that this process started, by pid.
+    children: BTreeMap<u32, String>,
+    /// Why the cluster does not serve yet.
+    lack: ready::Lack,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let interrupted = catch_interrupts()?;
+    let Launched { config, children, lack } = bring_up(global, &args, &interrupted)?;
+    let web = config.local().find_map(|part| part.http).map(|address| format!("http://{address}/"));
+    let started = children.values().map(String::as_str).collect();
+    let summary = Summary { dir: config.folder.root().to_string_lossy(), serving: lack.is_none(), started, web };
+    global.print(&summary, || {
+        let state = lack.map_or("serving".to_owned(), |lack| format!("not serving yet, for other hosts: {lack}"));
+        let web = summary.web.as_ref().map(|url| format!("web page  {url}\n")).unwrap_or_default();
+        let stop = if args.detach { "`fatewire down`" } else { "Ctrl-C" };
+        format!("{}: {state}\nfolder    {}\n{web}stop with {stop}", shape(&config), summary.dir)
+    })?;
+    if args.detach { Ok(()) } else { watch(&config, children, &interrupted) }
+}
+
+/// A flag that is set, in place of ending the process, by Ctrl-C and its kin.
+pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
+    let flag = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, flag.clone())?;
+    }
+    Ok(flag)
+}
+
+/// Starts this host's parts that are not running, and waits for them. If that fails it stops them again.
+pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyhow::Result<Launched> {
+    let folder = Folder::at(&global.dir)?;
+    // A mistake in the arguments should leave no folder behind.
+    describe(global, args, &folder)?;
+    folder.create()?;
+    let turn = super::take_turn(&folder)?;
+    let mut config = describe(global, args, &folder)?;
+    let mut idle = Vec::new();
+    for part in config.local() {
+        if lock::holder(&folder, &part.name)?.is_none() {
+            idle.push(part.name.clone());
+        }
+    }
+    let alone = config.local().count() == config.parts.len();
+    if idle.len() == config.local().count() {
+        config.cores = fatewire_config::allowed_cores();
+        if config.host == loopback::HOST && args.topology.is_none() {
+            loopback::place_controllers(&mut config)?;
+        }
+    }
+    bundle::install(&config, args.topology.as_deref(), args.bundle.as_deref())?;
+    config.save()?;
+
+    let mut parts = super::local_parts(&config, &idle)?;
+    parts.sort_by_key(|part| std::cmp::Reverse(part.kind));
+    let spawned = process::spawn_all(&config, &parts);
+    drop(turn);
+    let launch = || {
+        let children = spawned?.into_iter().map(|(part, child)| (child.id(), part.name.clone())).collect();
+        let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
+        let local: Vec<&Part> = config.local().collect();
+        let lack = ready::wait(patience, || {
+            anyhow::ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+            ready::serving(&config, &local)
+        })?;
+        match lack {
+            Some(lack) if alone || args.wait.is_some() => {
+                bail!("the cluster did not serve within {patience:?}: {lack}; see {:?}", folder.root().join("logs"))
+            }
+            lack => Ok((children, lack)),
+        }
+    };
+    match launch() {
+        Ok((children, lack)) => Ok(Launched { config, children, lack }),
+        Err(error) => down::stop_in_order(&folder, &idle).and(Err(error)),
+    }
+}
+
+/// The cluster that the arguments ask for, given what the folder holds.
+fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Config> {
+    let old = match Config::load(folder.root()) {
+        Err(fatewire_config::Error::NoCluster(_)) => None,
+        other => Some(other?),
+    };
+    if old.is_none() {
+        folder.check_unused()?;
+    }
+    let mut config = match (&args.topology, &args.host, old) {
+        (Some(file), Some(host), old) => {
+            let config = Topology::read(file)?.config(folder.clone(), host, old.as_ref())?;
+            return Ok(Config { cores: old.map_or(config.cores.clone(), |old| old.cores), ..config });
+        }
+        (_, _, Some(old)) if old.host != loopback::HOST && args.counts == Counts::default() => return Ok(old),
+        (_, _, Some(old)) if old.host != loopback::HOST => bail!("change this cluster's shape in its topology file"),
+        (_, _, old) => old.unwrap_or_else(|| Config::new(folder.clone(), loopback::HOST)),
+    };
+    args.counts.grow(&mut config, global.rack)?;
+    Ok(config)
+}
+
+/// The cluster's size in words.
+pub fn shape(config: &Config) -> String {
+    let count = |kind| config.of_kind(kind).count();
+    let some = |count, one: &str, ending| format!("{count} {one}{}", if count == 1 { "" } else { ending });
+    format!(
+        "{} of {} processor, {} memory and {} storage blades in all, with {} and {}",
+        some(config.racks().len(), "rack", "s"),
+        count(PartKind::Processor),
+        count(PartKind::Memory),
+        count(PartKind::Storage),
+        some(count(PartKind::Switch), "switch", "es"),
+        some(count(PartKind::Controller), "controller", "s"),
+    )
+}
+
+/// Stays in the foreground until no part runs, and stops them all if interrupted.
+fn watch(config: &Config, mut children: BTreeMap<u32, String>, interrupted: &AtomicBool) -> anyhow::Result<()> {
+    let folder = &config.folder;
+    while !interrupted.load(Ordering::Relaxed) {
+        while let Ok(Some((pid, status))) = rustix::process::wait(WaitOptions::NOHANG) {
+            let Some(name) = children.remove(&pid.as_raw_nonzero().get().unsigned_abs()) else { continue };
+            let why = match (status.terminating_signal(), status.exit_status()) {
+                (Some(SIGTERM), _) | (_, Some(0)) => continue,
+                (Some(signal), _) => format!("signal {signal}"),
+                (None, _) => process::last_words(folder, &name),
+            };
+            cli::complain(&format!("{name} stopped ({why}); `fatewire start {name}` starts it again"));
+        }
+        if children.is_empty() && !any_runs(folder)? {
+            return Ok(());
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+    down::stop_everything(folder).map(drop)
+}
+
+/// Whether any part runs, whichever command started it.
+fn any_runs(folder: &Folder) -> anyhow::Result<bool> {
+    for name in lock::names(folder)? {
+        if lock::holder(folder, &name)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
