@@ -77,7 +77,9 @@ where
         driver.outbox = Some(Outbox::new(lanes.clone()));
         let routes = lanes.clone();
         let door = Door::open(listener, credentials, pipelines, move |lane, peer, stream| {
-            routes.mailbox(lane).map_or((), |mailbox| mailbox.hand_over(peer, stream));
+            if let Some(mailbox) = routes.mailbox(lane) {
+                mailbox.hand_over(peer, stream);
+            }
         })?;
         io::Result::Ok((driver, lanes, door))
     };
