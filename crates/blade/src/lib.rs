@@ -2,4 +2,4 @@
 
 pub mod store;
 
-pub use store::{Edit, Pages, Store, StoreError};
+pub use store::{Content, Edit, Pages, Store, StoreError};

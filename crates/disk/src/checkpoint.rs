@@ -1,0 +1,94 @@
+//! Storing the index whole, and loading it again.
+//!
+//! The root (the directory and the free slots) is a chain of twinned blocks. The two anchors take turns to point at it.
+
+use crate::block::{JOURNAL_BLOCKS, PIECE_BYTES, read_twinned, write_twinned};
+use crate::index::{Directory, Index};
+use crate::space::Space;
+use crate::{Error, FORMAT_VERSION, Medium};
+use serde::{Deserialize, Serialize};
+use std::io;
+
+const MAGIC: [u8; 8] = *b"fatewire";
+
+/// The start of an anchor, in every format version.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    magic: [u8; 8],
+    version: u32,
+}
+
+/// Names a checkpoint.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Anchor {
+    /// Which of the two blocks it is in.
+    block: u32,
+    /// The number of the first journal block after it. It rises with each checkpoint.
+    pub start: u64,
+    root: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RootBlock {
+    start: u64,
+    next: Option<u32>,
+    piece: Vec<u8>,
+}
+
+impl Anchor {
+    /// The newest anchor that can be read.
+    pub fn newest(medium: &impl Medium) -> Result<Option<Self>, Error> {
+        let mut anchors = Vec::new();
+        for block in 0..2 {
+            match read_twinned(medium, block)? {
+                Some(Stamp { magic: MAGIC, version: FORMAT_VERSION }) => {
+                    anchors.extend(read_twinned::<(Stamp, Self)>(medium, block)?.map(|(_, anchor)| anchor));
+                }
+                Some(Stamp { magic: MAGIC, version }) => return Err(Error::Version(version)),
+                _ => {}
+            }
+        }
+        Ok(anchors.into_iter().max_by_key(|anchor| anchor.start))
+    }
+
+    /// Loads the root, unless a part of it is damaged. Its own slots come back retired.
+    pub fn load(&self, medium: &impl Medium) -> io::Result<Option<(Directory, Space)>> {
+        let (mut bytes, mut slots, mut next) = (Vec::new(), Vec::new(), self.root);
+        while let Some(slot) = next {
+            let block = read_twinned::<RootBlock>(medium, slot)?;
+            let Some(block) = block.filter(|block| block.start == self.start) else { return Ok(None) };
+            bytes.extend(block.piece);
+            slots.push(slot);
+            next = block.next;
+        }
+        let Ok((directory, mut space)) = postcard::from_bytes::<(Directory, Space)>(&bytes) else { return Ok(None) };
+        for slot in slots {
+            space.claim(slot);
+            space.retire(slot);
+        }
+        Ok(Some((directory, space)))
+    }
+
+    /// Makes the index, and every image that it points at, durable as the next checkpoint, and frees what it replaces.
+    ///
+    /// Its journal starts beyond any number that a block could have, given that the last lap began at or before `lap`.
+    pub fn advance(&mut self, medium: &impl Medium, index: &mut Index, lap: u64, spare: u64) -> Result<(), Error> {
+        let start = lap + u64::from(JOURNAL_BLOCKS) + 1;
+        index.store_leaves(medium)?;
+        let root = postcard::to_stdvec(&(&index.directory, index.space.settled())).expect("a vector takes any root");
+        let slots = root.chunks(PIECE_BYTES).map(|_| index.space.take()).collect::<Result<Vec<_>, _>>()?;
+        for (at, piece) in root.chunks(PIECE_BYTES).enumerate() {
+            let block = RootBlock { start, next: slots.get(at + 1).copied(), piece: piece.into() };
+            write_twinned(medium, slots[at], &block)?;
+        }
+        medium.sync()?;
+
+        *self = Self { block: 1 - self.block, start, root: slots.first().copied() };
+        write_twinned(medium, self.block, &(Stamp { magic: MAGIC, version: FORMAT_VERSION }, *self))?;
+        medium.sync()?;
+
+        index.space.settle(medium, spare)?;
+        slots.into_iter().for_each(|slot| index.space.retire(slot));
+        Ok(())
+    }
+}

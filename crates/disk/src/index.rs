@@ -1,0 +1,161 @@
+//! Which slot holds each page of each copy.
+//!
+//! The index has two levels. The upper one is always in memory, at about 20 bytes for each leaf. A leaf covers 2 MiB of
+//! a copy, fills one slot, and is in memory only while it is changed or recently used.
+
+use crate::block::Link;
+use crate::journal::{Change, Record};
+use crate::space::Space;
+use crate::{Error, Medium};
+use fatewire_wire::{GroupId, PAGE_SIZE, Position};
+use lru::LruCache;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use zerocopy::{transmute_mut, transmute_ref};
+
+const LEAF_PAGES: u32 = 512;
+
+type Leaf = [Link; LEAF_PAGES as usize];
+type LeafId = (GroupId, u32);
+
+const _: () = assert!(size_of::<Leaf>() == PAGE_SIZE);
+
+/// The upper level, which each checkpoint stores whole.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Directory {
+    /// Every copy.
+    pub positions: BTreeMap<GroupId, Position>,
+    /// A leaf that has changed since the last checkpoint is listed as a hole.
+    leaves: BTreeMap<LeafId, Link>,
+}
+
+/// The state of every copy, as of the last commit.
+#[derive(Debug)]
+pub struct Index {
+    /// The upper level.
+    pub directory: Directory,
+    /// The slots that it does not use.
+    pub space: Space,
+    dirty: BTreeMap<LeafId, Box<Leaf>>,
+    clean: LruCache<LeafId, Box<Leaf>>,
+}
+
+impl Index {
+    /// The index as a checkpoint left it.
+    pub fn new(directory: Directory, space: Space, cached_leaves: NonZeroUsize) -> Self {
+        Self { directory, space, dirty: BTreeMap::new(), clean: LruCache::sparse(cached_leaves) }
+    }
+
+    /// How many leaves the next checkpoint will write.
+    pub fn dirty_leaves(&self) -> usize {
+        self.dirty.len()
+    }
+
+    /// Where a page is.
+    pub fn find(&mut self, medium: &impl Medium, group: GroupId, page: u32) -> io::Result<Link> {
+        let leaf = self.leaf(medium, (group, page / LEAF_PAGES))?;
+        Ok(leaf.map_or(Link::HOLE, |leaf| leaf[(page % LEAF_PAGES) as usize]))
+    }
+
+    /// The first page from `page` on that is not a hole.
+    pub fn next_filled(&mut self, medium: &impl Medium, group: GroupId, mut page: u32) -> io::Result<Option<u32>> {
+        while let Some(number) = self.next_leaf(group, page) {
+            let pages = page.max(number * LEAF_PAGES)..(number + 1) * LEAF_PAGES;
+            page = pages.end;
+            let leaf = self.leaf(medium, (group, number))?.expect("the directory lists it");
+            if let Some(found) = pages.into_iter().find(|page| leaf[(page % LEAF_PAGES) as usize] != Link::HOLE) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Applies a record, whether new or replayed.
+    pub fn apply(&mut self, medium: &impl Medium, record: &Record) -> io::Result<()> {
+        for change in &record.changes {
+            match change {
+                Change::Put(page, link) => {
+                    link.slot().into_iter().for_each(|slot| self.space.claim(slot));
+                    self.fill(medium, (record.group, page / LEAF_PAGES), *page..page + 1, *link)?;
+                }
+                Change::Discard(pages) => self.discard(medium, record.group, pages.clone())?,
+            }
+        }
+        match record.position {
+            Some(position) => self.directory.positions.insert(record.group, position),
+            None => self.directory.positions.remove(&record.group),
+        };
+        Ok(())
+    }
+
+    /// Writes every changed leaf to a free slot.
+    pub fn store_leaves(&mut self, medium: &impl Medium) -> Result<(), Error> {
+        for (id, leaf) in std::mem::take(&mut self.dirty) {
+            self.directory.leaves.insert(id, Link::store(medium, self.space.take()?, transmute_ref!(&*leaf))?);
+            self.clean.put(id, leaf);
+        }
+        Ok(())
+    }
+
+    fn next_leaf(&self, group: GroupId, page: u32) -> Option<u32> {
+        self.directory.leaves.range((group, page / LEAF_PAGES)..=(group, u32::MAX)).next().map(|(id, _)| id.1)
+    }
+
+    fn leaf(&mut self, medium: &impl Medium, id: LeafId) -> io::Result<Option<&Leaf>> {
+        match self.directory.leaves.get(&id) {
+            None => Ok(None),
+            Some(&Link::HOLE) => Ok(Some(&self.dirty[&id])),
+            Some(&link) => Ok(Some(self.clean.try_get_or_insert(id, || load_leaf(medium, id, link))?)),
+        }
+    }
+
+    fn discard(&mut self, medium: &impl Medium, group: GroupId, mut pages: Range<u32>) -> io::Result<()> {
+        while let Some(number) = self.next_leaf(group, pages.start) {
+            let within = pages.start.max(number * LEAF_PAGES)..pages.end.min((number + 1) * LEAF_PAGES);
+            if within.is_empty() {
+                break;
+            }
+            pages.start = within.end;
+            let id = (group, number);
+            self.fill(medium, id, within, Link::HOLE)?;
+            if self.dirty[&id].iter().all(|link| *link == Link::HOLE) {
+                self.dirty.remove(&id);
+                self.directory.leaves.remove(&id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Points pages of one leaf at `link`, and retires what they pointed at.
+    fn fill(&mut self, medium: &impl Medium, id: LeafId, pages: Range<u32>, link: Link) -> io::Result<()> {
+        let stored = self.directory.leaves.insert(id, Link::HOLE);
+        if stored != Some(Link::HOLE) {
+            let leaf = match stored {
+                Some(stored) => self.clean.pop(&id).map_or_else(|| load_leaf(medium, id, stored), Ok)?,
+                None => Box::new([Link::HOLE; _]),
+            };
+            stored.and_then(Link::slot).into_iter().for_each(|slot| self.space.retire(slot));
+            self.dirty.insert(id, leaf);
+        }
+        let leaf = self.dirty.get_mut(&id).expect("a leaf listed as a hole is dirty");
+        for page in pages {
+            if let Some(slot) = std::mem::replace(&mut leaf[(page % LEAF_PAGES) as usize], link).slot() {
+                self.space.retire(slot);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A damaged leaf loses all its pages, since any of them may have held data. Their slots are never freed.
+fn load_leaf(medium: &impl Medium, (group, number): LeafId, link: Link) -> io::Result<Box<Leaf>> {
+    let mut leaf: Box<Leaf> = Box::new([Link::HOLE; _]);
+    if !link.load(medium, transmute_mut!(&mut *leaf))? {
+        tracing::warn!(%group, first_page = number * LEAF_PAGES, "an index leaf fails its checksum");
+        leaf.fill(Link::LOST);
+    }
+    Ok(leaf)
+}

@@ -1,0 +1,151 @@
+//! The commits since the last checkpoint.
+//!
+//! Each sync writes one *batch* of records to blocks of its own, so no block that holds a durable record is written
+//! again. Blocks have numbers that are never reused, which tells them from those that an earlier lap left behind.
+
+use crate::block::{JOURNAL_BLOCKS, JOURNAL_START, Link, PIECE_BYTES, read_twinned, write_twinned};
+use crate::{Error, Medium};
+use fatewire_wire::{GroupId, PAGE_SIZE, Position};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::ops::Range;
+
+/// The journal is filled with zeros this far ahead, so that a sync seldom has to allocate.
+const PRIME_BLOCKS: u32 = 64;
+
+/// A scan gives up looking for later blocks after this many in a row that it cannot read.
+const GAP_BLOCKS_MAX: u32 = 64;
+
+/// What a commit does to the index.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// A page is now there.
+    Put(u32, Link),
+    /// Pages become holes.
+    Discard(Range<u32>),
+}
+
+/// One commit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// The copy.
+    pub group: GroupId,
+    /// Its new position, or nothing if it is removed.
+    pub position: Option<Position>,
+    /// In order.
+    pub changes: Vec<Change>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Block {
+    number: u64,
+    /// The number of its batch's first block. All before that was durable when this was written.
+    batch: u64,
+    last: bool,
+    piece: Vec<u8>,
+}
+
+/// The writing end.
+#[derive(Debug, Default)]
+pub struct Journal {
+    /// The number of the block at the start of the journal.
+    start: u64,
+    used: u32,
+    primed: u32,
+    waiting: Vec<u8>,
+}
+
+impl Journal {
+    /// The number of the next block.
+    pub fn next(&self) -> u64 {
+        self.start + u64::from(self.used)
+    }
+
+    /// How many blocks it will hold after the next batch.
+    pub fn blocks(&self) -> usize {
+        self.used as usize + self.waiting.len().div_ceil(PIECE_BYTES)
+    }
+
+    /// Adds a record to the next batch.
+    pub fn push(&mut self, record: &Record) {
+        postcard::to_io(record, &mut self.waiting).expect("a vector takes any record");
+    }
+
+    /// Writes the next batch. Every earlier one must be durable.
+    pub fn write_batch(&mut self, medium: &impl Medium) -> Result<(), Error> {
+        if self.blocks() > JOURNAL_BLOCKS as usize {
+            return Err(Error::Oversized);
+        }
+        let (batch, end) = (self.next(), self.blocks());
+        for piece in self.waiting.chunks(PIECE_BYTES) {
+            let block = Block { number: self.next(), batch, last: self.used as usize + 1 == end, piece: piece.into() };
+            write_twinned(medium, JOURNAL_START + self.used, &block)?;
+            self.used += 1;
+        }
+        self.waiting.clear();
+        if self.used > self.primed {
+            self.primed = JOURNAL_BLOCKS.min(self.used + PRIME_BLOCKS);
+            (self.used..self.primed).try_for_each(|block| medium.write(JOURNAL_START + block, &[0; PAGE_SIZE]))?;
+        }
+        Ok(())
+    }
+
+    /// Starts a new lap, once a checkpoint covers every record.
+    pub fn restart(&mut self, start: u64) {
+        (self.start, self.used) = (start, 0);
+        self.waiting.clear();
+    }
+}
+
+/// The records of one sync.
+#[derive(Debug)]
+pub struct Batch {
+    /// The number after that of its last block.
+    pub end: u64,
+    /// In order.
+    pub records: Vec<Record>,
+}
+
+/// What the journal holds.
+#[derive(Debug, Default)]
+pub struct Scan {
+    /// The whole batches that follow the checkpoint without a gap.
+    pub batches: Vec<Batch>,
+    /// Blocks below this number were once durable, by the word of any block that could be read.
+    pub durable: u64,
+}
+
+/// Reads the lap that begins with block number `start`.
+pub fn scan(medium: &impl Medium, start: u64) -> io::Result<Scan> {
+    let (mut scan, mut bytes, mut next, mut gap) = (Scan::default(), Vec::new(), start, 0);
+    for offset in 0..JOURNAL_BLOCKS {
+        let Some(block) = read_twinned::<Block>(medium, JOURNAL_START + offset)? else {
+            gap += 1;
+            if gap > GAP_BLOCKS_MAX {
+                break;
+            }
+            continue;
+        };
+        gap = 0;
+        scan.durable = scan.durable.max(block.batch);
+        if block.number != next || next != start + u64::from(offset) {
+            continue;
+        }
+        next += 1;
+        bytes.extend(block.piece);
+        if block.last {
+            scan.batches.push(Batch { end: next, records: parse(&std::mem::take(&mut bytes))? });
+        }
+    }
+    Ok(scan)
+}
+
+fn parse(mut bytes: &[u8]) -> io::Result<Vec<Record>> {
+    let mut records = Vec::new();
+    while !bytes.is_empty() {
+        let (record, rest) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+        records.push(record);
+        bytes = rest;
+    }
+    Ok(records)
+}

@@ -1,0 +1,42 @@
+//! The durable store behind a storage blade.
+//!
+//! All of a blade's copies share one file of 4 KiB blocks, so that one `fdatasync` serves every flush that is waiting.
+//!
+//! ```text
+//! | anchor | anchor | journal (16 MiB) | slots: page images, index leaves and the root, in no order ... |
+//! ```
+//!
+//! A commit puts its images in free slots and adds a record to the *journal*. A *checkpoint* writes the changed leaves
+//! of the index and a new *root* to free slots, and points an *anchor* at it; only then are the slots that were
+//! replaced used again. So nothing that recovery needs is ever overwritten.
+//!
+//! A second file, the *seal*, notes how much of the journal has been synced. It tells a damaged tail from a torn one.
+
+mod block;
+mod checkpoint;
+pub mod fake;
+mod index;
+mod journal;
+mod medium;
+mod recover;
+mod space;
+mod store;
+
+pub use medium::{FileMedium, Medium};
+pub use store::{DiskPages, DiskStore, Limits};
+
+/// The layout that this release writes, and the newest that it reads.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// Why a store does not open, or has stopped.
+#[derive(Debug, thiserror::Error)]
+enum Error {
+    #[error("{0}; repair the disk or make room on it, then start the blade again")]
+    Io(#[from] std::io::Error),
+    #[error("it has format {0}, and this release reads up to format {FORMAT_VERSION}; run a newer release")]
+    Version(u32),
+    #[error("it has reached its largest size, 16 TiB; delete or trim a volume")]
+    Full,
+    #[error("one commit's edits do not fit in the journal")]
+    Oversized,
+}

@@ -1,0 +1,58 @@
+//! Opening a store after any kind of end.
+
+use crate::block::read_twinned;
+use crate::checkpoint::Anchor;
+use crate::index::Index;
+use crate::journal::{self, Batch, Change};
+use crate::{Error, Limits, Medium};
+use fatewire_wire::{PAGE_SIZE, Position};
+use std::io;
+
+/// Replays the journal onto the last checkpoint, and makes the result a new one.
+///
+/// If less comes back than was once durable, nothing says which copies lost what. So all go to the zero position, and
+/// keep their pages for a rebuild to compare.
+pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Result<(Anchor, Index), Error> {
+    // After a failed sync the kernel goes on showing blocks that it has given up on writing.
+    medium.sync()?;
+    medium.uncache()?;
+
+    let mut anchor = Anchor::newest(medium)?.unwrap_or_default();
+    let scan = journal::scan(medium, anchor.start)?;
+    let durable = scan.durable.max(read_twinned(seal, 0)?.unwrap_or(0));
+    let root = anchor.load(medium)?;
+    let batches = if root.is_some() { &scan.batches[..] } else { &[] };
+    let mut reached = if root.is_some() { anchor.start } else { 0 };
+    let (directory, space) = root.unwrap_or_default();
+    let mut index = Index::new(directory, space, limits.cached_leaves);
+
+    for batch in batches {
+        // A bad image in a batch that was once durable is a corrupt page. In any other, it is a torn write.
+        if batch.end > durable && !is_whole(medium, batch)? {
+            break;
+        }
+        batch.records.iter().try_for_each(|record| index.apply(medium, record))?;
+        reached = batch.end;
+    }
+
+    let truncated = reached > 0 && medium.blocks()? < u64::from(index.space.end());
+    if reached < durable || truncated {
+        tracing::warn!(reached, durable, truncated, "the store has lost synced data, so its copies must be rebuilt");
+        index.directory.positions.values_mut().for_each(|position| *position = Position::default());
+    }
+    anchor.advance(medium, &mut index, anchor.start.max(durable), limits.retired_slots)?;
+    Ok((anchor, index))
+}
+
+fn is_whole(medium: &impl Medium, batch: &Batch) -> io::Result<bool> {
+    let (mut image, blocks) = ([0; PAGE_SIZE], medium.blocks()?);
+    for change in batch.records.iter().flat_map(|record| &record.changes) {
+        if let Change::Put(_, link) = change
+            && let Some(slot) = link.slot()
+            && (u64::from(slot) >= blocks || !link.load(medium, &mut image)?)
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

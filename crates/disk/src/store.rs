@@ -1,0 +1,293 @@
+//! The store as the blade's lanes see it: commits under one lock, and syncs shared among all who wait.
+
+use crate::block::{JOURNAL_BLOCKS, Link, write_twinned};
+use crate::checkpoint::Anchor;
+use crate::index::Index;
+use crate::journal::{Change, Journal, Record};
+use crate::recover::recover;
+use crate::{Error, FileMedium, Medium};
+use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
+use fatewire_wire::{GroupId, PAGE_SIZE, Page, Position};
+use std::fs::{self, File};
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+
+/// What bounds the store's memory, its wasted room and the time that it takes to open.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Unchanged leaves kept in memory. The least recently used goes first.
+    pub cached_leaves: NonZeroUsize,
+    /// Changed leaves. One more starts a checkpoint.
+    pub dirty_leaves: usize,
+    /// Journal blocks, leaving room for one commit. One more starts a checkpoint.
+    pub journal_blocks: usize,
+    /// Slots that hold replaced images. One more starts a checkpoint.
+    pub retired_slots: u64,
+    /// Images in one batch, all of which recovery may have to read. One more starts a sync.
+    pub unsynced_pages: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            cached_leaves: const { NonZeroUsize::new(16_384).unwrap() },
+            dirty_leaves: 4096,
+            journal_blocks: JOURNAL_BLOCKS as usize - 256,
+            retired_slots: 16_384,
+            unsynced_pages: 16_384,
+        }
+    }
+}
+
+/// A storage blade's copies.
+#[derive(Debug)]
+pub struct DiskStore<M = FileMedium> {
+    shared: Arc<Shared<M>>,
+    groups: Vec<GroupId>,
+}
+
+/// One copy in a [`DiskStore`].
+#[derive(Debug)]
+pub struct DiskPages<M = FileMedium> {
+    shared: Arc<Shared<M>>,
+    group: GroupId,
+    pages: u32,
+    position: Position,
+    /// The count of commits that must be durable for this copy to be.
+    needs: u64,
+    image: Box<Page>,
+}
+
+#[derive(Debug)]
+struct Shared<M> {
+    name: String,
+    medium: M,
+    seal: M,
+    limits: Limits,
+    state: Mutex<State>,
+    sync_ended: Condvar,
+}
+
+#[derive(Debug)]
+struct State {
+    anchor: Anchor,
+    index: Index,
+    journal: Journal,
+    /// Commits since the store was opened, and how many of them are durable.
+    committed: u64,
+    durable: u64,
+    unsynced_pages: usize,
+    /// Only one sync runs at a time, since the kernel reports a lost write to only one caller.
+    syncing: bool,
+    /// The first failure. It answers every later call: a sync that is tried again can succeed with the data gone.
+    failure: Option<StoreError>,
+}
+
+type Locked<'a> = MutexGuard<'a, State>;
+
+fn describe(name: &str, error: &Error) -> StoreError {
+    StoreError(format!("the store in {name} cannot be used: {error}"))
+}
+
+impl DiskStore {
+    /// Opens the store in a blade's folder, creating both if need be.
+    pub fn open(data_dir: &Path) -> Result<Self, StoreError> {
+        let name = data_dir.display().to_string();
+        let (medium, seal) = open_files(data_dir).map_err(|error| describe(&name, &error.into()))?;
+        Self::on(name, medium, seal, Limits::default())
+    }
+}
+
+fn open_files(dir: &Path) -> io::Result<(FileMedium, FileMedium)> {
+    fs::create_dir_all(dir)?;
+    let files = (FileMedium::open(&dir.join("pages"))?, FileMedium::open(&dir.join("seal"))?);
+    // The files' names must outlive a power cut too, and so must those of the blade's folder and its parent.
+    dir.canonicalize()?.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())?;
+    Ok(files)
+}
+
+impl<M: Medium> DiskStore<M> {
+    /// Opens the store on any two media. Errors call it `name`.
+    pub fn on(name: String, medium: M, seal: M, limits: Limits) -> Result<Self, StoreError> {
+        let (anchor, index) = recover(&medium, &seal, &limits).map_err(|error| describe(&name, &error))?;
+        write_twinned(&seal, 0, &anchor.start).map_err(|error| describe(&name, &error.into()))?;
+        let groups = index.directory.positions.keys().copied().collect();
+        let mut journal = Journal::default();
+        journal.restart(anchor.start);
+        let state = State {
+            anchor,
+            index,
+            journal,
+            committed: 0,
+            durable: 0,
+            unsynced_pages: 0,
+            syncing: false,
+            failure: None,
+        };
+        let shared = Shared { name, medium, seal, limits, state: Mutex::new(state), sync_ended: Condvar::new() };
+        Ok(Self { shared: Arc::new(shared), groups })
+    }
+}
+
+impl<M: Medium> Shared<M> {
+    fn lock(&self) -> Result<Locked<'_>, StoreError> {
+        let state = self.state.lock().expect("a panic ends the process");
+        state.failure.clone().map_or(Ok(state), Err)
+    }
+
+    /// Runs a step, and stops the store for good if it fails.
+    fn attempt<T>(
+        &self,
+        state: &mut State,
+        step: impl FnOnce(&mut State) -> Result<T, Error>,
+    ) -> Result<T, StoreError> {
+        if let Some(failure) = &state.failure {
+            return Err(failure.clone());
+        }
+        step(state).map_err(|error| state.failure.insert(describe(&self.name, &error)).clone())
+    }
+
+    /// Applies and journals one step of a copy, and returns the count of commits.
+    fn commit(&self, group: GroupId, edits: &[Edit<'_>], position: Option<Position>) -> Result<u64, StoreError> {
+        let mut state = self.lock()?;
+        while self.needs_checkpoint(&state) {
+            state = self.checkpoint(state)?;
+        }
+        let committed = self.attempt(&mut state, |state| {
+            let changes = edits.iter().map(|edit| self.stage(state, edit)).collect::<Result<_, _>>()?;
+            let record = Record { group, position, changes };
+            state.index.apply(&self.medium, &record)?;
+            state.journal.push(&record);
+            state.committed += 1;
+            Ok(state.committed)
+        })?;
+        if state.unsynced_pages > self.limits.unsynced_pages {
+            drop(self.sync(state, committed)?);
+        }
+        Ok(committed)
+    }
+
+    fn stage(&self, state: &mut State, edit: &Edit<'_>) -> Result<Change, Error> {
+        Ok(match edit {
+            Edit::Write(page, image) => {
+                state.unsynced_pages += 1;
+                Change::Put(*page, Link::store(&self.medium, state.index.space.take()?, image)?)
+            }
+            Edit::Discard(pages) => Change::Discard(pages.clone()),
+            Edit::Poison(page) => Change::Put(*page, Link::LOST),
+        })
+    }
+
+    /// Returns once `needs` commits are durable. Whoever finds no sync running starts one for everybody.
+    fn sync<'a>(&'a self, state: Locked<'a>, needs: u64) -> Result<Locked<'a>, StoreError> {
+        let waiting = |state: &mut State| state.syncing && state.durable < needs;
+        let mut state = self.sync_ended.wait_while(state, waiting).expect("a panic ends the process");
+        if state.durable >= needs {
+            return Ok(state);
+        }
+        self.attempt(&mut state, |state| {
+            state.journal.write_batch(&self.medium)?;
+            Ok(state.index.space.prime(&self.medium)?)
+        })?;
+        let (covers, end) = (state.committed, state.journal.next());
+        (state.syncing, state.unsynced_pages) = (true, 0);
+        drop(state);
+
+        // The seal is never synced. It is written after the fact, so whichever version of it survives is true.
+        let outcome = self.medium.sync().and_then(|()| write_twinned(&self.seal, 0, &end));
+
+        let mut state = self.state.lock().expect("a panic ends the process");
+        state.syncing = false;
+        self.sync_ended.notify_all();
+        self.attempt(&mut state, |_| Ok(outcome?))?;
+        state.durable = covers;
+        Ok(state)
+    }
+
+    fn needs_checkpoint(&self, state: &State) -> bool {
+        state.index.dirty_leaves() > self.limits.dirty_leaves
+            || state.journal.blocks() > self.limits.journal_blocks
+            || state.index.space.retired() > self.limits.retired_slots
+    }
+
+    /// Takes a checkpoint, unless another lane does so first.
+    fn checkpoint<'a>(&'a self, state: Locked<'a>) -> Result<Locked<'a>, StoreError> {
+        let (committed, lap) = (state.committed, state.anchor.start);
+        // The bulk of the writing happens here, with the lock released, so that reads go on.
+        let state = self.sync(state, committed)?;
+        let mut state = self.sync_ended.wait_while(state, |state| state.syncing).expect("a panic ends the process");
+        if state.anchor.start == lap {
+            self.attempt(&mut state, |state| {
+                state.anchor.advance(&self.medium, &mut state.index, lap, self.limits.retired_slots)?;
+                state.journal.restart(state.anchor.start);
+                (state.durable, state.unsynced_pages) = (state.committed, 0);
+                Ok(write_twinned(&self.seal, 0, &state.anchor.start)?)
+            })?;
+        }
+        Ok(state)
+    }
+}
+
+impl<M: Medium> Store for DiskStore<M> {
+    type Pages = DiskPages<M>;
+
+    fn open(&self, group: GroupId, pages: u32) -> Result<DiskPages<M>, StoreError> {
+        let state = self.shared.lock()?;
+        let position = state.index.directory.positions.get(&group).copied().unwrap_or_default();
+        let image = Box::new([0; PAGE_SIZE]);
+        Ok(DiskPages { shared: self.shared.clone(), group, pages, position, needs: state.committed, image })
+    }
+
+    fn remove(&self, group: GroupId) -> Result<(), StoreError> {
+        if self.shared.lock()?.index.directory.positions.contains_key(&group) {
+            self.shared.commit(group, &[Edit::Discard(0..u32::MAX)], None)?;
+            drop(self.shared.checkpoint(self.shared.lock()?)?);
+        }
+        Ok(())
+    }
+
+    fn groups(&self) -> Vec<GroupId> {
+        self.groups.clone()
+    }
+}
+
+impl<M: Medium> Pages for DiskPages<M> {
+    fn position(&self) -> Position {
+        self.position
+    }
+
+    fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
+        let Self { shared, group, image, .. } = self;
+        let link =
+            shared.attempt(&mut *shared.lock()?, |state| Ok(state.index.find(&shared.medium, *group, page)?))?;
+        if link == Link::HOLE {
+            return Ok(Content::Hole);
+        }
+        // No lock is needed: only a commit through this handle can retire the slot.
+        match link.load(&shared.medium, image) {
+            Ok(true) => Ok(Content::Data(image)),
+            Ok(false) => Ok(Content::Corrupt),
+            Err(error) => shared.attempt(&mut *shared.lock()?, |_| Err(error.into())),
+        }
+    }
+
+    fn next_filled(&self, page: u32) -> Option<u32> {
+        let Self { shared, group, .. } = self;
+        let search = |state: &mut State| Ok(state.index.next_filled(&shared.medium, *group, page)?);
+        // A failed store calls no page a hole. Reading the page reports the failure.
+        let found = shared.lock().and_then(|mut state| shared.attempt(&mut state, search)).unwrap_or(Some(page));
+        found.filter(|&page| page < self.pages)
+    }
+
+    fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError> {
+        self.needs = self.shared.commit(self.group, edits, Some(position))?;
+        self.position = position;
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        self.shared.sync(self.shared.lock()?, self.needs).map(drop)
+    }
+}
