@@ -2,5 +2,6 @@
 #![allow(unsafe_code)]
 
 pub mod inherit;
+pub mod packet;
 pub mod priority;
 pub mod shared;

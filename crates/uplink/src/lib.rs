@@ -111,6 +111,11 @@ impl Uplink {
         &self.view
     }
 
+    /// Empties the view's task table. A blade never hears that a task's row has gone, so the table would only grow.
+    pub fn forget_tasks(&mut self) {
+        self.view.tasks.clear();
+    }
+
     /// This process's life, once it has joined.
     pub fn me(&self) -> Option<Incarnation> {
         self.me

@@ -1,0 +1,225 @@
+//! What tasks ask for: admission, mappings, and their own end.
+
+use crate::Processor;
+use crate::endings::FAILED_STATUS;
+use crate::host::{ClientId, Host, Local};
+use crate::machine::Errand;
+use crate::task::{Stage, Task};
+use fatewire_port::gate::{Gate, MAPPINGS_PER_TASK_MAX, State};
+use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
+use fatewire_wire::view::PartState;
+use fatewire_wire::{MapId, PROTOCOL_VERSION, TaskId, Time};
+
+/// The most that a task may say about its own crash.
+const CAUSE_CHARACTERS_MAX: usize = 300;
+
+/// An admission that the controller has yet to answer.
+pub(crate) struct Admitting {
+    client: ClientId,
+    task: NewTask,
+    gate: Gate,
+}
+
+impl<H: Host> Processor<H> {
+    pub(crate) fn on_local(&mut self, now: Time, local: Local) {
+        let (client, message) = match local {
+            Local::Message(client, message) => (client, message),
+            Local::Gone(client) => return self.on_gone(now, client),
+        };
+        match (message, self.clients.get(&client).copied()) {
+            // A second call before the answer is ignored, which bounds what one client can have in flight.
+            (FromTask::Call(call), id) if self.callers.insert(client) => {
+                if let Err(refusal) = self.on_call(now, client, id, call) {
+                    self.answer(client, Err(refusal));
+                }
+            }
+            (FromTask::Frozen(hold), Some(id)) => self.on_frozen(id, hold),
+            (FromTask::Signalled, Some(id)) => self.on_signalled(now, id),
+            (FromTask::Crash(cause), Some(id)) => self.crash(now, id, cause),
+            _ => {}
+        }
+    }
+
+    fn on_gone(&mut self, now: Time, client: ClientId) {
+        self.callers.remove(&client);
+        self.closers.remove(&client);
+        let Some(id) = self.clients.remove(&client) else { return };
+        self.task(id).client = None;
+        self.unfrozen.remove(&id);
+        self.on_signalled(now, id);
+        self.crash(now, id, Cause::Crashed("its connection ended without a close".into()));
+        self.drop_if_done(id);
+    }
+
+    fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
+        let id = match (id, &call) {
+            (None, Call::Open { version, credential, task }) => {
+                return self.open(now, client, *version, credential, task);
+            }
+            (None, _) => return Err(Refusal::Invalid("open a task first".into())),
+            (Some(id), _) => id,
+        };
+        match (&self.tasks[&id].stage, &call) {
+            (Stage::Running, _) | (Stage::Closing, Call::Close(_)) => {}
+            (Stage::Ended, Call::Close(_)) => {
+                self.answer(client, Ok(Answer::Done));
+                return Ok(());
+            }
+            (Stage::Failed(cause), _) => return Err(Refusal::Fenced(cause.clone())),
+            (Stage::Crashed, _) => return Err(Refusal::Fenced("the task has crashed".into())),
+            (Stage::Closing | Stage::Ended, _) => return Err(Refusal::Fenced("the task has ended".into())),
+        }
+        match call {
+            Call::Open { .. } => return Err(Refusal::Invalid("a connection carries one task".into())),
+            Call::Map(_) if !self.tasks[&id].has_free_cell() => return Err(too_many_mappings()),
+            Call::Map(name) => self.propose(now, Command::Map { task: id, name }, Errand::Attach(id)),
+            Call::Grow(pages) => self.propose(now, Command::Grow { task: id, pages }, Errand::Attach(id)),
+            Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
+            Call::Close(status) => {
+                self.closers.insert(client);
+                self.close(now, id, status);
+            }
+        }
+        Ok(())
+    }
+
+    /// `Busy` and `Fenced` tell the client that another processor may do better.
+    fn open(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        version: u16,
+        credential: &[u8],
+        task: &NewTask,
+    ) -> Result<(), Refusal> {
+        let name = &self.name;
+        if version != PROTOCOL_VERSION {
+            return Err(Refusal::Invalid(format!(
+                "this client speaks version {version} and {name} speaks {PROTOCOL_VERSION}; use the cluster's release"
+            )));
+        }
+        self.host.authenticate(client, &task.tenant, credential).map_err(Refusal::Invalid)?;
+        let Some((processor, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
+            return Err(Refusal::Busy(format!("{name} has yet to reach a controller majority; see `fatewire status`")));
+        };
+        if row.state != PartState::Live {
+            return Err(Refusal::Busy(format!("{name} is about to be declared dead; try again")));
+        }
+        if row.drained {
+            return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
+        }
+        if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
+            return Err(too_many_mappings());
+        }
+        let gate = self.host.new_gate(client).map_err(Refusal::Fenced)?;
+        let request = self.uplink.propose(now, Command::AddTask { processor, task: task.clone() });
+        self.strays.admission_opened(request.serial);
+        self.errands.insert(request, Errand::Admit(Box::new(Admitting { client, task: task.clone(), gate })));
+        Ok(())
+    }
+
+    pub(crate) fn admission_answered(&mut self, now: Time, admitting: Admitting, outcome: Outcome) {
+        let Admitting { client, task: asked, gate } = admitting;
+        let admission = match outcome {
+            Ok(Reply::Admitted(admission)) => admission,
+            other => return self.answer(client, Err(refusal_in(other))),
+        };
+        let id = admission.task;
+        let failure = self.strays.claim(id);
+        if !self.callers.contains(&client) {
+            // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
+            return self.ends.add(now, (id, FAILED_STATUS));
+        }
+        let mut task = Task {
+            client: Some(client),
+            tenant: asked.tenant,
+            kind: asked.kind,
+            grace: admission.mitigation.grace,
+            gate,
+            cells: Vec::new(),
+            stage: Stage::Running,
+            holds: 0,
+            forgotten: false,
+            chase: None,
+            stop_at: None,
+            stoppers: Vec::new(),
+        };
+        admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
+        self.link.switch().into_iter().for_each(|switch| task.gate.set_switch(switch));
+        task.gate.set_lease(self.lease);
+        self.tasks.insert(id, task);
+        self.clients.insert(client, id);
+        if let Some(cause) = failure {
+            self.notify(now, id, cause);
+        } else if self.held.contains(&id) {
+            self.hold(now, id);
+        }
+        let welcome = Welcome { admission, rack: self.rack, ticket: self.host.ticket(id), timing: self.timing };
+        self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));
+    }
+
+    /// Passes on the outcome of a `Map`, a `Grow`, or the `Unmap` of `unmapped`.
+    pub(crate) fn mapping_answered(&mut self, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let answer = match (outcome, unmapped) {
+            (Ok(Reply::Attached(attachment)), None) => {
+                task.attach(attachment.mapping);
+                Ok(Answer::Attached(attachment))
+            }
+            (Ok(Reply::Done(_)), Some(mapping)) => {
+                task.detach(mapping);
+                Ok(Answer::Done)
+            }
+            (other, _) => Err(refusal_in(other)),
+        };
+        task.client.into_iter().for_each(|client| self.answer(client, answer.clone()));
+    }
+
+    /// Ends a running task cleanly. Its gate shuts first, since its edges are about to go.
+    pub(crate) fn close(&mut self, now: Time, id: TaskId, status: i32) {
+        let task = self.task(id);
+        if task.stage == Stage::Running {
+            task.stage = Stage::Closing;
+            task.gate.set_state(State::Ended);
+            self.unfrozen.remove(&id);
+            self.to_ring.push(id);
+            self.ends.add(now, (id, status));
+        }
+    }
+
+    fn crash(&mut self, now: Time, id: TaskId, cause: Cause) {
+        let task = self.task(id);
+        if task.stage != Stage::Running {
+            return;
+        }
+        if task.stop_at.is_some() {
+            return self.close(now, id, 0);
+        }
+        task.stage = Stage::Crashed;
+        // The words are the task's own, and reach other tenants' operators.
+        let plain = |text: &str| text.chars().filter(|it| !it.is_control()).take(CAUSE_CHARACTERS_MAX).collect();
+        let cause = match cause {
+            Cause::Quota(text) => Cause::Quota(plain(&text)),
+            Cause::Crashed(text) => Cause::Crashed(plain(&text)),
+            _ => Cause::Crashed("it gave up".into()),
+        };
+        self.crashes.add(now, (id, cause));
+    }
+
+    pub(crate) fn answer(&mut self, client: ClientId, answer: Result<Answer, Refusal>) {
+        if self.callers.remove(&client) {
+            self.host.send(client, FromProcessor::Answer(answer));
+        }
+    }
+}
+
+fn too_many_mappings() -> Refusal {
+    Refusal::Full(format!("a task maps at most {MAPPINGS_PER_TASK_MAX} regions and volumes; unmap one first"))
+}
+
+/// The refusal in an outcome that is not the expected reply.
+pub(crate) fn refusal_in(outcome: Outcome) -> Refusal {
+    outcome.map_or_else(|refusal| refusal, |reply| Refusal::Invalid(format!("the controller answered {reply:?}")))
+}

@@ -1,0 +1,94 @@
+//! Crashes, clean ends and confirmed notices on their way to the controller, in batches, until they are committed.
+
+use crate::Processor;
+use crate::host::Host;
+use crate::machine::Errand;
+use crate::task::Stage;
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::local::Answer;
+use fatewire_wire::{TaskId, Time};
+use std::time::Duration;
+
+/// The status recorded for a task that fate ended, or that never reached its client.
+pub(crate) const FAILED_STATUS: i32 = 123;
+
+/// Confirmations are in no hurry, and the commits that they cause must not compete with other tasks' notices.
+const CONFIRM_DELAY: Duration = Duration::from_millis(50);
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Items that leave together, no later than the earliest of them asks.
+pub(crate) struct Batch<T> {
+    items: Vec<T>,
+    due: Time,
+}
+
+impl<T> Batch<T> {
+    pub fn new() -> Self {
+        Self { items: Vec::new(), due: Time::NEVER }
+    }
+
+    pub fn add(&mut self, by: Time, item: T) {
+        self.items.push(item);
+        self.due = self.due.min(by);
+    }
+
+    fn take(&mut self, now: Time) -> Option<Vec<T>> {
+        (self.due <= now).then(|| std::mem::replace(self, Self::new()).items)
+    }
+}
+
+impl<H: Host> Processor<H> {
+    /// Tells the controller, soon, that a task has had its notice.
+    pub(crate) fn confirm_notice(&mut self, now: Time, id: TaskId) {
+        self.ends.add(now + CONFIRM_DELAY, (id, FAILED_STATUS));
+    }
+
+    /// Proposes what is due, and returns when more will be.
+    pub(crate) fn propose_endings(&mut self, now: Time) -> Time {
+        for orphan in self.strays.orphans() {
+            self.ends.add(now + CONFIRM_DELAY, (orphan, FAILED_STATUS));
+        }
+        if let Some(tasks) = self.crashes.take(now) {
+            self.propose(now, Command::Condemn { tasks: tasks.clone() }, Errand::Condemn(tasks));
+        }
+        if let Some(tasks) = self.ends.take(now) {
+            self.propose(now, Command::EndTasks { tasks: tasks.clone() }, Errand::End(tasks));
+        }
+        self.crashes.due.min(self.ends.due)
+    }
+
+    pub(crate) fn condemn_refused(&mut self, now: Time, tasks: Vec<(TaskId, Cause)>) {
+        tasks.into_iter().for_each(|crash| self.crashes.add(now + RETRY_DELAY, crash));
+    }
+
+    pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, refusal: Option<&Refusal>) {
+        for (id, status) in tasks {
+            if refusal.is_some() {
+                self.ends.add(now + RETRY_DELAY, (id, status));
+            }
+            let Some(task) = self.tasks.get_mut(&id) else { continue };
+            let answer = match (&task.stage, refusal) {
+                (Stage::Failed(cause), _) => Err(Refusal::Fenced(cause.clone())),
+                (_, Some(refusal)) => Err(refusal.clone()),
+                (_, None) => {
+                    task.stage = Stage::Ended;
+                    Ok(Answer::Done)
+                }
+            };
+            task.forgotten |= refusal.is_none();
+            let closer = task.client.filter(|client| self.closers.remove(client));
+            self.answer_stoppers(id, refusal);
+            closer.into_iter().for_each(|client| self.answer(client, answer.clone()));
+            self.drop_if_done(id);
+        }
+    }
+
+    /// Drops a task of which neither the controller nor a client knows any longer.
+    pub(crate) fn drop_if_done(&mut self, id: TaskId) {
+        if self.tasks.get(&id).is_some_and(|task| task.forgotten && task.client.is_none()) {
+            self.tasks.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Holds, notices and leases: what the switch and the controller do to tasks.
+//!
+//! Each of them writes every gate first, and only then wakes anyone, because a woken task may take this core.
+
+use crate::Processor;
+use crate::host::{Host, Signal};
+use crate::task::Stage;
+use fatewire_port::gate::State;
+use fatewire_wire::local::FromProcessor;
+use fatewire_wire::{TaskId, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A pager that has not done as it was told by now may be stopped, while its program runs on.
+const WAKE_AFTER: Duration = Duration::from_millis(100);
+
+/// A pager that has still not done so, this long after its grace, is killed with its program.
+pub(crate) const KILL_AFTER: Duration = Duration::from_secs(5);
+
+impl<H: Host> Processor<H> {
+    /// Makes exactly these tasks held. The switch gets its confirmation once every program among them is frozen.
+    pub(crate) fn on_hold(&mut self, now: Time, serial: u64, tasks: Vec<TaskId>) {
+        let wanted: BTreeSet<_> = tasks.into_iter().collect();
+        let before = std::mem::take(&mut self.held);
+        wanted.difference(&before).for_each(|id| self.hold(now, *id));
+        before.difference(&wanted).for_each(|id| self.release(*id));
+        self.held = wanted;
+        self.link.owe_confirmation(serial);
+    }
+
+    /// A library task is not woken: its ports find the gate shut if they have anything to hand over.
+    pub(crate) fn hold(&mut self, now: Time, id: TaskId) {
+        let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
+        else {
+            return;
+        };
+        task.holds = task.holds.wrapping_add(1);
+        task.gate.set_state(State::Held(task.holds));
+        if task.runs_program() && task.client.is_some() {
+            self.unfrozen.insert(id);
+            self.to_ring.push(id);
+            self.chase(id, now + WAKE_AFTER, Signal::Continue);
+        }
+    }
+
+    fn release(&mut self, id: TaskId) {
+        self.unfrozen.remove(&id);
+        if let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
+        {
+            task.gate.set_state(State::Open);
+            task.chase = None;
+            self.to_ring.push(id);
+        }
+    }
+
+    pub(crate) fn on_frozen(&mut self, id: TaskId, hold: u32) {
+        if self.tasks[&id].holds == hold && self.unfrozen.remove(&id) {
+            self.task(id).chase = None;
+        }
+    }
+
+    /// Gives a task its notice. The switch and the controller both bring it, and the second changes nothing.
+    pub(crate) fn notify(&mut self, now: Time, id: TaskId, cause: String) {
+        let Some(task) = self.tasks.get_mut(&id) else { return self.strays.saw(id, Some(cause)) };
+        let signals = match task.stage {
+            Stage::Failed(_) => return,
+            Stage::Running | Stage::Crashed => task.runs_program() && task.client.is_some(),
+            Stage::Closing | Stage::Ended => false,
+        };
+        task.gate.fail(&cause);
+        (task.stage, task.forgotten) = (Stage::Failed(cause), false);
+        self.unfrozen.remove(&id);
+        self.to_ring.push(id);
+        if signals {
+            self.unsignalled.insert(id);
+            self.chase(id, now + WAKE_AFTER, Signal::Continue);
+        } else {
+            self.confirm_notice(now, id);
+        }
+    }
+
+    pub(crate) fn on_signalled(&mut self, now: Time, id: TaskId) {
+        if self.unsignalled.remove(&id) {
+            self.confirm_notice(now, id);
+        }
+    }
+
+    pub(crate) fn on_advice(&mut self, tasks: &[TaskId], text: &str) {
+        for client in tasks.iter().filter_map(|id| self.tasks.get(id)?.client) {
+            self.host.send(client, FromProcessor::Advice(text.into()));
+        }
+    }
+
+    pub(crate) fn on_lease(&mut self, now: Time, asked: Time, length: Duration) {
+        // A pager sleeps until its lease runs out, so it needs waking only if it may have frozen its program.
+        let lapsed = self.lease < now + length / 2;
+        self.lease = self.lease.max(asked.min(now) + length);
+        for (id, task) in self.tasks.iter().filter(|(_, task)| task.runs_program()) {
+            task.gate.set_lease(self.lease);
+            self.to_ring.extend(lapsed.then_some(id));
+        }
+    }
+
+    /// This life is over, and with it every task.
+    pub(crate) fn fail_all(&mut self, now: Time) {
+        let cause = format!("its processor blade {} was declared dead", self.name);
+        let ids: Vec<_> = self.tasks.keys().copied().collect();
+        ids.into_iter().for_each(|id| self.notify(now, id, cause.clone()));
+        self.ring();
+        for client in self.unsignalled.iter().filter_map(|id| self.tasks[id].client) {
+            self.host.signal(client, Signal::Continue);
+        }
+    }
+
+    /// Wakes the tasks whose gates have changed.
+    pub(crate) fn ring(&mut self) {
+        for client in self.to_ring.drain(..).filter_map(|id| self.tasks.get(&id)?.client) {
+            self.host.send(client, FromProcessor::Ring);
+        }
+    }
+
+    pub(crate) fn chase(&mut self, id: TaskId, at: Time, signal: Signal) {
+        self.task(id).chase = Some((at, signal));
+        self.tasks_due = self.tasks_due.min(at);
+    }
+
+    /// Signals the processes that are late, and returns when the next may be.
+    pub(crate) fn chase_laggards(&mut self, now: Time) -> Time {
+        let mut due = Time::NEVER;
+        for task in self.tasks.values_mut() {
+            let Some(client) = task.client else { continue };
+            if let Some((_, signal)) = task.chase.take_if(|(at, _)| *at <= now) {
+                self.host.signal(client, signal);
+                task.chase = (signal == Signal::Continue).then_some((now + task.grace + KILL_AFTER, Signal::Kill));
+            }
+            due = due.min(task.chase.map_or(Time::NEVER, |(at, _)| at));
+        }
+        due
+    }
+}

@@ -1,0 +1,48 @@
+//! What a processor blade needs from the machine that its tasks run on.
+
+use fatewire_port::gate::Gate;
+use fatewire_wire::TaskId;
+use fatewire_wire::local::{FromProcessor, FromTask};
+
+/// One connection from a local process. A processor never sees the same id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// What happens on the host. It reaches the processor as mail.
+#[derive(Debug)]
+pub enum Local {
+    /// A client said something. Its first message makes it known.
+    Message(ClientId, FromTask),
+    /// A client's connection has ended.
+    Gone(ClientId),
+}
+
+/// What a processor may do to a client's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signal {
+    /// Wakes it, in case it is stopped.
+    Continue,
+    /// Kills it. A `run` task's whole tree dies with it.
+    Kill,
+}
+
+/// The processor's effects on its host. Nothing blocks, and a client that has gone swallows whatever it is sent.
+pub trait Host {
+    /// Checks that the client may act as `tenant`, or says in one line why not.
+    fn authenticate(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<(), String>;
+
+    /// Makes a gate, which goes to the client with its welcome.
+    fn new_gate(&mut self, client: ClientId) -> Result<Gate, String>;
+
+    /// What the task's ports show to the switch.
+    fn ticket(&self, task: TaskId) -> Vec<u8>;
+
+    /// The client's process.
+    fn pid(&self, client: ClientId) -> u32;
+
+    /// Sends at once. Rings and advice may be dropped for a client that has left many unread.
+    fn send(&mut self, client: ClientId, message: FromProcessor);
+
+    /// Signals the client's process.
+    fn signal(&mut self, client: ClientId, signal: Signal);
+}

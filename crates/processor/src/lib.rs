@@ -1,0 +1,17 @@
+//! The processor blade: it admits tasks, gates them, and delivers their notices. Pages do not pass through it.
+//!
+//! [`Processor`] is the protocol, with no I/O inside. It reaches other parts through [`fatewire_wire::Io`], and its own
+//! tasks through a [`Host`].
+
+mod calls;
+mod endings;
+mod fate;
+mod host;
+mod machine;
+mod questions;
+mod strays;
+mod switch_link;
+mod task;
+
+pub use host::{ClientId, Host, Local, Signal};
+pub use machine::Processor;

@@ -1,0 +1,249 @@
+//! The processor's state, and the routing of its events.
+
+use crate::calls::Admitting;
+use crate::endings::Batch;
+use crate::host::{ClientId, Host, Local};
+use crate::strays::Strays;
+use crate::switch_link::SwitchLink;
+use crate::task::Task;
+use fatewire_port::gate::Switch;
+use fatewire_uplink::{Heard, Uplink};
+use fatewire_wire::command::{Command, Join, Outcome};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::Cause;
+use fatewire_wire::machine::Exit;
+use fatewire_wire::processor::Answer;
+use fatewire_wire::switch::ToProcessor;
+use fatewire_wire::view::{Change, TaskState, Update};
+use fatewire_wire::{Endpoint, Event, Identity, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Why a command was proposed.
+pub(crate) enum Errand {
+    Admit(Box<Admitting>),
+    Attach(TaskId),
+    Unmap(TaskId, MapId),
+    Condemn(Vec<(TaskId, Cause)>),
+    End(Vec<(TaskId, i32)>),
+}
+
+/// One life of a processor blade.
+pub struct Processor<H> {
+    pub(crate) host: H,
+    pub(crate) name: String,
+    pub(crate) rack: RackId,
+    pub(crate) timing: Timing,
+    exit: Option<Exit>,
+
+    pub(crate) uplink: Uplink,
+    pub(crate) errands: BTreeMap<RequestId, Errand>,
+    pub(crate) strays: Strays,
+    pub(crate) crashes: Batch<(TaskId, Cause)>,
+    pub(crate) ends: Batch<(TaskId, i32)>,
+
+    pub(crate) link: SwitchLink,
+    pub(crate) lease: Time,
+    /// What the last hold named, whether or not those tasks are known here yet.
+    pub(crate) held: BTreeSet<TaskId>,
+    /// Held programs that may still be running.
+    pub(crate) unfrozen: BTreeSet<TaskId>,
+    /// Failed programs that may not have had their signal.
+    pub(crate) unsignalled: BTreeSet<TaskId>,
+
+    pub(crate) tasks: BTreeMap<TaskId, Task>,
+    /// No task's timer runs out before this.
+    pub(crate) tasks_due: Time,
+    pub(crate) to_ring: Vec<TaskId>,
+    pub(crate) clients: BTreeMap<ClientId, TaskId>,
+    /// Clients that are owed an answer.
+    pub(crate) callers: BTreeSet<ClientId>,
+    /// Those of them whose call was a close.
+    pub(crate) closers: BTreeSet<ClientId>,
+
+    askers: BTreeMap<LinkId, Identity>,
+    pub(crate) replies: Vec<(LinkId, Answer)>,
+}
+
+impl<H: Host> Processor<H> {
+    /// A processor that starts to join at its first tick.
+    pub fn new(rack: RackId, controllers: Vec<Endpoint>, timing: Timing, join: Join, host: H) -> Self {
+        Self {
+            host,
+            name: join.name.clone(),
+            rack,
+            timing,
+            exit: None,
+            uplink: Uplink::new(rack, controllers, timing, join),
+            errands: BTreeMap::new(),
+            strays: Strays::default(),
+            crashes: Batch::new(),
+            ends: Batch::new(),
+            link: SwitchLink::default(),
+            lease: Time(0),
+            held: BTreeSet::new(),
+            unfrozen: BTreeSet::new(),
+            unsignalled: BTreeSet::new(),
+            tasks: BTreeMap::new(),
+            tasks_due: Time::NEVER,
+            to_ring: Vec::new(),
+            clients: BTreeMap::new(),
+            callers: BTreeSet::new(),
+            closers: BTreeSet::new(),
+            askers: BTreeMap::new(),
+            replies: Vec::new(),
+        }
+    }
+
+    /// Its host.
+    pub fn host(&mut self) -> &mut H {
+        &mut self.host
+    }
+
+    /// How many tasks it has a record of, including those whose end is not yet committed.
+    pub fn task_count(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub(crate) fn task(&mut self, id: TaskId) -> &mut Task {
+        self.tasks.get_mut(&id).expect("a task's record outlasts its client")
+    }
+
+    pub(crate) fn propose(&mut self, now: Time, command: Command, errand: Errand) {
+        self.errands.insert(self.uplink.propose(now, command), errand);
+    }
+
+    fn hear_controller(&mut self, now: Time, io: &mut impl Io<Local>) {
+        while let Some(heard) = self.uplink.poll() {
+            match heard {
+                Heard::Joined(me) => tracing::info!(epoch = me.epoch.0, "joined"),
+                Heard::Update(update) => self.on_update(now, update, io),
+                Heard::Outcome(request, outcome) => self.on_outcome(now, request, outcome),
+                Heard::Fenced => self.fence(now),
+                Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
+                Heard::Lease(..) => {}
+            }
+        }
+    }
+
+    fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<Local>) {
+        for change in update.changes {
+            let Change::Task(id, Some(row)) = change else { continue };
+            match row.state {
+                TaskState::Failed(cause) => self.notify(now, id, cause),
+                TaskState::Running if !self.tasks.contains_key(&id) => self.strays.saw(id, None),
+                // Only a declaration ends a condemned task, and that will name it again.
+                TaskState::Running | TaskState::Condemned(_) => {}
+            }
+        }
+        self.uplink.forget_tasks();
+
+        let Some((active, row)) = self.uplink.view().reigning() else { return };
+        if self.link.switch().is_none_or(|known| known.reign < active.epoch) {
+            let switch = Switch { reign: active.epoch, name: row.name.clone(), address: row.address };
+            self.tasks.values().for_each(|task| task.gate.set_switch(&switch));
+            self.to_ring.extend(self.tasks.keys());
+            self.link.follow(switch, io);
+        }
+    }
+
+    fn on_outcome(&mut self, now: Time, request: RequestId, outcome: Outcome) {
+        match self.errands.remove(&request) {
+            Some(Errand::Admit(admitting)) => {
+                self.admission_answered(now, *admitting, outcome);
+                self.strays.admission_answered(request.serial);
+            }
+            Some(Errand::Attach(id)) => self.mapping_answered(id, None, outcome),
+            Some(Errand::Unmap(id, mapping)) => self.mapping_answered(id, Some(mapping), outcome),
+            Some(Errand::Condemn(tasks)) if outcome.is_err() => self.condemn_refused(now, tasks),
+            Some(Errand::End(tasks)) => self.ends_answered(now, tasks, outcome.as_ref().err()),
+            Some(Errand::Condemn(_)) | None => {}
+        }
+    }
+
+    fn hear_switch(&mut self, now: Time, message: ToProcessor) {
+        self.link.heard();
+        match message {
+            ToProcessor::Lease { asked, length } => self.on_lease(now, asked, length),
+            ToProcessor::Hold { serial, tasks } => self.on_hold(now, serial, tasks),
+            ToProcessor::Notice(notices) => notices.into_iter().for_each(|(id, cause)| self.notify(now, id, cause)),
+            ToProcessor::Advise { tasks, text } => self.on_advice(&tasks, &text),
+            ToProcessor::Fenced => self.fence(now),
+        }
+    }
+
+    fn fence(&mut self, now: Time) {
+        self.fail_all(now);
+        self.exit = Some(Exit::Fenced);
+    }
+
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Local>) {
+        if self.link.is(link) {
+            if let Ok(message) = decode(frame) {
+                return self.hear_switch(now, message);
+            }
+        } else if let Some((asker, question)) = self.askers.get(&link).cloned().zip(decode(frame).ok()) {
+            return self.on_question(now, link, &asker, question);
+        }
+        tracing::warn!("closing a link after a malformed frame");
+        io.close(link);
+        self.on_closed(now, link);
+    }
+
+    fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.askers.remove(&link);
+        if self.link.is(link) {
+            self.link.lost(now);
+        }
+    }
+
+    fn keep_switch_link(&mut self, now: Time, io: &mut impl Io<Local>) -> Time {
+        let Some((me, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
+            return Time::NEVER;
+        };
+        if self.unfrozen.is_empty() {
+            self.link.confirm(io);
+        }
+        let touches = || self.tasks.values().filter(|task| !task.forgotten).flat_map(Task::touches).collect();
+        self.link.tick(now, me, row.detect.heartbeat, touches, io)
+    }
+}
+
+impl<H: Host> Machine for Processor<H> {
+    type Mail = Local;
+
+    fn handle(&mut self, now: Time, event: Event<'_, Local>, io: &mut impl Io<Local>) {
+        if self.exit.is_some() {
+            return;
+        }
+        if self.uplink.handle(now, &event, io) {
+            self.hear_controller(now, io);
+        } else {
+            match event {
+                Event::Mail(local) => self.on_local(now, local),
+                Event::Frame(link, frame) => self.on_frame(now, link, frame, io),
+                Event::Closed { link, .. } => self.on_closed(now, link),
+                Event::Accepted(link, Identity::Port(..)) => io.close(link),
+                Event::Accepted(link, asker) => drop(self.askers.insert(link, asker)),
+            }
+        }
+        self.ring();
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<Local>) -> Time {
+        self.hear_controller(now, io);
+        if self.exit.is_some() {
+            return Time::NEVER;
+        }
+        if self.tasks_due <= now {
+            self.tasks_due = self.force_stops(now).min(self.chase_laggards(now));
+        }
+        self.ring();
+        self.replies.drain(..).for_each(|(link, answer)| io.say(link, &answer));
+        let due = self.propose_endings(now).min(self.keep_switch_link(now, io));
+        due.min(self.uplink.tick(now, io)).min(self.tasks_due)
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.exit.clone()
+    }
+}

@@ -1,0 +1,93 @@
+//! What operators and tenants ask of a processor: how its tasks are doing, and to stop one.
+
+use crate::Processor;
+use crate::fate::KILL_AFTER;
+use crate::host::{Host, Signal};
+use crate::task::{Stage, Task};
+use fatewire_port::gate::Gauge;
+use fatewire_wire::command::{Refusal, TaskKind};
+use fatewire_wire::local::STOP_GRACE;
+use fatewire_wire::processor::{Answer, Question, Usage};
+use fatewire_wire::{Identity, LinkId, TaskId, Time};
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The most who may wait for one task to stop.
+const STOPPERS_MAX: usize = 64;
+
+impl<H: Host> Processor<H> {
+    pub(crate) fn on_question(&mut self, now: Time, link: LinkId, asker: &Identity, question: Question) {
+        let answer = match question {
+            Question::Tasks => {
+                let visible = self.tasks.iter().filter(|(_, task)| acts_for(asker, &task.tenant) || is_part(asker));
+                Answer::Tasks(visible.filter_map(|(id, task)| self.usage(now, *id, task)).collect())
+            }
+            // Another tenant's task gets the same answer as one that has gone.
+            Question::Stop(id) => match self.tasks.get_mut(&id).filter(|task| acts_for(asker, &task.tenant)) {
+                Some(task) if task.stoppers.len() >= STOPPERS_MAX => {
+                    Answer::Refused("the task is being stopped already".into())
+                }
+                Some(task) if matches!(task.stage, Stage::Running | Stage::Closing) => {
+                    task.stoppers.push(link);
+                    task.gate.ask_stop();
+                    self.tasks_due = self.tasks_due.min(*task.stop_at.get_or_insert(now + STOP_GRACE));
+                    return self.to_ring.push(id);
+                }
+                _ => Answer::Stopped,
+            },
+        };
+        self.replies.push((link, answer));
+    }
+
+    fn usage(&self, now: Time, id: TaskId, task: &Task) -> Option<Usage> {
+        let gauge = |gauge| task.gate.gauge(gauge).load(Relaxed);
+        let opener = self.host.pid(task.client?);
+        let waiting = if task.stage != Stage::Running {
+            None
+        } else if self.held.contains(&id) {
+            Some("it is held until the controller decides on a death".into())
+        } else if task.runs_program() && self.lease <= now {
+            Some("it is frozen until its processor blade hears from the switch".into())
+        } else {
+            task.gate.waiting().map(|text| text.replace(char::is_control, " "))
+        };
+        Some(Usage {
+            task: id,
+            pid: u32::try_from(gauge(Gauge::Pid)).ok().filter(|pid| *pid != 0).unwrap_or(opener),
+            local_bytes: gauge(Gauge::LocalBytes),
+            remote_bytes: gauge(Gauge::RemoteBytes),
+            pinned_bytes: gauge(Gauge::PinnedBytes),
+            waiting,
+        })
+    }
+
+    /// Ends the tasks that have let their time to stop pass, and returns when the next will have.
+    pub(crate) fn force_stops(&mut self, now: Time) -> Time {
+        let stopping = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Running);
+        let (late, waiting): (Vec<_>, _) =
+            stopping.filter_map(|(id, task)| Some((*id, task.stop_at?))).partition(|(_, at)| *at <= now);
+        for (id, _) in late {
+            self.close(now, id, 0);
+            // A library's process may be doing much else, and only loses its task.
+            if self.tasks[&id].kind != TaskKind::Library {
+                self.chase(id, now + KILL_AFTER, Signal::Kill);
+            }
+        }
+        waiting.into_iter().map(|(_, at)| at).min().unwrap_or(Time::NEVER)
+    }
+
+    pub(crate) fn answer_stoppers(&mut self, id: TaskId, refusal: Option<&Refusal>) {
+        let answer = refusal.map_or(Answer::Stopped, |refusal| {
+            Answer::Refused(format!("the task has stopped, but its end is not recorded yet: {refusal}"))
+        });
+        let stoppers = std::mem::take(&mut self.task(id).stoppers);
+        self.replies.extend(stoppers.into_iter().map(|link| (link, answer.clone())));
+    }
+}
+
+fn acts_for(asker: &Identity, tenant: &str) -> bool {
+    matches!(asker, Identity::Operator) || matches!(asker, Identity::Tenant(name) if name == tenant)
+}
+
+fn is_part(asker: &Identity) -> bool {
+    matches!(asker, Identity::Part(_))
+}

@@ -1,0 +1,82 @@
+//! The processor's own record of one task.
+
+use crate::host::{ClientId, Signal};
+use fatewire_port::gate::{Cell, Gate, MAPPINGS_PER_TASK_MAX};
+use fatewire_wire::command::TaskKind;
+use fatewire_wire::domain::{Edge, Touch};
+use fatewire_wire::{LinkId, MapId, Time};
+use std::time::Duration;
+
+/// How far a task has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Running,
+    /// It failed by itself and has yet to be declared, so its touches still count.
+    Crashed,
+    /// Its clean end has been proposed. A declaration may still get there first.
+    Closing,
+    /// It has had its notice, with this cause.
+    Failed(String),
+    /// Its clean end has been committed.
+    Ended,
+}
+
+pub(crate) struct Task {
+    /// `None` once its connection has ended.
+    pub client: Option<ClientId>,
+    pub tenant: String,
+    pub kind: TaskKind,
+    /// The time from its signal to SIGKILL.
+    pub grace: Duration,
+    pub gate: Gate,
+    /// The mapping in each cell of the gate.
+    pub cells: Vec<Option<MapId>>,
+    pub stage: Stage,
+    /// How many times it has been held, which numbers its holds.
+    pub holds: u32,
+    /// The controller has dropped its row.
+    pub forgotten: bool,
+    /// What its process gets, and when, unless it does as it was told.
+    pub chase: Option<(Time, Signal)>,
+    /// When it is ended for it, after `fatewire stop`.
+    pub stop_at: Option<Time>,
+    /// Who waits for it to stop.
+    pub stoppers: Vec<LinkId>,
+}
+
+impl Task {
+    /// Whether it has a program to freeze and to signal.
+    pub fn runs_program(&self) -> bool {
+        self.kind == TaskKind::Run
+    }
+
+    pub fn has_free_cell(&self) -> bool {
+        self.cells.len() < MAPPINGS_PER_TASK_MAX || self.cells.contains(&None)
+    }
+
+    /// Gives a mapping a cell, unless it has one.
+    pub fn attach(&mut self, mapping: MapId) {
+        if self.cells.contains(&Some(mapping)) {
+            return;
+        }
+        let index = self.cells.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.cells.push(None);
+            self.cells.len() - 1
+        });
+        self.cells[index] = Some(mapping);
+        self.gate.assign(Cell { index, mapping });
+    }
+
+    pub fn detach(&mut self, mapping: MapId) {
+        self.cells.iter_mut().filter(|cell| **cell == Some(mapping)).for_each(|cell| *cell = None);
+    }
+
+    /// What its ports have recorded.
+    pub fn touches(&self) -> impl Iterator<Item = Touch> {
+        self.cells.iter().enumerate().filter_map(|(index, mapping)| {
+            let mapping = (*mapping)?;
+            let (generation, edge) = self.gate.touch(Cell { index, mapping });
+            (edge != Edge::NONE).then_some(Touch { mapping, generation, edge })
+        })
+    }
+}

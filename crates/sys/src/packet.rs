@@ -1,0 +1,121 @@
+//! Unix sockets that keep message boundaries, and can carry a descriptor with a message.
+
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, RecvFlags, ReturnFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
+
+/// One end of a connection. Sending and receiving never block.
+#[derive(Debug)]
+pub struct PacketSocket(OwnedFd);
+
+/// A socket that accepts [`PacketSocket`]s without blocking.
+#[derive(Debug)]
+pub struct PacketListener(OwnedFd);
+
+/// What [`PacketSocket::receive`] found.
+#[derive(Debug)]
+pub enum Received {
+    /// A packet of this many bytes, and the descriptor that came with it.
+    Packet(usize, Option<OwnedFd>),
+    /// Nothing yet.
+    Nothing,
+    /// The peer has gone, or sent a packet that is empty or too large.
+    End,
+}
+
+fn socket() -> io::Result<OwnedFd> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    Ok(net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?)
+}
+
+impl PacketListener {
+    /// Listens at `path`, where nothing may exist yet, with the longest queue that the kernel allows.
+    pub fn bind(path: &Path) -> io::Result<Self> {
+        let socket = socket()?;
+        net::bind(&socket, &SocketAddrUnix::new(path)?)?;
+        net::listen(&socket, i32::MAX)?;
+        Ok(Self(socket))
+    }
+
+    /// The next connection, if one waits.
+    pub fn accept(&self) -> io::Result<Option<PacketSocket>> {
+        match net::accept_with(&self.0, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK) {
+            Err(Errno::AGAIN) => Ok(None),
+            other => Ok(Some(PacketSocket(other?))),
+        }
+    }
+}
+
+impl PacketSocket {
+    /// Connects to the listener at `path`, or fails at once if its queue is full.
+    pub fn connect(path: &Path) -> io::Result<Self> {
+        let socket = socket()?;
+        net::connect(&socket, &SocketAddrUnix::new(path)?)?;
+        Ok(Self(socket))
+    }
+
+    /// Sends one packet, or fails with [`io::ErrorKind::WouldBlock`] if the peer has left too many unread.
+    pub fn send(&self, packet: &[u8], descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        if descriptor.is_some() {
+            control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+        }
+        net::sendmsg(&self.0, &[IoSlice::new(packet)], &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// Receives one packet into `buffer`.
+    pub fn receive(&self, buffer: &mut [u8]) -> Received {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        match net::recvmsg(&self.0, &mut [IoSliceMut::new(buffer)], &mut control, flags) {
+            Err(Errno::AGAIN) => Received::Nothing,
+            // The peer left with packets of ours unread. The kernel says so once, ahead of what the peer had sent.
+            Err(Errno::CONNRESET) => self.receive(buffer),
+            Ok(message) if message.bytes > 0 && !message.flags.contains(ReturnFlags::TRUNC) => {
+                let descriptor = control.drain().find_map(|message| match message {
+                    RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+                    _ => None,
+                });
+                Received::Packet(message.bytes, descriptor)
+            }
+            _ => Received::End,
+        }
+    }
+}
+
+impl AsFd for PacketSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl AsFd for PacketListener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn last_words_arrive_even_if_the_speaker_left_packets_unread() {
+        let folder = tempfile::tempdir().unwrap();
+        let listener = PacketListener::bind(&folder.path().join("socket")).unwrap();
+        let near = PacketSocket::connect(&folder.path().join("socket")).unwrap();
+        let far = listener.accept().unwrap().unwrap();
+        near.send(b"unread", None).unwrap();
+        far.send(b"close", Some(listener.as_fd())).unwrap();
+        drop(far);
+        assert!(matches!(near.receive(&mut [0; 16]), Received::Packet(5, Some(_))));
+        assert!(matches!(near.receive(&mut [0; 16]), Received::End));
+    }
+}
