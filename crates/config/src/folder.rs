@@ -72,6 +72,11 @@ impl Folder {
         self.0.join("secrets")
     }
 
+    /// The cluster's secret.
+    pub fn authority(&self) -> PathBuf {
+        self.secrets().join("authority")
+    }
+
     /// A processor blade's socket. The path may be too long for anything but the functions of [`socket`].
     pub fn socket(&self, part: &str) -> PathBuf {
         self.0.join("sockets").join(part)

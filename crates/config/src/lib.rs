@@ -2,9 +2,11 @@
 //!
 //! Nothing in a [`Config`] is secret, so any local user may read it to find a processor blade.
 
+mod caller;
 mod folder;
 mod part;
 
+pub use caller::CREDENTIALS_VARIABLE;
 pub use folder::{Folder, socket};
 pub use part::{Part, check_name};
 
@@ -45,6 +47,20 @@ pub enum Error {
     /// Another release wrote the folder.
     #[error("{0:?} has format {1}, and this fatewire reads format {FORMAT}; use the release that made it")]
     Format(PathBuf, u32),
+    /// Credentials could not be read or written.
+    #[error(transparent)]
+    Credentials(#[from] fatewire_net::CredentialsError),
+    /// The caller may not read the cluster's secret, and has no credentials of its own.
+    #[error("this cluster is another user's; set {CREDENTIALS_VARIABLE} to a file from `fatewire credentials --tenant`")]
+    NotOperator,
+    /// The caller named one tenant, and holds another's credentials.
+    #[error("{CREDENTIALS_VARIABLE} holds the credentials of tenant {held:?}, not {wanted:?}; leave out --tenant")]
+    OtherTenant {
+        /// Whose credentials it has.
+        held: String,
+        /// The tenant that it named.
+        wanted: String,
+    },
     /// No part has this name.
     #[error("there is no part named {0:?}; `fatewire status` lists the parts")]
     NoPart(String),

@@ -1,16 +1,97 @@
-//! `fatewire credentials`.
+//! `fatewire credentials`, and how a host's bundle gets into its cluster folder.
 
+use super::loopback;
+use super::topology::Topology;
 use crate::cli::Global;
-use std::path::Path;
+use anyhow::{Context, bail, ensure};
+use fatewire_config::{CREDENTIALS_VARIABLE, Config};
+use fatewire_net::Authority;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
-/// Make each host's credentials
+/// Make credentials: a bundle for each host of a topology, a file for one tenant, or a token for the web page
+///
+/// A bundle holds the cluster's secret, so copy it only over a channel that you trust. After hosts are added to
+/// the topology, the same command makes their bundles and keeps the others.
 #[derive(clap::Args)]
-pub struct Args {}
-
-pub fn run(_: &Global, _: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+#[command(after_help = "Examples:
+  fatewire credentials --topology topology.toml          # writes credentials/HOST beside the file
+  fatewire credentials --tenant alice --out alice.key    # she sets FATEWIRE_CREDENTIALS=alice.key
+  fatewire credentials --token")]
+pub struct Args {
+    /// Make a bundle for each host of the cluster that FILE describes
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// The folder for the bundles [default: credentials beside FILE], or the file for a tenant's credentials
+    #[arg(long, value_name = "PATH")]
+    out: Option<PathBuf>,
+    /// Print the bearer token of the operator, or with --tenant of that tenant
+    #[arg(long, conflicts_with_all = ["topology", "out"])]
+    token: bool,
 }
 
-pub fn install(_: &fatewire_config::Config, _: Option<&Path>, _: Option<&Path>) -> anyhow::Result<()> {
-    Ok(())
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    match (args.topology, &global.tenant, args.out) {
+        (Some(file), _, out) => {
+            let bundles = make_bundles(&Topology::read(&file)?, &out.unwrap_or_else(|| beside(&file)))?;
+            let paths: Vec<_> = bundles.iter().map(|path| path.to_string_lossy()).collect();
+            global.print(&serde_json::json!({ "bundles": paths }), || paths.join("\n"))
+        }
+        (None, tenant, _) if args.token => {
+            let token = global.config()?.caller(tenant.as_deref())?.token();
+            global.print(&serde_json::json!({ "token": token }), || token.clone())
+        }
+        (None, Some(tenant), Some(out)) => {
+            ensure!(!out.exists(), "{out:?} exists; remove it, or name another file with --out");
+            let out = std::path::absolute(out)?;
+            global.config()?.authority()?.tenant(tenant).save(&out)?;
+            let file = out.to_string_lossy();
+            let advice = || format!("wrote {file}; give it to the tenant's user, who names it in {CREDENTIALS_VARIABLE}");
+            global.print(&serde_json::json!({ "tenant": tenant, "file": file }), advice)
+        }
+        (None, ..) => bail!("say what to make: --topology FILE, --tenant NAME with --out FILE, or --token"),
+    }
+}
+
+/// Where a topology's bundles are unless the user says otherwise.
+pub fn beside(topology: &Path) -> PathBuf {
+    topology.with_file_name("credentials")
+}
+
+/// Writes the bundles that are missing from `out`, for the same cluster as those that are there.
+fn make_bundles(topology: &Topology, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(out);
+    made.with_context(|| format!("cannot make {out:?}"))?;
+    let paths: Vec<_> = topology.hosts().map(|host| out.join(host)).collect();
+    let earlier = out.read_dir()?.flatten().find_map(|entry| Authority::load(&entry.path()).ok());
+    let authority = earlier.unwrap_or_else(Authority::generate);
+    for path in &paths {
+        match path.exists() {
+            true => ensure!(same(&Authority::load(path)?, &authority), "{out:?} mixes the bundles of two clusters"),
+            false => authority.save(path)?,
+        }
+    }
+    Ok(paths)
+}
+
+fn same(one: &Authority, other: &Authority) -> bool {
+    other.check_token(&one.operator().token()).is_some()
+}
+
+/// Makes sure that the folder has the cluster's secret: from the bundle that was `named`, or else the one that it
+/// has, or else the `usual` bundle, or for a cluster on one host a new one.
+pub fn install(config: &Config, named: Option<&Path>, usual: Option<&Path>, running: bool) -> anyhow::Result<()> {
+    let path = config.folder.authority();
+    let held = path.exists().then(|| config.authority()).transpose()?;
+    let authority = match (named.or(usual.filter(|usual| usual.exists())), &held) {
+        (Some(bundle), _) => Authority::load(bundle)?,
+        (None, Some(_)) => return Ok(()),
+        (None, None) if usual.is_none() && config.host == loopback::HOST => Authority::generate(),
+        (None, None) => bail!("host {} has no bundle; make one with `fatewire credentials`, and pass --bundle", config.host),
+    };
+    if held.is_some_and(|held| same(&held, &authority)) {
+        return Ok(());
+    }
+    ensure!(!running, "the running parts have other credentials; run `fatewire down` before changing them");
+    Ok(authority.save(&path)?)
 }

@@ -100,7 +100,7 @@ impl<'a> Running<'a> {
 
 /// Stops those of the parts that run, all at once, and returns their names when they have gone.
 pub fn stop_all<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Vec<&'a str>> {
-    part::raise_descriptor_limit()?;
+    fatewire_net::raise_descriptor_limit();
     let found = names.into_iter().filter_map(|name| Running::find(folder, name).transpose());
     let mut running = found.collect::<anyhow::Result<Vec<_>>>()?;
     let stopped = running.iter().map(|part| part.name).collect();

@@ -45,8 +45,8 @@ pub struct Args {
     /// This host's name in the topology
     #[arg(long, value_name = "NAME", requires = "topology")]
     host: Option<String>,
-    /// This host's bundle from `fatewire credentials` [default: credentials/NAME beside FILE]
-    #[arg(long, value_name = "DIR", requires = "topology")]
+    /// This host's bundle from `fatewire credentials` [default: credentials/NAME beside the topology]
+    #[arg(long, value_name = "FILE", requires = "topology")]
     bundle: Option<PathBuf>,
 }
 
@@ -108,13 +108,15 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
         }
     }
     let alone = config.local().count() == config.parts.len();
-    if idle.len() == config.local().count() {
+    let running = idle.len() < config.local().count();
+    if !running {
         config.cores = fatewire_config::allowed_cores();
         if config.host == loopback::HOST && args.topology.is_none() {
             loopback::place_controllers(&mut config)?;
         }
     }
-    bundle::install(&config, args.topology.as_deref(), args.bundle.as_deref())?;
+    let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
+    bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     config.save()?;
 
     let mut parts = super::local_parts(&config, &idle)?;

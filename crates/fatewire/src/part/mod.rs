@@ -7,7 +7,6 @@ use anyhow::{Context, bail};
 use fatewire_config::{Config, Part};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
-use rustix::process::{Resource, Rlimit};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -35,7 +34,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let data_dir = config.data_dir(part);
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&data_dir);
     made.with_context(|| format!("cannot make {data_dir:?}"))?;
-    raise_descriptor_limit()?;
+    fatewire_net::raise_descriptor_limit();
 
     cli::start_logging();
     tracing::info!(part = part.name, pid = std::process::id(), version = env!("CARGO_PKG_VERSION"), "starting");
@@ -49,12 +48,6 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             Err(error).context("cannot start afresh")
         }
     }
-}
-
-/// Takes all the descriptors that the hard limit allows. A switch has one for every port and every blade's lane.
-pub fn raise_descriptor_limit() -> std::io::Result<()> {
-    let hard = rustix::process::getrlimit(Resource::Nofile).maximum;
-    Ok(rustix::process::setrlimit(Resource::Nofile, Rlimit { current: hard, maximum: hard })?)
 }
 
 /// The command line that runs a part.

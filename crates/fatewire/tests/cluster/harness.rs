@@ -1,0 +1,387 @@
+//! A cluster of real processes in a temporary folder, driven through the `fatewire` command as a user would.
+#![allow(dead_code, reason = "until the tests land")]
+
+use fatewire_rack::status::{PartHealth, PartStatus, RegionHealth, RegionStatus, Role, Status, TaskStatus};
+use fatewire_wire::view::PartKind;
+use rustix::process::{Pid, Signal};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Condvar, Mutex};
+use std::time::{Duration, Instant};
+
+/// The binary under test.
+pub const FATEWIRE: &str = env!("CARGO_BIN_EXE_fatewire");
+
+/// How long any one condition or command may take. It is generous, so that only a hang reaches it.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The cores that each running cluster is allowed for.
+const CORES_PER_CLUSTER: usize = 4;
+
+/// Polls until `look` yields something.
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} for {what}");
+        std::thread::sleep((start.elapsed() / 10).clamp(Duration::from_millis(2), Duration::from_millis(200)));
+    }
+}
+
+/// Polls until `holds` does.
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
+
+/// Sends a signal to a process that must exist.
+#[track_caller]
+pub fn signal(pid: u32, signal: Signal) {
+    let target = Pid::from_raw(pid.cast_signed()).expect("a process has a pid above zero");
+    rustix::process::kill_process(target, signal).expect("the process exists");
+}
+
+/// A process's state letter, as `ps` shows it, unless it has ended.
+pub fn process_state(pid: u32) -> Option<char> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.chars().next().filter(|state| !"ZX".contains(*state))
+}
+
+/// How a command ended.
+#[derive(Debug)]
+pub struct Output {
+    pub status: ExitStatus,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Output {
+    /// Its stdout, given that it succeeded.
+    #[track_caller]
+    pub fn ok(self) -> String {
+        assert!(self.status.success(), "{}\nstdout: {}\nstderr: {}", self.status, self.stdout, self.stderr);
+        self.stdout
+    }
+
+    /// Its error, given that it failed with one line on stderr, which contains `text`.
+    #[track_caller]
+    pub fn refused(self, text: &str) -> String {
+        assert!(self.status.code().is_some_and(|code| code != 0), "it should have been refused: {self:?}");
+        assert!(self.stderr.contains(text) && self.stderr.lines().count() == 1, "wanted one line with {text:?}: {self:?}");
+        self.stderr
+    }
+}
+
+/// A command in the background, whose process group is killed if it is dropped while it runs.
+pub struct Background {
+    pub child: Child,
+    command: String,
+    /// Files, unlike pipes, never fill up and are not held open by a daemon that the command leaves behind.
+    streams: [File; 2],
+}
+
+impl Background {
+    /// Starts any program, and keeps what it prints.
+    #[track_caller]
+    pub fn spawn(command: &mut Command) -> Self {
+        let streams = [(); 2].map(|()| tempfile::tempfile().unwrap());
+        let append = |file: &File| File::options().append(true).open(proc_path(file)).unwrap();
+        command.stdout(append(&streams[0])).stderr(append(&streams[1])).process_group(0);
+        let child = command.spawn().unwrap_or_else(|error| panic!("cannot start {command:?}: {error}; see .ci/run"));
+        Self { child, command: format!("{command:?}"), streams }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    /// What it has printed so far.
+    pub fn stdout(&self) -> String {
+        contents(&self.streams[0])
+    }
+
+    /// What it has complained of so far.
+    pub fn stderr(&self) -> String {
+        contents(&self.streams[1])
+    }
+
+    /// Waits for it to end.
+    #[track_caller]
+    pub fn finish(mut self) -> Output {
+        drop(self.child.stdin.take());
+        let status = wait_for(&format!("{} to end", self.command), || self.child.try_wait().unwrap());
+        Output { status, stdout: self.stdout(), stderr: self.stderr() }
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if self.is_running() {
+            let _ = rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL);
+            let _ = self.child.wait();
+            if std::thread::panicking() {
+                eprintln!("--- {}\n{}{}", self.command, self.stdout(), self.stderr());
+            }
+        }
+    }
+}
+
+fn proc_path(file: &File) -> String {
+    format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file))
+}
+
+fn contents(mut file: &File) -> String {
+    let mut bytes = Vec::new();
+    file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
+    String::from_utf8_lossy(&bytes).into_owned()
+}
+
+/// Runs any program to its end.
+#[track_caller]
+pub fn output(command: &mut Command) -> Output {
+    Background::spawn(command).finish()
+}
+
+/// Leave to run a cluster. Tests that starve each other of cores would see deaths that nobody caused.
+struct Turn;
+
+static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+thread_local! {
+    /// A test with several clusters takes one turn for all of them, so it cannot wait for itself.
+    static HELD: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+impl Turn {
+    fn take() -> Self {
+        if HELD.replace(HELD.get() + 1) == 0 {
+            let most = (fatewire_config::allowed_cores().len() / CORES_PER_CLUSTER).max(1);
+            *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+        }
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if HELD.replace(HELD.get() - 1) == 1 {
+            *RUNNING.0.lock().unwrap() -= 1;
+            RUNNING.1.notify_one();
+        }
+    }
+}
+
+/// A cluster that is stopped and removed when dropped, also after a panic, which first prints its logs.
+pub struct Cluster {
+    dir: PathBuf,
+    scratch: tempfile::TempDir,
+    _turn: Turn,
+}
+
+impl Cluster {
+    /// A cluster of the default shape that serves: `r0-proc0..3`, `r0-mem0..3`, `r0-disk0..2`, `r0-switch0..1`
+    /// and `ctl0..2`.
+    #[track_caller]
+    pub fn up() -> Self {
+        Self::up_with(&[])
+    }
+
+    /// A cluster that serves, from these further arguments to `fatewire up`.
+    #[track_caller]
+    pub fn up_with(args: &[&str]) -> Self {
+        let cluster = Self::unstarted("cluster");
+        cluster.ok(&[&["up", "--detach"], args].concat());
+        cluster
+    }
+
+    /// A place for a cluster, at this path within a new temporary folder that any user may enter.
+    pub fn unstarted(path: &str) -> Self {
+        let turn = Turn::take();
+        let scratch = tempfile::Builder::new().prefix("fatewire-test-").tempdir().unwrap();
+        std::fs::set_permissions(scratch.path(), PermissionsExt::from_mode(0o755)).unwrap();
+        Self { dir: scratch.path().join(path), scratch, _turn: turn }
+    }
+
+    /// The cluster's folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// A path for the test's own use, removed with the cluster.
+    pub fn scratch(&self, name: &str) -> PathBuf {
+        self.scratch.path().join(name)
+    }
+
+    /// Any program, with this cluster in its environment and the scratch folder as its working folder.
+    pub fn program(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(program);
+        command.env("FATEWIRE_DIR", &self.dir).env_remove("FATEWIRE_TENANT").env_remove("FATEWIRE_CREDENTIALS");
+        command.current_dir(self.scratch.path()).stdin(Stdio::null());
+        command
+    }
+
+    /// A `fatewire` command for this cluster.
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = self.program(FATEWIRE);
+        command.args(args);
+        command
+    }
+
+    /// Starts a `fatewire` command in the background.
+    #[track_caller]
+    pub fn spawn(&self, args: &[&str]) -> Background {
+        Background::spawn(&mut self.command(args))
+    }
+
+    /// Runs a `fatewire` command to its end.
+    #[track_caller]
+    pub fn run(&self, args: &[&str]) -> Output {
+        self.spawn(args).finish()
+    }
+
+    /// The stdout of a `fatewire` command that must succeed.
+    #[track_caller]
+    pub fn ok(&self, args: &[&str]) -> String {
+        self.run(args).ok()
+    }
+
+    /// What a `fatewire` command that must succeed prints with `--json`.
+    #[track_caller]
+    pub fn json<T: serde::de::DeserializeOwned>(&self, args: &[&str]) -> T {
+        let text = self.ok(&[&["--json"], args].concat());
+        serde_json::from_str(&text).unwrap_or_else(|error| panic!("{args:?} printed {text:?}: {error}"))
+    }
+
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        self.json(&["status"])
+    }
+
+    /// Everything that `fatewire events` has.
+    #[track_caller]
+    pub fn events(&self) -> Vec<serde_json::Value> {
+        self.ok(&["events", "--json"]).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Polls `status` until `look` yields something.
+    #[track_caller]
+    pub fn wait_for<T>(&self, what: &str, mut look: impl FnMut(Status) -> Option<T>) -> T {
+        wait_for(what, || look(serde_json::from_str(&self.run(&["status", "--json"]).stdout).ok()?))
+    }
+
+    #[track_caller]
+    pub fn part(&self, name: &str) -> PartStatus {
+        self.status().parts.into_iter().find(|part| part.name == name).expect("the part is listed")
+    }
+
+    /// The names of the parts of one kind.
+    #[track_caller]
+    pub fn parts(&self, kind: PartKind) -> Vec<String> {
+        self.status().parts.into_iter().filter(|part| part.kind == kind).map(|part| part.name).collect()
+    }
+
+    /// The first live part with this role, once there is one.
+    #[track_caller]
+    pub fn with_role(&self, role: Role) -> PartStatus {
+        let has_it = |part: &PartStatus| part.role == Some(role) && part.state == PartHealth::Live;
+        self.wait_for(&format!("a live part that is {role:?}"), |status| status.parts.into_iter().find(has_it))
+    }
+
+    /// The part, once it is in this state.
+    #[track_caller]
+    pub fn wait_part(&self, name: &str, state: PartHealth) -> PartStatus {
+        let is_it = |part: &PartStatus| part.name == name && part.state == state;
+        self.wait_for(&format!("{name} to be {state:?}"), |status| status.parts.into_iter().find(is_it))
+    }
+
+    /// The newest task of this name, once `ready` holds for it.
+    #[track_caller]
+    pub fn wait_task(&self, name: &str, ready: impl Fn(&TaskStatus) -> bool) -> TaskStatus {
+        let look = |status: Status| status.tasks.into_iter().find(|task| task.name == name).filter(&ready);
+        self.wait_for(&format!("task {name} to reach the wanted state"), look)
+    }
+
+    /// The region or volume, once it is in this state.
+    #[track_caller]
+    pub fn wait_region(&self, name: &str, state: RegionHealth) -> RegionStatus {
+        let is_it = |region: &RegionStatus| region.name == name && region.state == state;
+        let look = |status: Status| status.regions.into_iter().chain(status.volumes).find(is_it);
+        self.wait_for(&format!("{name} to be {state:?}"), look)
+    }
+
+    /// The process that holds the part's lock. Unlike `status`, this needs no controller and is never out of date.
+    pub fn pid(&self, part: &str) -> Option<u32> {
+        let file = File::open(fatewire_config::Folder::at(&self.dir).unwrap().lock(part)).ok()?;
+        let lock = rustix::process::fcntl_getlk(file, &rustix::process::FlockType::WriteLock.into()).unwrap()?;
+        Some(lock.pid?.as_raw_nonzero().get().cast_unsigned())
+    }
+
+    /// Kills parts as nearly at once as it can, and returns when their processes have gone.
+    #[track_caller]
+    pub fn kill_all(&self, parts: &[impl AsRef<str>]) {
+        let pids: Vec<_> = parts.iter().map(|part| self.pid(part.as_ref()).expect("the part runs")).collect();
+        pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+        wait_until("the killed parts to end", || parts.iter().all(|part| self.pid(part.as_ref()).is_none()));
+    }
+
+    /// Kills a part, and returns when its process has gone.
+    #[track_caller]
+    pub fn kill(&self, part: &str) {
+        self.kill_all(&[part]);
+    }
+
+    /// Stops a part's process, as a long stall would.
+    #[track_caller]
+    pub fn pause(&self, part: &str) {
+        let pid = self.pid(part).expect("the part runs");
+        signal(pid, Signal::STOP);
+        wait_until("the part to stop", || process_state(pid) == Some('T'));
+    }
+
+    #[track_caller]
+    pub fn resume(&self, part: &str) {
+        signal(self.pid(part).expect("the part runs"), Signal::CONT);
+    }
+
+    /// Starts a part that has exited, and returns once it has joined.
+    #[track_caller]
+    pub fn start(&self, part: &str) {
+        self.ok(&["start", part, "--wait", &PATIENCE.as_secs().to_string()]);
+    }
+
+    fn print_logs(&self) {
+        let mut logs: Vec<_> = self.dir.join("logs").read_dir().into_iter().flatten().flatten().collect();
+        logs.sort_by_key(std::fs::DirEntry::path);
+        for log in logs {
+            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let tail: Vec<_> = text.lines().skip(text.lines().count().saturating_sub(12)).collect();
+            eprintln!("--- {}\n{}", log.file_name().display(), tail.join("\n"));
+        }
+        for report in ["events", "status"] {
+            let Ok(output) = self.command(&[report]).output() else { continue };
+            eprintln!("--- {report}\n{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.print_logs();
+        }
+        let down = self.command(&["down"]).output();
+        assert!(std::thread::panicking() || down.as_ref().is_ok_and(|down| down.status.success()), "down: {down:?}");
+    }
+}
