@@ -51,7 +51,9 @@ pub enum Error {
     #[error(transparent)]
     Credentials(#[from] fatewire_net::CredentialsError),
     /// The caller may not read the cluster's secret, and has no credentials of its own.
-    #[error("this cluster is another user's; set {CREDENTIALS_VARIABLE} to a file from `fatewire credentials --tenant`")]
+    #[error(
+        "this cluster is another user's; set {CREDENTIALS_VARIABLE} to a file from `fatewire credentials --tenant`"
+    )]
     NotOperator,
     /// The caller named one tenant, and holds another's credentials.
     #[error("{CREDENTIALS_VARIABLE} holds the credentials of tenant {held:?}, not {wanted:?}; leave out --tenant")]

@@ -46,7 +46,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             let out = std::path::absolute(out)?;
             global.config()?.authority()?.tenant(tenant).save(&out)?;
             let file = out.to_string_lossy();
-            let advice = || format!("wrote {file}; give it to the tenant's user, who names it in {CREDENTIALS_VARIABLE}");
+            let advice =
+                || format!("wrote {file}; give it to the tenant's user, who names it in {CREDENTIALS_VARIABLE}");
             global.print(&serde_json::json!({ "tenant": tenant, "file": file }), advice)
         }
         (None, ..) => bail!("say what to make: --topology FILE, --tenant NAME with --out FILE, or --token"),
@@ -87,7 +88,9 @@ pub fn install(config: &Config, named: Option<&Path>, usual: Option<&Path>, runn
         (Some(bundle), _) => Authority::load(bundle)?,
         (None, Some(_)) => return Ok(()),
         (None, None) if usual.is_none() && config.host == loopback::HOST => Authority::generate(),
-        (None, None) => bail!("host {} has no bundle; make one with `fatewire credentials`, and pass --bundle", config.host),
+        (None, None) => {
+            bail!("host {} has no bundle; make one with `fatewire credentials`, and pass --bundle", config.host)
+        }
     };
     if held.is_some_and(|held| same(&held, &authority)) {
         return Ok(());

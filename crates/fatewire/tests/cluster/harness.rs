@@ -75,7 +75,10 @@ impl Output {
     #[track_caller]
     pub fn refused(self, text: &str) -> String {
         assert!(self.status.code().is_some_and(|code| code != 0), "it should have been refused: {self:?}");
-        assert!(self.stderr.contains(text) && self.stderr.lines().count() == 1, "wanted one line with {text:?}: {self:?}");
+        assert!(
+            self.stderr.contains(text) && self.stderr.lines().count() == 1,
+            "wanted one line with {text:?}: {self:?}"
+        );
         self.stderr
     }
 }
