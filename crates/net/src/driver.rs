@@ -29,13 +29,15 @@ const LINGER: Duration = Duration::from_secs(2);
 const WATCHED: u64 = 1 << 63;
 const BELL: u64 = u64::MAX;
 
-/// What to watch a descriptor for. It is reported in every turn for as long as it is ready.
+/// What to watch a descriptor for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interest {
-    /// Input, or its end.
+    /// Input, or its end. It is reported in every turn for as long as that lasts.
     Read,
     /// That, or room to write.
     ReadWrite,
+    /// Either, reported once each time that something happens.
+    Changes,
 }
 
 /// A watched descriptor that is ready.
@@ -137,7 +139,11 @@ impl<Mail> Driver<Mail> {
     /// Watches one of the owner's descriptors, or changes how. `token` is below `2^63 - 1`.
     pub fn watch(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
         let data = EventData::new_u64(WATCHED | token);
-        let flags = if interest == Interest::Read { EventFlags::IN } else { EventFlags::IN | EventFlags::OUT };
+        let flags = match interest {
+            Interest::Read => EventFlags::IN,
+            Interest::ReadWrite => EventFlags::IN | EventFlags::OUT,
+            Interest::Changes => EventFlags::IN | EventFlags::OUT | EventFlags::ET,
+        };
         match epoll::add(&self.poller, &fd, data, flags) {
             Err(rustix::io::Errno::EXIST) => Ok(epoll::modify(&self.poller, &fd, data, flags)?),
             result => Ok(result?),

@@ -1,3 +1,15 @@
 //! A task's path to the switch.
+//!
+//! A [`Port`] belongs to one thread. It takes [`Op`]s without blocking, and later hands back one [`Completion`] for
+//! each. Failovers, lost links and holds show only as delay. [`Core`] is the same logic with no I/O.
 
+mod core;
 pub mod gate;
+mod links;
+mod op;
+mod shell;
+pub mod split;
+
+pub use self::core::{Core, Options};
+pub use op::{Completion, Error, Op};
+pub use shell::Port;

@@ -1,0 +1,366 @@
+//! A port's logic, with no I/O.
+
+use crate::gate::{Cell, Gate, Pass, State};
+use crate::links::Links;
+use crate::op::{Completion, Error, Op};
+use fatewire_wire::command::Attachment;
+use fatewire_wire::domain::Edge;
+use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::view::Extent;
+use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use zerocopy::IntoBytes;
+
+/// How often requests' ages and the gate are looked at while any is outstanding. The bell makes it sooner.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A request that has waited this long says why.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How a port behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long a request may wait before it ends in [`Error::TimedOut`]. With none, it waits for its answer.
+    pub deadline: Option<Duration>,
+    /// The most pipelines that it dials. Requests for the others cross inside the switch.
+    pub links_max: usize,
+    /// How many requests cross to a pipeline before it is dialled directly.
+    pub direct_after: u32,
+    /// How long a wait polls before it sleeps, while answers come quickly and the core is free.
+    pub spin: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { deadline: None, links_max: 4, direct_after: 256, spin: Duration::from_micros(100) }
+    }
+}
+
+struct Mapping {
+    cell: Cell,
+    extents: Vec<Extent>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Free,
+    /// It waits for a link, or for a hold to end.
+    Unsent,
+    Sent(LinkId),
+}
+
+struct Slot {
+    stage: Stage,
+    token: u64,
+    request: Request,
+    /// Kept for sending again.
+    body: Vec<u8>,
+    cell: Cell,
+    owner: PipelineId,
+    since: Time,
+    /// The switch's word on why it waits.
+    reason: Option<String>,
+}
+
+/// The state machine of one port.
+///
+/// Give it requests with [`Core::submit`] and its links' events with [`Core::handle`]. Call [`Core::tick`] after
+/// those, whenever the gate may have changed, and by the time that it last returned.
+pub struct Core {
+    gate: Gate,
+    options: Options,
+    mappings: BTreeMap<MapId, Mapping>,
+    /// Made as needed, and reused newest first, which keeps blades' retry records few.
+    slots: Vec<Slot>,
+    free: Vec<u16>,
+    any_unsent: bool,
+    serial: u64,
+    links: Links,
+    next_review: Time,
+    waiting: Option<String>,
+}
+
+impl Core {
+    /// A port with no mappings and no links.
+    ///
+    /// Serials start at `now` in nanoseconds, and so stay above those of any earlier port with the same index.
+    pub fn new(now: Time, gate: Gate, options: Options) -> Self {
+        Self {
+            gate,
+            options,
+            mappings: BTreeMap::new(),
+            slots: Vec::new(),
+            free: Vec::new(),
+            any_unsent: false,
+            serial: now.0,
+            links: Links::default(),
+            next_review: now,
+            waiting: None,
+        }
+    }
+
+    /// Lets requests use a mapping, or takes in its new extents. It costs little when nothing is new.
+    pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
+        if self.mappings.get(&attachment.mapping).is_none_or(|known| known.extents != attachment.extents) {
+            self.check_open()?;
+            let cell = self.gate.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
+            self.mappings.insert(attachment.mapping, Mapping { cell, extents: attachment.extents.clone() });
+        }
+        Ok(())
+    }
+
+    /// Forgets a mapping. Its requests in flight still complete.
+    pub fn detach(&mut self, mapping: MapId) {
+        self.mappings.remove(&mapping);
+    }
+
+    /// Requests that have been taken and have not completed.
+    pub fn outstanding(&self) -> usize {
+        self.slots.len() - self.free.len()
+    }
+
+    /// How many more it would take.
+    pub fn room(&self) -> usize {
+        SLOTS_PER_PORT - self.outstanding()
+    }
+
+    /// Why requests wait, once one has waited for a second. The gate gets the same text, for `status`.
+    pub fn waiting(&self) -> Option<&str> {
+        self.waiting.as_deref()
+    }
+
+    /// Takes a request, which then gets exactly one completion with `token`. After an error it gets none.
+    pub fn submit<Mail>(
+        &mut self,
+        now: Time,
+        token: u64,
+        mapping: MapId,
+        op: Op<'_>,
+        io: &mut impl Io<Mail>,
+    ) -> Result<(), Error> {
+        self.check_open()?;
+        let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
+        let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
+        let Mapping { cell, extents } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
+        // Whether a page beyond the known extents exists is for the switch to say.
+        let owner = Extent::find(extents, page).or(extents.last()).map(|extent| extent.pipeline).unwrap_or_default();
+        let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
+        let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
+        self.serial += 1;
+        let (serial, mapping) = (self.serial.into(), mapping.0.into());
+        let request = Request { op, slot: number.into(), serial, mapping, page: page.into(), arg: arg.into() };
+        let index = usize::from(number);
+        let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
+        data.clone_into(&mut body);
+        let slot = Slot { stage: Stage::Unsent, token, request, body, cell: *cell, owner, since: now, reason: None };
+        match self.slots.get_mut(index) {
+            Some(place) => *place = slot,
+            None => self.slots.push(slot),
+        }
+        self.follow_reign(io);
+        self.send(now, index, io);
+        Ok(())
+    }
+
+    /// Takes an event of one of its links, and returns the request that this completes, if any.
+    pub fn handle<'a, Mail>(
+        &mut self,
+        now: Time,
+        event: Event<'a, Mail>,
+        io: &mut impl Io<Mail>,
+    ) -> Option<Completion<'a>> {
+        let (link, refused) = match event {
+            Event::Frame(link, frame) => match self.receive(now, link, frame, io) {
+                Ok(completion) => return completion,
+                Err(Malformed) => (link, false),
+            },
+            Event::Closed { link, refused } => (link, refused),
+            Event::Accepted(..) | Event::Mail(_) => return None,
+        };
+        if self.links.greeted(link).is_some() {
+            self.drop_link(link, io);
+            self.links.back_off(now, refused);
+        }
+        None
+    }
+
+    /// Sends what can now be sent, gives `done` what has failed, and returns when it must next be called.
+    pub fn tick<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, mut done: impl FnMut(Completion<'_>)) -> Time {
+        if let Err(error) = self.check_open() {
+            self.links.retarget(None, io);
+            for index in 0..self.slots.len() {
+                if self.slots[index].stage != Stage::Free {
+                    done(self.complete(now, index, Err(error.clone())));
+                }
+            }
+            return Time::NEVER;
+        }
+        self.follow_reign(io);
+        if now >= self.next_review || self.waiting.is_some() && self.outstanding() == 0 {
+            self.review(now, io, &mut done);
+        }
+        let mut next = if self.outstanding() == 0 { Time::NEVER } else { self.next_review };
+        if self.any_unsent && self.gate.state() == State::Open {
+            self.any_unsent = false;
+            for index in 0..self.slots.len() {
+                if self.slots[index].stage == Stage::Unsent {
+                    self.send(now, index, io);
+                }
+            }
+            if self.any_unsent {
+                next = next.min(self.links.next_dial());
+            }
+        }
+        next
+    }
+
+    #[inline]
+    fn check_open(&self) -> Result<(), Error> {
+        match self.gate.state() {
+            State::Open | State::Held(_) => Ok(()),
+            State::Failed => Err(Error::Failed(self.gate.cause())),
+            State::Ended => Err(Error::Ended),
+        }
+    }
+
+    /// Leaves a switch as soon as the gate names another, without waiting for its links to fail.
+    #[inline]
+    fn follow_reign<Mail>(&mut self, io: &mut impl Io<Mail>) {
+        if self.links.switch().map(|switch| switch.reign).unwrap_or_default() != self.gate.reign() {
+            self.links.retarget(self.gate.switch(), io);
+            self.unsend(|_| true);
+        }
+    }
+
+    #[inline]
+    fn send<Mail>(&mut self, now: Time, index: usize, io: &mut impl Io<Mail>) {
+        let slot = &mut self.slots[index];
+        match self.links.route(now, slot.owner, &self.options, io) {
+            Some(link) => {
+                io.send(link, slot.request.as_bytes(), &slot.body);
+                slot.stage = Stage::Sent(link);
+            }
+            None => (slot.stage, self.any_unsent) = (Stage::Unsent, true),
+        }
+    }
+
+    fn unsend(&mut self, lost: impl Fn(LinkId) -> bool) {
+        for slot in self.slots.iter_mut().filter(|slot| matches!(slot.stage, Stage::Sent(link) if lost(link))) {
+            (slot.stage, slot.reason, self.any_unsent) = (Stage::Unsent, None, true);
+        }
+    }
+
+    fn drop_link<Mail>(&mut self, link: LinkId, io: &mut impl Io<Mail>) {
+        io.close(link);
+        self.links.forget(link);
+        self.unsend(|other| other == link);
+    }
+
+    #[inline]
+    fn receive<'a, Mail>(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        frame: &'a [u8],
+        io: &mut impl Io<Mail>,
+    ) -> Result<Option<Completion<'a>>, Malformed> {
+        let Some(reign) = self.links.switch().map(|switch| switch.reign) else { return Ok(None) };
+        let Some(greeted) = self.links.greeted(link) else { return Ok(None) };
+        if !*greeted {
+            *greeted = decode::<Greeting>(frame)?.switch == reign;
+            return if *greeted { Ok(None) } else { Err(Malformed) };
+        }
+        let (reply, body) = Reply::parse(frame)?;
+        let index = usize::from(reply.slot.get());
+        let asked = |slot: &&mut Slot| slot.stage == Stage::Sent(link) && slot.request.serial == reply.serial;
+        let Some(slot) = self.slots.get_mut(index).filter(asked) else { return Ok(None) };
+        self.links.answered();
+        let text = || String::from_utf8_lossy(body).into_owned();
+        let result = match reply.status {
+            Status::Ok if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) => {
+                return Err(Malformed);
+            }
+            Status::Ok => Ok(body),
+            Status::Retry => {
+                self.send(now, index, io);
+                return Ok(None);
+            }
+            Status::Waiting => {
+                slot.reason = Some(text());
+                return Ok(None);
+            }
+            // A fence is final, whichever switch tells of it. The gate may know more of the cause.
+            Status::Fenced => {
+                let error = self.check_open().err().unwrap_or_else(|| Error::Failed(text()));
+                return Ok(Some(self.complete(now, index, Err(error))));
+            }
+            Status::Broken => Err(Error::Broken(text())),
+            Status::Invalid => Err(Error::Invalid(text())),
+            Status::Corrupt => Err(Error::Corrupt(text())),
+        };
+        let edge = match (&result, slot.request.op) {
+            (Ok(_), page::Op::Read | page::Op::Probe) => Edge::READ,
+            (Ok(_), page::Op::Write | page::Op::Discard) => Edge::WROTE,
+            (Ok(_), page::Op::Flush) | (Err(_), _) => Edge::NONE,
+        };
+        if self.gate.pass(slot.cell, Generation(reply.generation.get()), edge, reign) == Pass::Deliver {
+            return Ok(Some(self.complete(now, index, result)));
+        }
+        // The answer is dropped. The tick asks again if the gate reopens, and a write is not applied twice.
+        (slot.stage, self.any_unsent) = (Stage::Unsent, true);
+        Ok(None)
+    }
+
+    #[inline]
+    fn complete<'a>(&mut self, now: Time, index: usize, result: Result<&'a [u8], Error>) -> Completion<'a> {
+        let slot = &mut self.slots[index];
+        slot.stage = Stage::Free;
+        self.free.push(slot.request.slot.get());
+        Completion { token: slot.token, at: now, result }
+    }
+
+    /// Ends requests that are past their deadline, and says why the oldest of the rest waits.
+    fn review<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, done: &mut impl FnMut(Completion<'_>)) {
+        self.next_review = now + REVIEW_INTERVAL;
+        let deadline = self.options.deadline.unwrap_or(Duration::MAX);
+        let late = self.taken().filter(|(_, slot)| now.since(slot.since) >= deadline);
+        for (index, reason) in late.map(|(index, slot)| (index, self.reason(slot))).collect::<Vec<_>>() {
+            // The switch counts the slot as taken for as long as that link lives.
+            if let Stage::Sent(link) = self.slots[index].stage {
+                self.drop_link(link, io);
+            }
+            done(self.complete(now, index, Err(Error::TimedOut(reason))));
+        }
+        if let Some(link) = self.links.stale(now, &self.options)
+            && self.slots.iter().all(|slot| slot.stage != Stage::Sent(link))
+        {
+            self.drop_link(link, io);
+        }
+        let oldest = self.taken().map(|(_, slot)| slot).min_by_key(|slot| slot.since);
+        let waiting = oldest.filter(|slot| now.since(slot.since) >= PATIENCE).map(|slot| self.reason(slot));
+        // Written again each time, since another port of the task may have cleared it.
+        if waiting.is_some() || self.waiting.is_some() {
+            self.gate.set_waiting(waiting.as_deref().unwrap_or_default());
+            self.waiting = waiting;
+        }
+    }
+
+    fn taken(&self) -> impl Iterator<Item = (usize, &Slot)> {
+        self.slots.iter().enumerate().filter(|(_, slot)| slot.stage != Stage::Free)
+    }
+
+    fn reason(&self, slot: &Slot) -> String {
+        match (&slot.reason, self.gate.state(), self.links.switch()) {
+            (Some(reason), ..) => reason.clone(),
+            (_, State::Held(_), _) => "the task is held until the controller decides on a suspected failure".into(),
+            (_, _, None) => "the rack has no active switch".into(),
+            (_, _, Some(switch)) if self.links.any_greeted() => format!("switch {} does not answer", switch.name),
+            (_, _, Some(switch)) => format!("switch {} cannot be reached, and no other has taken over", switch.name),
+        }
+    }
+}
+
+fn unmapped(mapping: MapId) -> Error {
+    Error::Invalid(format!("the task has no mapping {mapping}"))
+}

@@ -1,0 +1,129 @@
+//! Which link carries a request.
+//!
+//! Any pipeline takes any request, but one that must cross to its owner costs the switch a second thread. A link costs
+//! the switch a descriptor. So a port starts with one link, and a pipeline earns its own by being asked for often.
+
+use crate::core::Options;
+use crate::gate::Switch;
+use fatewire_wire::{Endpoint, Io, Lane, LinkId, PipelineId, Time};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// The pause before a redial is a quarter of the trouble's age, within these bounds.
+const REDIAL: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(250);
+
+/// The least pause once nothing listens there. The next switch will be elsewhere, and the gate announces it.
+const REDIAL_REFUSED: Duration = Duration::from_millis(20);
+
+/// A link that has been unused for this long gives way to a pipeline in demand.
+const STALE: Duration = Duration::from_secs(1);
+
+struct Link {
+    id: LinkId,
+    pipeline: PipelineId,
+    greeted: bool,
+    used: Time,
+}
+
+/// A port's links, all to the switch of one reign.
+#[derive(Default)]
+pub struct Links {
+    switch: Option<Switch>,
+    /// The first carries whatever has no link of its own.
+    links: Vec<Link>,
+    /// For each pipeline, its requests that have crossed since it was last considered for a link.
+    crossed: Vec<u32>,
+    /// When the first link failed, of those since the last answer.
+    trouble: Option<Time>,
+    next_dial: Time,
+}
+
+impl Links {
+    pub fn switch(&self) -> Option<&Switch> {
+        self.switch.as_ref()
+    }
+
+    /// Closes every link, and aims new ones at `switch`.
+    pub fn retarget<Mail>(&mut self, switch: Option<Switch>, io: &mut impl Io<Mail>) {
+        self.links.iter().for_each(|link| io.close(link.id));
+        *self = Self { switch, ..Self::default() };
+    }
+
+    /// The link for a request to the extent that `owner` has, if one can be had now.
+    #[inline]
+    pub fn route<Mail>(
+        &mut self,
+        now: Time,
+        owner: PipelineId,
+        options: &Options,
+        io: &mut impl Io<Mail>,
+    ) -> Option<LinkId> {
+        let direct = self.links.iter().position(|link| link.pipeline == owner);
+        let index = direct.or_else(|| self.dial_if_earned(now, owner, options, io)).unwrap_or(0);
+        let link = self.links.get_mut(index)?;
+        link.used = now;
+        Some(link.id)
+    }
+
+    fn dial_if_earned<Mail>(
+        &mut self,
+        now: Time,
+        pipeline: PipelineId,
+        options: &Options,
+        io: &mut impl Io<Mail>,
+    ) -> Option<usize> {
+        let switch = self.switch.as_ref().filter(|_| now >= self.next_dial)?;
+        if !self.links.is_empty() {
+            let index = usize::from(pipeline.0);
+            self.crossed.resize(self.crossed.len().max(index + 1), 0);
+            self.crossed[index] += 1;
+            if self.crossed[index] <= options.direct_after {
+                return None;
+            }
+            self.crossed[index] = 0;
+            if self.links.len() >= options.links_max {
+                return None;
+            }
+        }
+        let id = io.dial(&Endpoint { name: switch.name.clone(), address: switch.address, lane: Lane::Data(pipeline) });
+        self.links.push(Link { id, pipeline, greeted: false, used: now });
+        Some(self.links.len() - 1)
+    }
+
+    /// A link that nothing has used lately, while there is no room for another.
+    pub fn stale(&self, now: Time, options: &Options) -> Option<LinkId> {
+        let stale = self.links.iter().find(|link| now.since(link.used) > STALE)?;
+        (self.links.len() >= options.links_max.max(2)).then_some(stale.id)
+    }
+
+    /// Whether the link has had its greeting. `None` if it is not one of these.
+    #[inline]
+    pub fn greeted(&mut self, id: LinkId) -> Option<&mut bool> {
+        self.links.iter_mut().find(|link| link.id == id).map(|link| &mut link.greeted)
+    }
+
+    pub fn any_greeted(&self) -> bool {
+        self.links.iter().any(|link| link.greeted)
+    }
+
+    pub fn forget(&mut self, id: LinkId) {
+        self.links.retain(|link| link.id != id);
+    }
+
+    /// Puts off the next dial after a link has failed.
+    pub fn back_off(&mut self, now: Time, refused: bool) {
+        let age = now.since(*self.trouble.get_or_insert(now));
+        let least = if refused { REDIAL_REFUSED } else { *REDIAL.start() };
+        self.next_dial = now + (age / 4).clamp(least, *REDIAL.end());
+    }
+
+    #[inline]
+    pub fn answered(&mut self) {
+        self.trouble = None;
+    }
+
+    /// When a request that found no link should try again.
+    pub fn next_dial(&self) -> Time {
+        if self.switch.is_some() { self.next_dial } else { Time::NEVER }
+    }
+}

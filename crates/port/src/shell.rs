@@ -1,0 +1,128 @@
+//! A port on real sockets.
+
+use crate::gate::{Bell, Gate};
+use crate::{Completion, Core, Error, Op, Options};
+use fatewire_net::{Driver, Interest, Mailbox, Ticket, now};
+use fatewire_wire::command::Attachment;
+use fatewire_wire::{MapId, Time};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+/// The token of the gate's bell, above any of the owner's.
+const BELL: u64 = 1 << 62;
+
+/// One thread's path to the switch. Only [`Port::poll`] ever waits.
+///
+/// To share a thread with other work, either give the port those descriptors ([`Port::watch`]), or wait elsewhere
+/// until the port's own descriptor is readable or [`Port::deadline`] comes, having called [`Port::flush`] first.
+pub struct Port {
+    core: Core,
+    driver: Driver,
+    bell: Arc<dyn Bell>,
+    ready: Vec<fatewire_net::Ready>,
+    next_tick: Time,
+}
+
+impl Port {
+    /// Port `index` of the task that holds `ticket`. No two ports of a task may have one index at the same time.
+    /// It dials when it gets its first request.
+    pub fn new(gate: Gate, bell: Arc<dyn Bell>, ticket: &[u8], index: u16, options: Options) -> io::Result<Self> {
+        let mut driver = Driver::new(&Ticket::from_bytes(ticket).map_err(io::Error::other)?.port(index))?;
+        driver.spin(options.spin);
+        driver.watch(bell.as_fd(), BELL, Interest::Changes)?;
+        Ok(Self { core: Core::new(now(), gate, options), driver, bell, ready: Vec::new(), next_tick: Time::NEVER })
+    }
+
+    /// See [`Core::attach`].
+    pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
+        self.core.attach(attachment)
+    }
+
+    /// See [`Core::detach`].
+    pub fn detach(&mut self, mapping: MapId) {
+        self.core.detach(mapping);
+    }
+
+    /// See [`Core::outstanding`].
+    pub fn outstanding(&self) -> usize {
+        self.core.outstanding()
+    }
+
+    /// See [`Core::room`].
+    pub fn room(&self) -> usize {
+        self.core.room()
+    }
+
+    /// See [`Core::waiting`].
+    pub fn waiting(&self) -> Option<&str> {
+        self.core.waiting()
+    }
+
+    /// Queues a request and copies its data. It leaves at the next [`Port::flush`] or [`Port::poll`], and then gets
+    /// exactly one completion with `token`. After an error it gets none.
+    pub fn submit(&mut self, token: u64, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
+        let now = now();
+        self.next_tick = self.next_tick.min(now);
+        self.core.submit(now, token, mapping, op, &mut self.driver)
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&mut self) {
+        self.driver.flush();
+    }
+
+    /// Sends what is queued, waits until something happens or `until` comes, and gives `done` each completion.
+    ///
+    /// It returns how many there were, which may be none. `Time::default()` does not wait at all.
+    pub fn poll(&mut self, until: Time, mut done: impl FnMut(Completion<'_>)) -> usize {
+        let Self { core, driver, .. } = self;
+        let before = core.outstanding();
+        let next_tick = core.tick(now(), driver, &mut done);
+        let until = if core.outstanding() < before { Time::default() } else { until.min(next_tick) };
+        driver.poll(until, |now, event, io| {
+            if let Some(completion) = core.handle(now, event, io) {
+                done(completion);
+            }
+        });
+        self.ready = driver.take_ready();
+        if self.ready.extract_if(.., |ready| ready.token == BELL).count() > 0 {
+            self.bell.answer();
+        }
+        self.next_tick = core.tick(now(), driver, &mut done);
+        driver.flush();
+        before - core.outstanding()
+    }
+
+    /// When [`Port::poll`] is due even if the descriptor stays quiet.
+    pub fn deadline(&mut self) -> Time {
+        self.next_tick.min(self.driver.deadline())
+    }
+
+    /// Makes [`Port::poll`] return when one of the owner's descriptors is ready. `token` is below `2^62`.
+    pub fn watch(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
+        self.driver.watch(fd, token, interest)
+    }
+
+    /// Stops watching a descriptor.
+    pub fn unwatch(&self, fd: impl AsFd) -> io::Result<()> {
+        self.driver.unwatch(fd)
+    }
+
+    /// Takes the watched descriptors that the last poll found ready.
+    pub fn take_ready(&mut self) -> Vec<fatewire_net::Ready> {
+        std::mem::take(&mut self.ready)
+    }
+
+    /// Lets other threads end this port's wait, with [`Mailbox::wake`].
+    pub fn waker(&self) -> Mailbox<()> {
+        self.driver.mailbox()
+    }
+}
+
+impl AsFd for Port {
+    /// Readable whenever [`Port::poll`] has something to do.
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.driver.as_fd()
+    }
+}
