@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 pub mod inherit;
+pub mod mount;
 pub mod packet;
 pub mod priority;
 pub mod shared;

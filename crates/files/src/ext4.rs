@@ -1,0 +1,129 @@
+//! ext4, on a loop device, on a FUSE file.
+//!
+//! Whatever makes the kernel wait for that file runs in a child process. If a thread of the process that serves the
+//! file were waiting when the process is killed, it would keep the FUSE connection open, and so wait for ever.
+
+use crate::{Device, Error, show};
+use fatewire_sys::mount::{Cached, shut_down};
+use rustix::mount::{UnmountFlags, unmount};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+/// The smallest volume on which ext4 has a journal and room to be of use.
+pub const VOLUME_BYTES_MIN: u64 = 16 << 20;
+
+const MAGIC_OFFSET: u64 = 1080;
+const MAGIC: [u8; 2] = 0xEF53_u16.to_le_bytes();
+
+/// A file system that lives on a device for as long as this process serves it.
+#[derive(Debug)]
+pub struct Mounted {
+    path: PathBuf,
+    /// Tells this file system from whatever is mounted on the path later.
+    device_number: u64,
+    server: JoinHandle<io::Result<()>>,
+}
+
+impl Mounted {
+    /// Mounts the device's file system on a folder, which is made if need be. Only a blank device is formatted.
+    pub fn new(device: Arc<impl Device>, path: &Path) -> Result<Self, Error> {
+        if !rustix::process::geteuid().is_root() {
+            return Err(Error::NotRoot);
+        }
+        let path = vacant_folder(path)?;
+        let blank = needs_format(&*device)?;
+        // Keeps memory reclaim from waiting on the very process that must write the dirty pages. Containers may refuse.
+        let _ = rustix::process::configure_io_flusher_behavior(true);
+
+        let private = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir();
+        let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
+        let image = private.path().join("volume");
+        let server = show(device, &image)?;
+        let mounted = format_and_mount(&image, blank, &path);
+        // The loop device holds the file open, so it needs no name from here on.
+        unmount(&image, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
+        mounted?;
+        let device_number = fs::metadata(&path).map_err(|error| Error::Path(path.clone(), error))?.dev();
+        Ok(Self { path, device_number, server })
+    }
+
+    /// Whether somebody has unmounted it, and its last write has ended.
+    pub fn is_released(&self) -> bool {
+        self.server.is_finished()
+    }
+
+    /// Writes all that is cached, and unmounts it. Programs that still use it get I/O errors from then on.
+    pub fn unmount(self) -> Result<(), Error> {
+        if self.root().is_none() {
+            return Ok(());
+        }
+        // `umount` alone writes nothing while another mount namespace has the file system, and reports no write error.
+        let synced = run(Command::new("sync").arg("--file-system").arg(&self.path));
+        let unmounted = run(Command::new("umount").arg(&self.path)).or_else(|_busy| {
+            self.shut_down(Cached::Flush)?;
+            run(Command::new("umount").arg("--lazy").arg(&self.path))
+        });
+        synced.and(unmounted)
+    }
+
+    /// Makes every call on it fail. It stays mounted, so that no program writes to the folder beneath by mistake.
+    pub fn fail(self) -> Result<(), Error> {
+        self.shut_down(Cached::Drop)
+    }
+
+    fn shut_down(&self, cached: Cached) -> Result<(), Error> {
+        let outcome = self.root().map_or(Ok(()), |root| shut_down(root, cached));
+        outcome.map_err(|error| Error::Path(self.path.clone(), error))
+    }
+
+    fn root(&self) -> Option<File> {
+        File::open(&self.path).ok().filter(|root| root.metadata().is_ok_and(|root| root.dev() == self.device_number))
+    }
+}
+
+fn vacant_folder(path: &Path) -> Result<PathBuf, Error> {
+    let look = || {
+        fs::create_dir_all(path)?;
+        let folder = path.canonicalize()?;
+        let vacant =
+            fs::metadata(&folder)?.dev() == fs::metadata(folder.join(".."))?.dev() && folder.parent().is_some();
+        Ok(vacant.then_some(folder))
+    };
+    look().map_err(|error| Error::Path(path.into(), error))?.ok_or_else(|| Error::Occupied(path.into()))
+}
+
+fn needs_format(device: &impl Device) -> Result<bool, Error> {
+    if device.bytes() < VOLUME_BYTES_MIN {
+        return Err(Error::TooSmall);
+    }
+    let mut magic = [0; 2];
+    device.read(MAGIC_OFFSET, &mut magic).map_err(Error::Device)?;
+    if magic == MAGIC {
+        return Ok(false);
+    }
+    // Zeros where a superblock belongs prove nothing about the rest.
+    if device.is_blank().map_err(Error::Device)? { Ok(true) } else { Err(Error::Foreign) }
+}
+
+fn format_and_mount(image: &Path, blank: bool, path: &Path) -> Result<(), Error> {
+    if blank {
+        // A block is a page, so that no block can be torn.
+        run(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096", "-m", "0"]).arg(image))?;
+    }
+    let options = "loop,discard,nosuid,nodev,errors=remount-ro";
+    run(Command::new("mount").args(["-t", "ext4", "-o", options]).arg(image).arg(path))
+}
+
+fn run(command: &mut Command) -> Result<(), Error> {
+    let tool = command.get_program().to_string_lossy().into_owned();
+    let output = command.stdin(Stdio::null()).output().map_err(|error| Error::NoTool(tool.clone(), error))?;
+    if output.status.success() {
+        return Ok(());
+    }
+    Err(Error::Tool(tool, String::from_utf8_lossy(&output.stderr).split_whitespace().collect::<Vec<_>>().join(" ")))
+}

@@ -1,0 +1,186 @@
+//! A FUSE file system whose root is one regular file.
+
+use crate::{Device, Error};
+use fuser::{
+    Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, LockOwner,
+    OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyStatfs, ReplyWrite, Request, Session, SessionACL,
+    SetAttr, WriteFlags,
+};
+use rustix::mount::{MountFlags, mount};
+use rustix::process::{getegid, geteuid};
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+/// Calls that one file serves at a time. The kernel queues the rest.
+pub const THREADS_PER_FILE: usize = 4;
+
+const BLOCK_BYTES: u32 = 4096;
+
+/// Shows the device at `path`, in this process's mount namespace, until it is unmounted or the process ends.
+///
+/// A file that is there is covered and left unchanged. If there is none, an empty one is made, and stays.
+/// The thread that is returned ends once the file is unmounted and closed.
+pub fn show(device: Arc<impl Device>, path: &Path) -> Result<JoinHandle<io::Result<()>>, Error> {
+    match File::create_new(path) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(Error::Path(path.into(), error)),
+        _ if !fs::metadata(path).is_ok_and(|found| found.is_file()) => return Err(Error::NotAFile(path.into())),
+        _ => {}
+    }
+    start(OneFile(device), path).map_err(Error::Fuse)
+}
+
+fn start(file: impl Filesystem, path: &Path) -> io::Result<JoinHandle<io::Result<()>>> {
+    let fuse = File::options().read(true).write(true).open("/dev/fuse")?;
+    let (fd, user, group) = (fuse.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
+    // Whoever can reach the path may use the file, since a program may change its user after it starts.
+    let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
+    mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
+    let mut config = Config::default();
+    config.n_threads = Some(THREADS_PER_FILE);
+    let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;
+    thread::Builder::new().name("files".into()).spawn(|| session.run())
+}
+
+struct OneFile<D>(Arc<D>);
+
+impl<D: Device> OneFile<D> {
+    /// Another task may write at any moment, so the file always looks just changed.
+    fn reply_attributes(&self, reply: ReplyAttr) {
+        let (now, size) = (SystemTime::now(), self.0.bytes());
+        let attributes = FileAttr {
+            ino: INodeNo::ROOT,
+            size,
+            blocks: size / 512,
+            atime: now,
+            mtime: now,
+            ctime: now,
+            crtime: now,
+            kind: FileType::RegularFile,
+            perm: 0o666,
+            nlink: 1,
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            rdev: 0,
+            blksize: BLOCK_BYTES,
+            flags: 0,
+        };
+        reply.attr(&Duration::ZERO, &attributes);
+    }
+
+    /// How many of these bytes lie within the file.
+    fn fit(&self, offset: u64, bytes: usize) -> usize {
+        usize::try_from(self.0.bytes().saturating_sub(offset)).map_or(bytes, |room| room.min(bytes))
+    }
+}
+
+fn reply_done(reply: ReplyEmpty, outcome: io::Result<()>) {
+    match outcome {
+        Ok(()) => reply.ok(),
+        Err(_) => reply.error(Errno::EIO),
+    }
+}
+
+impl<D: Device> Filesystem for OneFile<D> {
+    fn getattr(&self, _: &Request, _: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.reply_attributes(reply);
+    }
+
+    /// As on a block device, `O_TRUNC` (which comes with no handle) does nothing, and `ftruncate` is refused.
+    fn setattr(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        match changes.size {
+            Some(size) if size != self.0.bytes() && (size != 0 || handle.is_some()) => reply.error(Errno::EINVAL),
+            _ => self.reply_attributes(reply),
+        }
+    }
+
+    /// Direct I/O sends every read and write here, and makes the kernel refuse a shared `mmap`.
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES | FopenFlags::FOPEN_NOFLUSH;
+        reply.opened(FileHandle(0), flags);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let mut data = vec![0; self.fit(offset, size as usize)];
+        if data.is_empty() || self.0.read(offset, &mut data).is_ok() {
+            reply.data(&data);
+        } else {
+            reply.error(Errno::EIO);
+        }
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let data = &data[..self.fit(offset, data.len())];
+        if data.is_empty() {
+            return reply.error(Errno::ENOSPC);
+        }
+        match self.0.write(offset, data) {
+            Ok(()) => reply.written(data.len().try_into().expect("a request's length is a u32")),
+            Err(_) => reply.error(Errno::EIO),
+        }
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply_done(reply, self.0.flush());
+    }
+
+    fn fallocate(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let within = length.min(self.0.bytes().saturating_sub(offset));
+        if within < length && !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            reply.error(Errno::ENOSPC);
+        } else if within > 0
+            && mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
+        {
+            reply_done(reply, self.0.zero(offset, within));
+        } else {
+            reply.ok();
+        }
+    }
+
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        reply.statfs(self.0.bytes() / u64::from(BLOCK_BYTES), 0, 0, 1, 0, BLOCK_BYTES, 255, BLOCK_BYTES);
+    }
+}

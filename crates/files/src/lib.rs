@@ -1,0 +1,59 @@
+//! Regions and volumes as files, and file systems on volumes.
+//!
+//! [`show`] serves a [`Device`] through FUSE as one file that nothing caches. [`Mounted`] puts ext4 on such a file.
+
+mod ext4;
+mod fuse;
+
+pub use ext4::{Mounted, VOLUME_BYTES_MIN};
+pub use fuse::{THREADS_PER_FILE, show};
+
+use std::io;
+use std::path::PathBuf;
+
+/// Bytes of a fixed length. Ranges lie within it, and need no alignment.
+pub trait Device: Send + Sync + 'static {
+    /// Its length.
+    fn bytes(&self) -> u64;
+
+    /// Fills `into`.
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `data`.
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// Makes a range read as zeros, and frees the whole pages in it.
+    fn zero(&self, offset: u64, bytes: u64) -> io::Result<()>;
+
+    /// Makes every finished write durable.
+    fn flush(&self) -> io::Result<()>;
+
+    /// Whether every page is a hole.
+    fn is_blank(&self) -> io::Result<bool>;
+}
+
+/// Why a file cannot be shown, or a file system mounted.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain the variants")]
+pub enum Error {
+    #[error("cannot use {0:?}: {1}")]
+    Path(PathBuf, io::Error),
+    #[error("{0:?} is not a regular file; name a file, or a path where one can be made")]
+    NotAFile(PathBuf),
+    #[error("something is already mounted on {0:?}; unmount it, or choose another folder")]
+    Occupied(PathBuf),
+    #[error("cannot mount through /dev/fuse: {0}; load the fuse module and let this user open that device")]
+    Fuse(io::Error),
+    #[error("mounting a file system needs root; run this with sudo, or use `fatewire run --map`")]
+    NotRoot,
+    #[error("it is too small for a file system; make one of at least {} MiB", VOLUME_BYTES_MIN >> 20)]
+    TooSmall,
+    #[error("it holds data that is not ext4, and was left alone; mount a new volume instead")]
+    Foreign,
+    #[error(transparent)]
+    Device(io::Error),
+    #[error("cannot start {0}: {1}; install e2fsprogs and util-linux")]
+    NoTool(String, io::Error),
+    #[error("{0} failed: {1}")]
+    Tool(String, String),
+}

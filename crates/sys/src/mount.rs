@@ -1,0 +1,40 @@
+//! Mount namespaces, and stopping a mounted file system.
+
+use rustix::ioctl::{Setter, ioctl, opcode};
+use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::process::{getegid, geteuid};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use std::os::fd::AsFd;
+use std::{fs, io};
+
+/// Gives this process mounts of its own, which the host's later mounts still reach. Call it before starting a thread.
+///
+/// A user other than root needs a user namespace for that, in which it keeps its own ids.
+pub fn isolate() -> io::Result<()> {
+    let (user, group) = (geteuid(), getegid());
+    let flags = if user.is_root() { UnshareFlags::NEWNS } else { UnshareFlags::NEWNS | UnshareFlags::NEWUSER };
+    // SAFETY: only unsharing the descriptor table can invalidate what other threads hold, and these flags do not.
+    unsafe { unshare_unsafe(flags) }?;
+    if !user.is_root() {
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{0} {0} 1", user.as_raw()))?;
+        fs::write("/proc/self/gid_map", format!("{0} {0} 1", group.as_raw()))?;
+    }
+    Ok(mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
+}
+
+/// What becomes of cached writes when a file system is shut down.
+#[derive(Clone, Copy, Debug)]
+pub enum Cached {
+    /// They are written first.
+    Flush = 0,
+    /// They are lost, as in a power cut.
+    Drop = 2,
+}
+
+/// Makes every later call on the ext4 file system that holds `file` fail with an I/O error, even one that its cache
+/// could answer.
+pub fn shut_down(file: impl AsFd, cached: Cached) -> io::Result<()> {
+    // SAFETY: this is FS_IOC_SHUTDOWN, which reads one `u32` of flags and writes nothing.
+    Ok(unsafe { ioctl(file, Setter::<{ opcode::read::<u32>(b'X', 125) }, u32>::new(cached as u32)) }?)
+}
