@@ -132,3 +132,106 @@ impl Challenged {
         Ok((self.from, self.lane))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::{PipelineId, PortId, RackId, TaskId};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    fn host(authority: &Authority) -> Host {
+        Host { authority: authority.clone(), name: "switch".into(), pipelines: 2 }
+    }
+
+    fn dial(credentials: &Credentials, lane: Lane) -> Dialling {
+        Dialling::new(credentials, &Endpoint { name: "switch".into(), address: ([127, 0, 0, 1], 1).into(), lane })
+    }
+
+    fn shake(host: &Host, dialling: &Dialling) -> Result<Identity, LinkError> {
+        let (answer, challenged) = host.answer(dialling.hello(), b"here");
+        let proof = dialling.finish(&answer, b"here")?;
+        Ok(challenged?.finish(&proof.0)?.0)
+    }
+
+    #[test]
+    fn a_key_proves_its_own_identity_and_no_other() {
+        let authority = Authority::generate();
+        let data = Lane::Data(PipelineId(1));
+        let holders = [
+            (authority.part("memory"), Lane::Control),
+            (authority.operator(), Lane::Control),
+            (authority.tenant("memory"), Lane::Control),
+            (authority.tenant("other"), Lane::Control),
+            (authority.ticket(RackId(0), TaskId(7)).port(0), data),
+            (authority.ticket(RackId(0), TaskId(8)).port(0), data),
+            (authority.ticket(RackId(1), TaskId(7)).port(0), data),
+        ];
+        for (claimed, lane) in &holders {
+            for (held, _) in &holders {
+                let hello = dial(claimed, *lane).hello;
+                // A forger would not stop at the listener's proof, so the listener's own check is what counts.
+                let challenged = host(&authority).answer(&hello, b"here").1.unwrap();
+                let proof = held.key.derive(&Purpose::Dialler(&challenged.transcript));
+                assert_eq!(challenged.finish(&proof.0).is_ok(), claimed.identity() == held.identity());
+            }
+        }
+        let port = Identity::Port(RackId(0), PortId { task: TaskId(7), index: 0 });
+        assert_eq!(shake(&host(&authority), &dial(&holders[4].0, data)).unwrap(), port);
+    }
+
+    #[test]
+    fn callers_reach_only_their_own_lanes() {
+        let authority = Authority::generate();
+        for (credentials, lane) in [
+            (authority.ticket(RackId(0), TaskId(7)).port(0), Lane::Control),
+            (authority.tenant("a"), Lane::Data(PipelineId(0))),
+            (authority.part("memory"), Lane::Data(PipelineId(2))),
+        ] {
+            assert!(matches!(shake(&host(&authority), &dial(&credentials, lane)), Err(LinkError::NoSuchLane)));
+        }
+    }
+
+    #[test]
+    fn a_proof_is_neither_replayed_nor_relayed_nor_reflected() {
+        let authority = Authority::generate();
+        let (host, dialling) = (host(&authority), dial(&authority.operator(), Lane::Control));
+        let (answer, first) = host.answer(dialling.hello(), b"here");
+        assert!(matches!(dialling.finish(&answer, b"elsewhere"), Err(LinkError::Untrusted)));
+        let proof = dialling.finish(&answer, b"here").unwrap();
+        assert!(host.answer(dialling.hello(), b"here").1.unwrap().finish(&proof.0).is_err());
+        assert!(first.unwrap().finish(&answer[answer.len() - 32..]).is_err());
+    }
+
+    #[test]
+    fn another_version_is_named() {
+        let authority = Authority::generate();
+        let mut dialling = dial(&authority.operator(), Lane::Control);
+        dialling.hello[..2].copy_from_slice(&900u16.to_le_bytes());
+        assert!(matches!(host(&authority).answer(dialling.hello(), b"").1, Err(LinkError::Version(900))));
+        assert!(matches!(dialling.finish(&901u16.to_le_bytes(), b""), Err(LinkError::Version(901))));
+    }
+
+    #[test]
+    fn no_damaged_handshake_succeeds_or_panics() {
+        let authority = Authority::generate();
+        let (host, mut random) = (host(&authority), StdRng::seed_from_u64(1));
+        for _ in 0..20_000 {
+            let victim = random.random_range(0..3);
+            let mut pass = |step, frame: &[u8]| {
+                let (mut frame, at) = (frame.to_vec(), random.random_range(0..frame.len()));
+                match (step == victim).then(|| random.random_range(0..3)) {
+                    Some(0) => frame[at] ^= random.random_range(1..=255),
+                    Some(1) => frame.truncate(at),
+                    Some(_) => frame.insert(at.max(3).min(frame.len()), 1),
+                    None => {}
+                }
+                frame
+            };
+            let dialling = dial(&authority.tenant("a"), Lane::Control);
+            let (answer, challenged) = host.answer(&pass(0, dialling.hello()), b"here");
+            let outcome =
+                (dialling.finish(&pass(1, &answer), b"here")).and_then(|proof| challenged?.finish(&pass(2, &proof.0)));
+            assert!(outcome.is_err());
+        }
+    }
+}

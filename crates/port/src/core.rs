@@ -194,6 +194,7 @@ impl Core {
                     done(self.complete(now, index, Err(error.clone())));
                 }
             }
+            self.publish(None);
             return Time::NEVER;
         }
         self.follow_reign(io);
@@ -228,7 +229,7 @@ impl Core {
     #[inline]
     fn follow_reign<Mail>(&mut self, io: &mut impl Io<Mail>) {
         if self.links.switch().map(|switch| switch.reign).unwrap_or_default() != self.gate.reign() {
-            self.links.retarget(self.gate.switch(), io);
+            self.links.retarget(self.gate.switch().filter(|switch| switch.reign == self.gate.reign()), io);
             self.unsend(|_| true);
         }
     }
@@ -339,7 +340,11 @@ impl Core {
         }
         let oldest = self.taken().map(|(_, slot)| slot).min_by_key(|slot| slot.since);
         let waiting = oldest.filter(|slot| now.since(slot.since) >= PATIENCE).map(|slot| self.reason(slot));
-        // Written again each time, since another port of the task may have cleared it.
+        self.publish(waiting);
+    }
+
+    /// Writes a reason each time, since another port of the task may have cleared it.
+    fn publish(&mut self, waiting: Option<String>) {
         if waiting.is_some() || self.waiting.is_some() {
             self.gate.set_waiting(waiting.as_deref().unwrap_or_default());
             self.waiting = waiting;

@@ -1,0 +1,240 @@
+//! Links on real sockets, against a part that echoes.
+
+use fatewire_net::{Authority, Connection, Credentials, Driver, LinkError, Listener, Options, now, serve};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::page::PORT_FRAME_BYTES_MAX;
+use fatewire_wire::{Endpoint, Event, Io, Lane, LinkId, Machine, PipelineId, RackId, TaskId, Time};
+use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const DATA: Lane = Lane::Data(PipelineId(0));
+
+/// Echoes each frame by way of the other data lane. `bye` closes the link after a long answer.
+struct Echo {
+    lane: Lane,
+    closed: mpsc::Sender<()>,
+}
+
+impl Machine for Echo {
+    type Mail = (Lane, LinkId, Vec<u8>);
+
+    fn handle(&mut self, _: Time, event: Event<'_, Self::Mail>, io: &mut impl Io<Self::Mail>) {
+        match event {
+            Event::Frame(link, b"bye") => {
+                io.send(link, &vec![7; 8 << 20], &[]);
+                io.close(link);
+            }
+            Event::Frame(link, frame) => io.post(Lane::Data(PipelineId(1)), (self.lane, link, frame.to_vec())),
+            Event::Mail((home, link, frame)) if home == self.lane => io.send(link, &frame, &[]),
+            Event::Mail(mail) => io.post(mail.0, mail),
+            Event::Closed { .. } => drop(self.closed.send(())),
+            Event::Accepted(..) => {}
+        }
+    }
+
+    fn tick(&mut self, _: Time, _: &mut impl Io<Self::Mail>) -> Time {
+        Time::NEVER
+    }
+}
+
+struct Part {
+    authority: Authority,
+    address: SocketAddr,
+    closed: mpsc::Receiver<()>,
+}
+
+fn listener() -> Listener {
+    Listener::bind(([127, 0, 0, 1], 0).into()).unwrap()
+}
+
+impl Part {
+    fn start() -> Self {
+        let (authority, listener, (sender, closed)) = (Authority::generate(), listener(), mpsc::channel());
+        let (address, credentials) = (listener.address(), authority.part("echo"));
+        let echo = move |lane| Echo { lane, closed: sender.clone() };
+        let options = Options { lane_cores: vec![None; 2] };
+        thread::spawn(move || {
+            serve(listener, &credentials, echo(Lane::Control), move |p| echo(Lane::Data(p)), options)
+        });
+        Self { authority, address, closed }
+    }
+
+    fn at(&self, lane: Lane) -> Endpoint {
+        Endpoint { name: "echo".into(), address: self.address, lane }
+    }
+
+    fn port(&self) -> Credentials {
+        self.authority.ticket(RackId(0), TaskId(1)).port(0)
+    }
+
+    fn answers(&self) -> bool {
+        let mut connection = Connection::open(&self.authority.operator(), &self.at(Lane::Control)).unwrap();
+        connection.call::<String>(&"hello", PATIENCE).unwrap() == "hello"
+    }
+}
+
+/// Up to `count` frames, and how the link ended if it did.
+fn collect(driver: &mut Driver, count: usize) -> (Vec<Vec<u8>>, Option<LinkError>) {
+    let (mut frames, mut failure, deadline) = (Vec::new(), None, now() + PATIENCE);
+    while frames.len() < count && failure.is_none() {
+        assert!(now() < deadline, "only {} frames came", frames.len());
+        driver.poll(deadline, |_, event, driver| match event {
+            Event::Frame(_, frame) => frames.push(frame.to_vec()),
+            Event::Closed { refused, .. } => {
+                failure = driver.take_failure();
+                assert_eq!(refused, failure.as_ref().unwrap().refused());
+            }
+            _ => {}
+        });
+    }
+    (frames, failure)
+}
+
+fn failure(credentials: &Credentials, to: &Endpoint, encrypt: bool) -> LinkError {
+    let mut driver = Driver::new(credentials).unwrap();
+    if encrypt {
+        driver.encrypt_local();
+    }
+    driver.dial(to);
+    collect(&mut driver, 1).1.unwrap()
+}
+
+#[test]
+fn frames_of_every_size_cross_lanes_whole_and_in_order() {
+    let part = Part::start();
+    for (encrypt, lane) in [(false, DATA), (true, DATA), (false, Lane::Control)] {
+        let mut random = StdRng::seed_from_u64(2);
+        let mut driver = Driver::new(&part.authority.part("peer")).unwrap();
+        if encrypt {
+            driver.encrypt_local();
+        }
+        let link = driver.dial(&part.at(lane));
+        let mut sent = Vec::new();
+        for _ in 0..300 {
+            let longest = 1 << random.random_range(0..22);
+            let mut frame = vec![0; random.random_range(0..longest)];
+            random.fill_bytes(&mut frame);
+            let (head, body) = frame.split_at(frame.len() / 3);
+            driver.send(link, head, body);
+            sent.push(frame);
+        }
+        assert!(collect(&mut driver, sent.len()).0 == sent, "encrypt: {encrypt}");
+    }
+}
+
+#[test]
+fn what_was_queued_before_a_close_arrives() {
+    let part = Part::start();
+    for encrypt in [false, true] {
+        let mut driver = Driver::new(&part.authority.operator()).unwrap();
+        if encrypt {
+            driver.encrypt_local();
+        }
+        let link = driver.dial(&part.at(Lane::Control));
+        driver.send(link, b"bye", &[]);
+        driver.send(link, &vec![1; 2 << 20], &[]);
+        let (frames, failure) = collect(&mut driver, 2);
+        assert!(frames == [vec![7; 8 << 20]] && matches!(failure, Some(LinkError::Ended)), "{failure:?}");
+    }
+}
+
+#[test]
+fn only_an_absent_part_counts_as_refused() {
+    let part = Part::start();
+    let (operator, here) = (part.authority.operator(), part.at(Lane::Control));
+    assert!(failure(&operator, &Endpoint { name: "gone".into(), ..here.clone() }, false).refused());
+
+    let bound = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    bound.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let nobody = Endpoint { address: bound.local_addr().unwrap().as_socket().unwrap(), ..here.clone() };
+    assert!(failure(&operator, &nobody, false).refused());
+
+    let stranger = Authority::generate().operator();
+    assert!(matches!(failure(&stranger, &here, false), LinkError::Untrusted));
+    assert!(matches!(failure(&stranger, &here, true), LinkError::Tls(_)));
+
+    let paused = listener();
+    assert!(matches!(failure(&operator, &Endpoint { address: paused.address(), ..here }, false), LinkError::TimedOut));
+}
+
+#[test]
+fn an_oversized_frame_closes_its_link_and_no_other() {
+    let part = Part::start();
+    let mut driver = Driver::new(&part.port()).unwrap();
+    let (good, bad) = (driver.dial(&part.at(DATA)), driver.dial(&part.at(DATA)));
+    driver.send(bad, &[0; PORT_FRAME_BYTES_MAX + 1], &[]);
+    assert!(collect(&mut driver, 1).1.is_some());
+    driver.send(good, &[0; PORT_FRAME_BYTES_MAX], &[]);
+    assert_eq!(collect(&mut driver, 1).0, [[0; PORT_FRAME_BYTES_MAX]]);
+}
+
+#[test]
+fn a_peer_that_never_reads_is_dropped() {
+    let part = Part::start();
+    let mut driver = Driver::new(&part.port()).unwrap();
+    let link = driver.dial(&part.at(DATA));
+    driver.send(link, b"open", &[]);
+    collect(&mut driver, 1);
+    let deadline = now() + PATIENCE;
+    while part.closed.recv_timeout(Duration::from_millis(2)).is_err() {
+        assert!(now() < deadline, "the part keeps all that it cannot send");
+        (0..16).for_each(|_| driver.send(link, &[0; 4096], &[]));
+        driver.flush();
+    }
+    assert!(part.answers());
+}
+
+#[test]
+fn noise_and_silence_at_the_door_harm_nobody() {
+    let part = Part::start();
+    let _silent: Vec<_> = (0..50).map(|_| TcpStream::connect(part.address).unwrap()).collect();
+    let mut random = StdRng::seed_from_u64(3);
+    for round in 0..300 {
+        let mut noise = vec![0; random.random_range(8..2000)];
+        random.fill_bytes(&mut noise);
+        let starts: [&[u8]; 3] = [b"", b"\x16\x03\x01", b"\0\0\0\x04\x01\0\0"];
+        noise[..starts[round % 3].len()].copy_from_slice(starts[round % 3]);
+        let mut socket = TcpStream::connect(part.address).unwrap();
+        socket.write_all(&noise).unwrap();
+        let _ = socket.shutdown(std::net::Shutdown::Write);
+        let mut answer = Vec::new();
+        let _ = socket.read_to_end(&mut answer);
+        assert!(answer.len() < 16, "noise got {} bytes back", answer.len());
+    }
+    assert!(part.answers());
+    assert!(part.closed.try_iter().count() <= 1, "noise reached a lane");
+}
+
+#[test]
+fn a_closed_link_is_never_named_again() {
+    let mut driver: Driver = Driver::new(&Authority::generate().operator()).unwrap();
+    let address = listener().address();
+    let link = driver.dial(&Endpoint { name: "gone".into(), address, lane: Lane::Control });
+    driver.flush();
+    driver.close(link);
+    driver.poll(now() + Duration::from_millis(20), |_, event, _| panic!("{event:?}"));
+}
+
+#[test]
+fn a_part_ends_when_its_control_machine_says_so() {
+    struct Alarm(Time, bool);
+    impl Machine for Alarm {
+        type Mail = ();
+        fn handle(&mut self, _: Time, _: Event<'_, ()>, _: &mut impl Io<()>) {}
+        fn tick(&mut self, now: Time, _: &mut impl Io<()>) -> Time {
+            self.1 = now >= self.0;
+            self.0
+        }
+        fn exit(&self) -> Option<Exit> {
+            self.1.then_some(Exit::Fenced)
+        }
+    }
+    let alarm = || Alarm(now() + Duration::from_micros(300), false);
+    let credentials = Authority::generate().part("a");
+    assert_eq!(serve(listener(), &credentials, alarm(), move |_| alarm(), Options::default()), Exit::Fenced);
+}

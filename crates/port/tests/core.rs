@@ -1,0 +1,252 @@
+//! The port's state machine against a scripted switch.
+
+use fatewire_port::gate::{Cell, Gate, State, Switch};
+use fatewire_port::{Core, Error, Op, Options, split};
+use fatewire_wire::command::Attachment;
+use fatewire_wire::domain::Edge;
+use fatewire_wire::page::{Greeting, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::view::Extent;
+use fatewire_wire::*;
+use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
+use std::time::Duration;
+use zerocopy::IntoBytes;
+
+const CELL: Cell = Cell { index: 0, mapping: MapId(5) };
+const WRITE: Op<'_> = Op::Write { page: 3, offset: 8, data: b"data" };
+
+#[derive(Default)]
+struct Wires {
+    dialled: Vec<Endpoint>,
+    closed: Vec<LinkId>,
+    sent: Vec<(LinkId, Vec<u8>)>,
+}
+
+impl Io<()> for Wires {
+    fn dial(&mut self, to: &Endpoint) -> LinkId {
+        self.dialled.push(to.clone());
+        LinkId(self.dialled.len() as u64)
+    }
+    fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]) {
+        self.sent.push((link, [head, body].concat()));
+    }
+    fn close(&mut self, link: LinkId) {
+        self.closed.push(link);
+    }
+    fn post(&mut self, _: Lane, (): ()) {}
+}
+
+struct Scene {
+    now: Time,
+    gate: Gate,
+    port: Core,
+    io: Wires,
+    done: Vec<(u64, Result<Vec<u8>, Error>)>,
+}
+
+fn extents() -> Vec<Extent> {
+    let extent =
+        |n: u16| Extent { first: u64::from(n) * 10, pages: 10, group: GroupId(n.into()), pipeline: PipelineId(n) };
+    (0..3).map(extent).collect()
+}
+
+impl Scene {
+    fn new(options: Options) -> Self {
+        let (gate, now) = (Gate::on_heap(), Time(1000));
+        gate.assign(CELL);
+        let mut port = Core::new(now, gate.clone(), options);
+        let attachment = Attachment {
+            mapping: CELL.mapping,
+            region: RegionId(4),
+            bytes: 30 << 12,
+            durable: false,
+            extents: extents(),
+        };
+        port.attach(&attachment).unwrap();
+        let scene = Self { now, gate, port, io: Wires::default(), done: Vec::new() };
+        scene.crown(1);
+        scene
+    }
+
+    /// A port whose first link has been greeted, with [`WRITE`] in flight on it.
+    fn writing(options: Options) -> Self {
+        let mut scene = Self::new(options);
+        scene.submit(1, WRITE).unwrap();
+        scene.greet(1);
+        scene
+    }
+
+    fn crown(&self, reign: u32) {
+        let (name, address) = (format!("s{reign}"), ([127, 0, 0, 1], 1).into());
+        self.gate.set_switch(&Switch { reign: SwitchEpoch(reign), name, address });
+    }
+
+    fn submit(&mut self, token: u64, op: Op<'_>) -> Result<(), Error> {
+        self.port.submit(self.now, token, CELL.mapping, op, &mut self.io)
+    }
+
+    fn event(&mut self, event: Event<'_, ()>) {
+        let completion = self.port.handle(self.now, event, &mut self.io);
+        self.done.extend(completion.map(|done| (done.token, done.result.map(<[u8]>::to_vec))));
+    }
+
+    fn pass(&mut self, millis: u64) -> Time {
+        self.now = self.now + Duration::from_millis(millis);
+        self.port.tick(self.now, &mut self.io, |done| self.done.push((done.token, done.result.map(<[u8]>::to_vec))))
+    }
+
+    fn greet(&mut self, reign: u32) {
+        let link = LinkId(self.io.dialled.len() as u64);
+        self.event(Event::Frame(link, &encode(&Greeting { switch: SwitchEpoch(reign) })));
+    }
+
+    /// Answers the frame that was sent `nth`.
+    fn answer(&mut self, nth: usize, status: Status, body: &[u8]) {
+        let (link, frame) = &self.io.sent[nth];
+        let Request { slot, serial, .. } = Request::parse(frame).unwrap().0;
+        let reply = Reply { status, slot, serial, generation: 0.into() };
+        self.event(Event::Frame(*link, &[reply.as_bytes(), body].concat()));
+    }
+
+    fn assert_sent_alike_on(&self, links: &[u64]) {
+        assert_eq!(
+            self.io.sent,
+            links.iter().map(|link| (LinkId(*link), self.io.sent[0].1.clone())).collect::<Vec<_>>()
+        );
+    }
+}
+
+#[test]
+fn a_write_keeps_its_name_through_a_retry_a_lost_link_and_a_new_reign() {
+    let mut scene = Scene::writing(Options::default());
+    scene.answer(0, Status::Retry, b"");
+    scene.event(Event::Closed { link: LinkId(1), refused: false });
+    assert_eq!(scene.pass(0), scene.now + Duration::from_millis(1));
+    scene.pass(1);
+    scene.crown(2);
+    scene.pass(0);
+    assert_eq!(scene.io.dialled[2].name, "s2");
+    scene.greet(2);
+    scene.answer(3, Status::Ok, b"");
+    scene.answer(3, Status::Ok, b"");
+    scene.assert_sent_alike_on(&[1, 1, 2, 3]);
+    assert_eq!(scene.done, [(1, Ok(vec![]))]);
+    assert_eq!(scene.pass(0), Time::NEVER);
+}
+
+#[test]
+fn an_answer_from_a_deposed_switch_is_recorded_and_withheld() {
+    let mut scene = Scene::writing(Options::default());
+    scene.crown(2);
+    scene.answer(0, Status::Ok, b"");
+    scene.pass(0);
+    assert_eq!((scene.done.len(), scene.gate.touch(CELL).1), (0, Edge::WROTE));
+    scene.assert_sent_alike_on(&[1, 2]);
+}
+
+#[test]
+fn a_link_to_another_reign_answers_nothing() {
+    let mut scene = Scene::new(Options::default());
+    scene.submit(1, WRITE).unwrap();
+    scene.greet(2);
+    scene.answer(0, Status::Ok, b"");
+    assert_eq!((scene.done.len(), &scene.io.closed[..]), (0, &[LinkId(1)][..]));
+}
+
+#[test]
+fn a_hold_keeps_answers_until_it_ends_one_way_or_the_other() {
+    for fails in [false, true] {
+        let mut scene = Scene::writing(Options::default());
+        scene.gate.set_state(State::Held(1));
+        scene.answer(0, Status::Ok, b"");
+        scene.pass(1500);
+        assert!(scene.done.is_empty() && scene.gate.waiting().unwrap().contains("held"));
+        if fails {
+            scene.gate.fail("m0 died");
+            scene.pass(0);
+            assert_eq!(scene.done, [(1, Err(Error::Failed("m0 died".into())))]);
+            assert_eq!(scene.submit(2, WRITE), Err(Error::Failed("m0 died".into())));
+        } else {
+            scene.gate.set_state(State::Open);
+            scene.pass(0);
+            scene.answer(1, Status::Ok, b"");
+            scene.pass(0);
+            assert_eq!(scene.done, [(1, Ok(vec![]))]);
+        }
+        assert_eq!(scene.gate.waiting(), None);
+    }
+}
+
+#[test]
+fn a_deadline_names_the_reason_and_closes_the_link_before_the_slot_is_reused() {
+    let mut scene = Scene::writing(Options { deadline: Some(Duration::from_secs(2)), ..Options::default() });
+    scene.answer(0, Status::Waiting, b"m0 is silent");
+    scene.pass(2000);
+    assert_eq!(scene.done, [(1, Err(Error::TimedOut("m0 is silent".into())))]);
+    scene.submit(2, WRITE).unwrap();
+    assert_eq!((&scene.io.closed[..], scene.io.sent[1].0), (&[LinkId(1)][..], LinkId(2)));
+    let serial = |nth: usize| Request::parse(&scene.io.sent[nth].1).unwrap().0.serial;
+    assert!(serial(1) > serial(0) && serial(0) > 1000);
+}
+
+#[test]
+fn a_port_takes_no_more_than_its_credits_and_nothing_malformed() {
+    let mut scene = Scene::new(Options::default());
+    for op in [
+        Op::Write { page: 0, offset: 0, data: b"" },
+        Op::Write { page: 0, offset: PAGE_SIZE - 1, data: b"ab" },
+        Op::Write { page: 0, offset: usize::MAX, data: b"a" },
+        Op::Discard { page: 0, pages: 0 },
+        Op::Probe { page: 0, pages: u32::MAX },
+    ] {
+        assert!(matches!(scene.submit(0, op), Err(Error::Invalid(_))), "{op:?}");
+    }
+    (0..SLOTS_PER_PORT).for_each(|_| scene.submit(0, WRITE).unwrap());
+    assert_eq!(scene.submit(0, WRITE), Err(Error::Full));
+}
+
+#[test]
+fn a_pipeline_in_demand_earns_a_link_within_the_bound() {
+    let mut scene = Scene::new(Options { links_max: 2, direct_after: 1, ..Options::default() });
+    [0, 10, 10, 20, 20, 20, 10].into_iter().for_each(|page| scene.submit(0, Op::Read { page }).unwrap());
+    assert_eq!(scene.io.sent.iter().map(|(link, _)| link.0).collect::<Vec<_>>(), [1, 1, 2, 1, 1, 1, 2]);
+}
+
+#[test]
+fn noise_from_the_switch_completes_each_request_at_most_once() {
+    let mut random = StdRng::seed_from_u64(4);
+    for _ in 0..5000 {
+        let mut scene = Scene::new(Options::default());
+        scene.submit(1, Op::Read { page: 0 }).unwrap();
+        scene.greet(1);
+        let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
+        for _ in 0..4 {
+            let mut frame = Reply { status: Status::Ok, slot, serial, generation: 0.into() }.as_bytes().to_vec();
+            frame.resize([15, 15 + PAGE_SIZE, random.random_range(1..40)][random.random_range(0..3)], 0);
+            let at = random.random_range(0..frame.len().min(16));
+            frame[at] = random.next_u32().to_le_bytes()[0] % 9;
+            scene.event(Event::Frame(LinkId(1), &frame));
+        }
+        assert_eq!(scene.done.len() + scene.port.outstanding(), 1);
+        assert!(scene.done.iter().flat_map(|done| &done.1).all(|page| matches!(page.len(), 0 | PAGE_SIZE)));
+    }
+}
+
+#[test]
+fn pieces_cover_their_range_exactly() {
+    let mut random = StdRng::seed_from_u64(5);
+    for _ in 0..2000 {
+        let (offset, length) =
+            (random.random_range(0..5u64) * 2048 + random.random_range(0..2), random.random_range(0..9) * 2048);
+        let mut covered = 0;
+        for piece in split::bytes(offset, length) {
+            assert_eq!(piece.page * 4096 + piece.in_page.start as u64, offset + covered as u64);
+            assert_eq!(piece.in_range, covered..covered + piece.in_page.len());
+            assert!(!piece.in_page.is_empty() && piece.in_page.end <= PAGE_SIZE);
+            covered = piece.in_range.end;
+        }
+        assert_eq!(covered, length);
+    }
+    let discards = [(7, 3), (10, 10), (20, 10)].map(|(page, pages)| Op::Discard { page, pages });
+    assert_eq!(split::discards(&extents(), 7..99).collect::<Vec<_>>(), discards);
+    assert_eq!(split::flushes(&extents(), 9..11).count(), 2);
+}
