@@ -6,3 +6,5 @@ pub mod mount;
 pub mod packet;
 pub mod priority;
 pub mod shared;
+
+pub mod frames;

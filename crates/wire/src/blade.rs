@@ -2,7 +2,7 @@
 //!
 //! The switch dials, and starts each link with [`ToBlade::Claim`]. Pages are counted from the start of their extent.
 
-use crate::domain::Touch;
+use crate::ledger::Ledger;
 use crate::machine::CONTROL_TAG;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub enum Tag {
     Sync,
     /// A [`Mark`] up to which every write has been applied.
     Applied,
-    /// A [`Mark`] up to which every write is durable.
+    /// A [`Mark`] up to which every write has been applied and is durable.
     Synced,
     /// A [`Fetched`] with the answer as its body.
     Data,
@@ -99,15 +99,6 @@ pub struct Mark {
 const _: () = assert!(size_of::<Apply>() == 65 && size_of::<Fetch>() == 25);
 const _: () = assert!(size_of::<Fetched>() == 17 && size_of::<Mark>() == 17);
 
-/// What a group remembers of its writers, beside its pages.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Records {
-    /// The serial of the last write applied from each slot of each port.
-    pub serials: Vec<(PortId, u16, u64)>,
-    /// The mappings that have written, with their tasks.
-    pub writers: Vec<(TaskId, Touch)>,
-}
-
 /// Changes that make part of one copy equal to another. They apply in the order of the fields, in one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patch<'a> {
@@ -141,23 +132,23 @@ pub enum ToBlade<'a> {
     /// Names the process that the switch expects, and its own reign, after which the blade refuses all earlier reigns.
     /// A standby claims reign zero, and may only ping.
     Claim { boot: Boot, switch: SwitchEpoch },
-    /// On the control lane. Answered by [`FromBlade::Pong`].
+    /// Answered by [`FromBlade::Pong`].
     Ping,
     /// On the control lane. Answered by [`FromBlade::Groups`].
     List,
     /// On the control lane. Frees copies, except any that was opened with rows newer than `version`.
     Drop { groups: Vec<GroupId>, version: Version },
-    /// On the control lane. These tasks are fenced, so their records can go.
-    Forget { groups: Vec<GroupId>, tasks: Vec<TaskId> },
+    /// These tasks and mappings have ended, so their entries in the ledger can go.
+    Forget { group: GroupId, tasks: Vec<TaskId>, mappings: Vec<MapId> },
     /// Makes this link the only one that the copy listens to, creating it if need be. Answered by `Opened`.
     Open { call: Call, pages: u32, version: Version },
     /// Asks for what a copy at `seq` lacks. Answered by `Patch`.
     Tail { call: Call, seq: u64 },
-    /// Takes a patch, a position and records in one durable step. Answered by `Done`.
+    /// Takes a patch, a position and a ledger in one durable step. Answered by `Done`.
     Adopt {
         call: Call,
         position: Position,
-        records: Records,
+        ledger: Ledger,
         #[serde(borrow)]
         patch: Patch<'a>,
     },
@@ -184,7 +175,7 @@ pub enum FromBlade<'a> {
     /// Its store has failed, and it is about to exit.
     Failed(String),
     /// Where the copy stands. All of that is durable.
-    Opened { call: Call, position: Position, records: Records },
+    Opened { call: Call, position: Position, ledger: Ledger },
     /// The patch covers pages up to `end`; a next chunk from there to `next_end` would be about full.
     Patch {
         call: Call,

@@ -8,6 +8,7 @@ pub mod command;
 pub mod controller;
 pub mod domain;
 pub mod ids;
+pub mod ledger;
 pub mod local;
 pub mod machine;
 pub mod page;

@@ -1,0 +1,215 @@
+//! One copy of one mirror group: a prefix of the group's sequence, with its tail and ledger.
+
+use crate::store::{Content, Edit, Pages, StoreError};
+use fatewire_wire::blade::{Apply, CHUNK_PAGES, DIGEST_PAGES, Digest, Patch, Tag};
+use fatewire_wire::ledger::Ledger;
+use fatewire_wire::page::PROBE_PAGES_MAX;
+use fatewire_wire::{Malformed, PAGE_SIZE, Page, Position};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Why a frame was not carried out.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// The sender is wrong or out of date. Its link is closed.
+    #[error(transparent)]
+    Link(#[from] Malformed),
+    /// The blade cannot go on.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// A change that another replica may still lack.
+#[derive(Debug)]
+enum Recent {
+    Wrote(u32),
+    Discarded(Range<u32>),
+}
+
+/// A [`Patch`] that owns its images.
+#[derive(Debug, Default)]
+pub struct Export {
+    shape: Patch<'static>,
+    data: Vec<u8>,
+}
+
+impl Export {
+    fn push(&mut self, page: u32, content: Content<'_>) {
+        match content {
+            Content::Hole => {}
+            Content::Corrupt => self.shape.corrupt.push(page),
+            Content::Data(image) => {
+                self.shape.pages.push(page);
+                self.data.extend_from_slice(image);
+            }
+        }
+    }
+
+    pub fn patch(&self) -> Patch<'_> {
+        Patch { data: &self.data, ..self.shape.clone() }
+    }
+}
+
+fn digest(content: Content<'_>) -> Option<u64> {
+    match content {
+        Content::Data(image) => Some(xxh3_64(image)),
+        Content::Hole | Content::Corrupt => None,
+    }
+}
+
+pub struct Replica<P> {
+    pages: P,
+    length: u32,
+    /// What the writes past the last confirmed one changed, by sequence number.
+    tail: VecDeque<(u64, Recent)>,
+    pub ledger: Ledger,
+}
+
+impl<P: Pages> Replica<P> {
+    pub fn new(pages: P, length: u32) -> Self {
+        Self { pages, length, tail: VecDeque::new(), ledger: Ledger::default() }
+    }
+
+    pub fn position(&self) -> Position {
+        self.pages.position()
+    }
+
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.pages.sync()
+    }
+
+    fn range(&self, first: u32, count: u32) -> Result<Range<u32>, Malformed> {
+        first.checked_add(count).filter(|end| *end <= self.length).map(|end| first..end).ok_or(Malformed)
+    }
+
+    fn filled(&self, range: Range<u32>) -> impl Iterator<Item = u32> {
+        let next = |page: &u32| self.pages.next_filled(page + 1);
+        std::iter::successors(self.pages.next_filled(range.start), next).take_while(move |page| *page < range.end)
+    }
+
+    /// The first `limit` filled pages of `range`, and the page up to which that is all of them.
+    fn chunk(&self, range: Range<u32>, limit: usize) -> (Vec<u32>, u32) {
+        let mut pages: Vec<_> = self.filled(range.clone()).take(limit + 1).collect();
+        let beyond = if pages.len() > limit { pages.pop() } else { None };
+        (pages, beyond.unwrap_or(range.end))
+    }
+
+    /// Applies the next write of the sequence, and no other.
+    pub fn apply(&mut self, apply: &Apply, body: &[u8]) -> Result<(), Fault> {
+        let position = Position { seq: apply.seq.get(), ..self.position() };
+        if position.seq != self.position().seq + 1 {
+            return Err(Malformed.into());
+        }
+        let (page, arg) = (apply.page.get(), apply.arg.get());
+        let recent = if apply.tag == Tag::Discard {
+            let range = self.range(page, arg)?;
+            self.pages.commit(&[Edit::Discard(range.clone())], position)?;
+            Recent::Discarded(range)
+        } else {
+            self.range(page, 1)?;
+            self.write(page, arg as usize, body, position)?;
+            Recent::Wrote(page)
+        };
+        while self.tail.pop_front_if(|(seq, _)| *seq <= apply.confirmed.get()).is_some() {}
+        self.tail.push_back((position.seq, recent));
+        self.ledger.record(apply);
+        Ok(())
+    }
+
+    fn write(&mut self, page: u32, offset: usize, body: &[u8], position: Position) -> Result<(), Fault> {
+        if let (0, Ok(image)) = (offset, <&Page>::try_from(body)) {
+            return Ok(self.pages.commit(&[Edit::Write(page, image)], position)?);
+        }
+        let mut image = match self.pages.read(page)? {
+            Content::Hole => [0; PAGE_SIZE],
+            Content::Data(image) => *image,
+            // The rest of the page is unknown here. A repair will bring it, with this write, from a mirror.
+            Content::Corrupt => return Ok(self.pages.commit(&[Edit::Poison(page)], position)?),
+        };
+        image.get_mut(offset..offset + body.len()).ok_or(Malformed)?.copy_from_slice(body);
+        Ok(self.pages.commit(&[Edit::Write(page, &image)], position)?)
+    }
+
+    pub fn read(&mut self, page: u32) -> Result<Content<'_>, Fault> {
+        self.range(page, 1)?;
+        Ok(self.pages.read(page)?)
+    }
+
+    /// A bitmap of which pages are filled.
+    pub fn probe(&self, first: u32, count: u32) -> Result<Vec<u8>, Malformed> {
+        let range = self.range(first, count.min(PROBE_PAGES_MAX))?;
+        let mut bitmap = vec![0; range.len().div_ceil(8)];
+        for bit in self.filled(range).map(|page| (page - first) as usize) {
+            bitmap[bit / 8] |= 1 << (bit % 8);
+        }
+        Ok(bitmap)
+    }
+
+    /// What a replica that has applied up to `seq` lacks: every later discard, then every page written since, as it is now.
+    pub fn tail(&mut self, seq: u64) -> Result<Export, StoreError> {
+        let (mut export, mut written) = (Export::default(), BTreeSet::new());
+        for (_, recent) in self.tail.iter().filter(|(at, _)| *at > seq) {
+            match recent {
+                Recent::Wrote(page) => drop(written.insert(*page)),
+                Recent::Discarded(range) => export.shape.holes.push(range.clone()),
+            }
+        }
+        for page in written {
+            export.push(page, self.pages.read(page)?);
+        }
+        Ok(export)
+    }
+
+    /// Digests from the start of `range`, and the page up to which they go.
+    pub fn digests(&mut self, range: Range<u32>) -> Result<(Vec<Digest>, u32), StoreError> {
+        let (pages, end) = self.chunk(range, DIGEST_PAGES);
+        let digests = pages.into_iter().map(|page| Ok((page, digest(self.pages.read(page)?))));
+        Ok((digests.collect::<Result<_, _>>()?, end))
+    }
+
+    /// What makes a copy with the sorted digests `have` equal to this one from the start of `range`,
+    /// and the range that a next chunk should cover.
+    pub fn export(&mut self, range: Range<u32>, have: &[Digest]) -> Result<(Export, Range<u32>), StoreError> {
+        let (pages, end) = self.chunk(range.clone(), CHUNK_PAGES);
+        let (mut export, mut cursor) = (Export::default(), range.start);
+        for page in pages {
+            export.shape.holes.extend((cursor < page).then_some(cursor..page));
+            cursor = page + 1;
+            let content = self.pages.read(page)?;
+            let theirs = have.binary_search_by_key(&page, |(page, _)| *page).ok().and_then(|index| have[index].1);
+            if theirs.is_none() || theirs != digest(content) {
+                export.push(page, content);
+            }
+        }
+        export.shape.holes.extend((cursor < end).then_some(cursor..end));
+        Ok((export, end..self.chunk(end..self.length, CHUNK_PAGES).1))
+    }
+
+    /// Applies a patch and takes `position`, in one step.
+    pub fn import(&mut self, patch: &Patch<'_>, position: Position) -> Result<(), Fault> {
+        let (images, rest) = patch.data.as_chunks::<PAGE_SIZE>();
+        let inside = patch.holes.iter().all(|hole| hole.start <= hole.end && hole.end <= self.length)
+            && patch.pages.iter().chain(&patch.corrupt).all(|page| *page < self.length);
+        if !inside || !rest.is_empty() || images.len() != patch.pages.len() {
+            return Err(Malformed.into());
+        }
+        let holes = patch.holes.iter().cloned().map(Edit::Discard);
+        let corrupt = patch.corrupt.iter().copied().map(Edit::Poison);
+        let written = patch.pages.iter().zip(images).map(|(page, image)| Edit::Write(*page, image));
+        Ok(self.pages.commit(&holes.chain(corrupt).chain(written).collect::<Vec<_>>(), position)?)
+    }
+
+    /// Jumps to `position` with another replica's tail. That joins this tail, since a third replica may lack it too.
+    pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, ledger: Ledger) -> Result<(), Fault> {
+        if position.seq < self.position().seq {
+            self.tail.clear();
+        }
+        self.import(patch, position)?;
+        let discarded = patch.holes.iter().cloned().map(Recent::Discarded);
+        let written = patch.pages.iter().chain(&patch.corrupt).copied().map(Recent::Wrote);
+        self.tail.extend(discarded.chain(written).map(|recent| (position.seq, recent)));
+        self.ledger = ledger;
+        Ok(self.sync()?)
+    }
+}

@@ -1,0 +1,207 @@
+//! A blade's data lane: it serves one pipeline's frames.
+
+use crate::blade::{Blade, SharedShelf, lock};
+use crate::replica::{Fault, Replica};
+use crate::store::{Content, Store, StoreError};
+use fatewire_wire::blade::{Fetch, Fetched, FromBlade, Inbound, Mark, Tag, ToBlade};
+use fatewire_wire::{Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use zerocopy::IntoBytes;
+
+/// A group that this turn has used, and what its pipeline is owed at the end.
+struct Visit<S: Store> {
+    shelf: SharedShelf<S>,
+    applied: bool,
+    sync: bool,
+}
+
+/// The machine on one of a blade's data lanes.
+pub struct Server<S: Store> {
+    blade: Arc<Blade<S>>,
+    pipeline: PipelineId,
+    /// Links from switches, each with the reign that it has claimed.
+    links: BTreeMap<LinkId, Option<SwitchEpoch>>,
+    visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
+    failed: bool,
+}
+
+impl<S: Store> Server<S> {
+    /// The lane that serves `pipeline`.
+    pub fn new(blade: Arc<Blade<S>>, pipeline: PipelineId) -> Self {
+        Self { blade, pipeline, links: BTreeMap::new(), visits: BTreeMap::new(), failed: false }
+    }
+
+    /// Runs `work` on a copy that `link` owns. Frames may trail behind a copy's removal, and those do nothing.
+    fn with(
+        &mut self,
+        link: LinkId,
+        group: GroupId,
+        work: impl FnOnce(&mut Replica<S::Pages>) -> Result<(), Fault>,
+    ) -> Result<Option<&mut Visit<S>>, Fault> {
+        let visit = match self.visits.entry((link, group)) {
+            Entry::Occupied(visit) => visit.into_mut(),
+            Entry::Vacant(vacant) => match self.blade.shelf(group) {
+                Some(shelf) => vacant.insert(Visit { shelf, applied: false, sync: false }),
+                None => return Ok(None),
+            },
+        };
+        let mut shelf = lock(&visit.shelf);
+        if shelf.owner != Some((self.pipeline, link)) {
+            return Err(Malformed.into());
+        }
+        shelf.replica.as_mut().map(work).transpose()?;
+        drop(shelf);
+        Ok(Some(visit))
+    }
+
+    fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<StoreError>) -> Result<(), Fault> {
+        let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
+        let Some(reign) = *claimed else {
+            *claimed = Some(self.blade.claim(frame)?);
+            return Ok(());
+        };
+        self.blade.obeys(reign)?;
+        match Inbound::parse(frame)? {
+            Inbound::Apply(apply, body) => {
+                if let Some(visit) = self.with(link, GroupId(apply.group.get()), |copy| copy.apply(&apply, body))? {
+                    visit.applied = true;
+                }
+            }
+            Inbound::Fetch(fetch) => {
+                self.with(link, GroupId(fetch.group.get()), |copy| answer(copy, link, &fetch, io))?;
+            }
+            Inbound::Sync(mark) => {
+                if let Some(visit) = self.with(link, GroupId(mark.group.get()), |_| Ok(()))? {
+                    visit.sync = true;
+                }
+            }
+            Inbound::Control(message) => self.control(link, reign, message, io)?,
+        }
+        Ok(())
+    }
+
+    fn control(
+        &mut self,
+        link: LinkId,
+        reign: SwitchEpoch,
+        message: ToBlade<'_>,
+        io: &mut impl Io<StoreError>,
+    ) -> Result<(), Fault> {
+        let mut say = |message: FromBlade<'_>| {
+            io.say(link, &message);
+            Ok(())
+        };
+        match message {
+            ToBlade::Ping => return say(FromBlade::Pong),
+            ToBlade::Open { call, pages, version } => {
+                self.blade.open(call.group, pages, (self.pipeline, link), (reign, version))?;
+                // What this turn owed for the group belongs to a sequence that the pipeline has abandoned.
+                self.visits.remove(&(link, call.group));
+                self.with(link, call.group, |copy| {
+                    copy.sync()?;
+                    say(FromBlade::Opened { call, position: copy.position(), ledger: copy.ledger.clone() })
+                })
+            }
+            ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
+                say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
+            }),
+            ToBlade::Adopt { call, position, ledger, patch } => self.with(link, call.group, |copy| {
+                copy.adopt(&patch, position, ledger)?;
+                say(FromBlade::Done { call })
+            }),
+            ToBlade::Digest { call, range } => self.with(link, call.group, |copy| {
+                let (digests, end) = copy.digests(range)?;
+                say(FromBlade::Digests { call, end, digests })
+            }),
+            ToBlade::Export { call, range, have } => self.with(link, call.group, |copy| {
+                let (export, next) = copy.export(range, &have)?;
+                say(FromBlade::Patch { call, end: next.start, next_end: next.end, patch: export.patch() })
+            }),
+            ToBlade::Import { call, patch } => self.with(link, call.group, |copy| {
+                copy.import(&patch, copy.position())?;
+                say(FromBlade::Done { call })
+            }),
+            ToBlade::Forget { group, tasks, mappings } => self.with(link, group, |copy| {
+                copy.ledger.forget(&tasks, &mappings);
+                Ok(())
+            }),
+            ToBlade::Claim { .. } | ToBlade::List | ToBlade::Drop { .. } => Err(Malformed.into()),
+        }
+        .map(drop)
+    }
+
+    /// One acknowledgement, and at most one sync, for all that a turn did to a group.
+    fn acknowledge(&mut self, io: &mut impl Io<StoreError>) -> Result<(), StoreError> {
+        while let Some(((link, group), visit)) = self.visits.pop_first() {
+            let mut shelf = lock(&visit.shelf);
+            let owned = shelf.owner == Some((self.pipeline, link));
+            let Some(copy) = shelf.replica.as_mut().filter(|_| owned && (visit.applied || visit.sync)) else {
+                continue;
+            };
+            if visit.sync {
+                copy.sync()?;
+            }
+            let tag = if visit.sync { Tag::Synced } else { Tag::Applied };
+            io.send(link, Mark { tag, group: group.0.into(), seq: copy.position().seq.into() }.as_bytes(), &[]);
+        }
+        Ok(())
+    }
+
+    /// Answers nothing more, since the store may now hold anything.
+    fn fail(&mut self, error: StoreError, io: &mut impl Io<StoreError>) {
+        self.failed = true;
+        self.visits.clear();
+        io.post(Lane::Control, error);
+    }
+}
+
+fn answer<P: crate::Pages>(
+    copy: &mut Replica<P>,
+    link: LinkId,
+    fetch: &Fetch,
+    io: &mut impl Io<StoreError>,
+) -> Result<(), Fault> {
+    let mut send =
+        |tag, body: &[u8]| io.send(link, Fetched { tag, group: fetch.group, ticket: fetch.ticket }.as_bytes(), body);
+    if fetch.tag == Tag::Probe {
+        send(Tag::Data, &copy.probe(fetch.page.get(), fetch.arg.get())?);
+        return Ok(());
+    }
+    match copy.read(fetch.page.get())? {
+        Content::Hole => send(Tag::Data, &[]),
+        Content::Data(image) => send(Tag::Data, image),
+        Content::Corrupt => send(Tag::Corrupt, &[]),
+    }
+    Ok(())
+}
+
+impl<S: Store> Machine for Server<S> {
+    type Mail = StoreError;
+
+    fn handle(&mut self, _: Time, event: Event<'_, StoreError>, io: &mut impl Io<StoreError>) {
+        match event {
+            Event::Accepted(link, Identity::Part(_)) => drop(self.links.insert(link, None)),
+            Event::Accepted(link, _) => io.close(link),
+            Event::Frame(link, frame) if !self.failed => match self.frame(link, frame, io) {
+                Ok(()) => {}
+                Err(Fault::Link(Malformed)) => {
+                    tracing::debug!(pipeline = %self.pipeline, "closed a link that was malformed or out of date");
+                    self.links.remove(&link);
+                    io.close(link);
+                }
+                Err(Fault::Store(error)) => self.fail(error, io),
+            },
+            Event::Closed { link, .. } => drop(self.links.remove(&link)),
+            Event::Frame(..) | Event::Mail(_) => {}
+        }
+    }
+
+    fn tick(&mut self, _: Time, io: &mut impl Io<StoreError>) -> Time {
+        if let Err(error) = self.acknowledge(io) {
+            self.fail(error, io);
+        }
+        Time::NEVER
+    }
+}

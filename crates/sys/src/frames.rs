@@ -1,0 +1,131 @@
+//! Page frames carved from huge pages.
+//!
+//! A memory blade holds millions of pages for owners that come and go. Taking them from one pool of huge pages
+//! makes a first write cheap, wastes at most one block, and lets the kernel tear a killed blade down quickly.
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use std::collections::BTreeMap;
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::{Deref, DerefMut};
+use std::ptr;
+use std::sync::{Mutex, MutexGuard};
+
+const FRAME_BYTES: usize = 4096;
+const BLOCK_BYTES: usize = 2 << 20;
+const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
+/// Blocks reserved with one system call.
+const BLOCKS_PER_RESERVATION: usize = 64;
+
+/// Address space is never unmapped, so an address from the pool stays valid for the life of the process.
+struct Pool {
+    /// The free frames of each block that is partly in use, by the block's address.
+    partial: BTreeMap<usize, Vec<usize>>,
+    /// Blocks with no frame in use and no memory behind them.
+    unused: Vec<usize>,
+}
+
+static POOL: Mutex<Pool> = Mutex::new(Pool { partial: BTreeMap::new(), unused: Vec::new() });
+
+impl Pool {
+    fn lock() -> MutexGuard<'static, Self> {
+        POOL.lock().expect("nothing panics under the lock")
+    }
+
+    fn reserve(&mut self) -> io::Result<()> {
+        let bytes = (BLOCKS_PER_RESERVATION + 1) * BLOCK_BYTES;
+        let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: the kernel picks the address, so no existing memory is affected.
+        let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, protection, flags) }?;
+        // SAFETY: the advice changes no contents. A kernel without huge pages refuses it, which costs only speed.
+        let _ = unsafe { madvise(start, bytes, Advice::LinuxHugepage) };
+        let first = start.expose_provenance().next_multiple_of(BLOCK_BYTES);
+        self.unused.extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
+        Ok(())
+    }
+
+    fn take(&mut self) -> io::Result<usize> {
+        loop {
+            if let Some(mut block) = self.partial.first_entry() {
+                let frame = block.get_mut().pop().expect("a partial block has a free frame");
+                if block.get().is_empty() {
+                    block.remove();
+                }
+                return Ok(frame);
+            }
+            match self.unused.pop() {
+                Some(block) => {
+                    let frames = (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES);
+                    self.partial.insert(block, frames.collect());
+                }
+                None => self.reserve()?,
+            }
+        }
+    }
+
+    /// Returns the frame's block if it is now wholly free and another block can serve the next frame.
+    fn give(&mut self, frame: usize) -> Option<usize> {
+        let block = frame - frame % BLOCK_BYTES;
+        let free = self.partial.entry(block).or_default();
+        free.push(frame);
+        (free.len() == BLOCK_FRAMES && self.partial.len() > 1).then(|| {
+            self.partial.remove(&block);
+            block
+        })
+    }
+}
+
+/// One page of memory, owned like a `Box`.
+#[derive(Debug)]
+pub struct Frame(NonZeroUsize);
+
+impl Frame {
+    /// A frame that holds `image`, so that no one ever sees what its last owner left in it.
+    pub fn new(image: &[u8; FRAME_BYTES]) -> io::Result<Self> {
+        let address = Pool::lock().take()?;
+        let mut frame = Self(NonZeroUsize::new(address).expect("the kernel does not map address zero"));
+        frame.copy_from_slice(image);
+        Ok(frame)
+    }
+}
+
+impl Deref for Frame {
+    type Target = [u8; FRAME_BYTES];
+
+    fn deref(&self) -> &Self::Target {
+        // SAFETY: the address is mapped and initialised by the kernel, and this frame alone owns it.
+        unsafe { &*ptr::with_exposed_provenance(self.0.get()) }
+    }
+}
+
+impl DerefMut for Frame {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        // SAFETY: as in `deref`, and `&mut self` excludes other borrows.
+        unsafe { &mut *ptr::with_exposed_provenance_mut(self.0.get()) }
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        let Some(block) = Pool::lock().give(self.0.get()) else { return };
+        // SAFETY: no frame of the block is in use, and the block is out of the pool until the call has returned.
+        // Failure leaves the memory resident, and still fit for use.
+        let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxDontNeed) };
+        Pool::lock().unused.push(block);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_keep_their_contents_while_neighbours_come_and_go() {
+        let image = |index: usize| [index.to_le_bytes()[0]; FRAME_BYTES];
+        let fill = |range: std::ops::Range<usize>| range.map(|index| (index, Frame::new(&image(index)).unwrap()));
+        let mut frames: Vec<_> = fill(0..4 * BLOCK_FRAMES).collect();
+        frames.retain(|(index, _)| *index < BLOCK_FRAMES && index % 3 == 0);
+        frames.extend(fill(7..3 * BLOCK_FRAMES));
+        assert!(frames.iter().all(|(index, frame)| **frame == image(*index)));
+    }
+}
