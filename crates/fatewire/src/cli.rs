@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "until the subcommands land")]
 
 use clap::error::ErrorKind;
+use fatewire_client::{Options, TaskKind};
 use fatewire_config::{Config, DEFAULT_TENANT, Folder};
 use fatewire_wire::RackId;
 use std::io::Write;
@@ -71,6 +72,24 @@ pub struct TaskArgs {
     /// A declared group, whose tasks fail together
     #[arg(long, value_name = "NAME")]
     pub group: Option<String>,
+}
+
+impl TaskArgs {
+    /// How to open the task that these options describe.
+    pub fn options(&self, global: &Global, kind: TaskKind, maps: Vec<String>) -> Options {
+        let Self { fate: FateArgs { class }, name, on, group } = self.clone();
+        Options {
+            name,
+            tenant: global.tenant.clone(),
+            class,
+            group,
+            on,
+            rack: global.rack,
+            kind,
+            private_bytes: 0,
+            maps,
+        }
+    }
 }
 
 /// The status of a command line that does not parse.

@@ -1,5 +1,7 @@
 //! The `fatewire` command.
 
+#[allow(dead_code, reason = "until export lands")]
+mod background;
 mod cli;
 mod completions;
 mod launch;

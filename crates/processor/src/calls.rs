@@ -27,6 +27,7 @@ impl<H: Host> Processor<H> {
         let (client, message) = match local {
             Local::Message(client, message) => (client, message),
             Local::Gone(client) => return self.on_gone(now, client),
+            Local::Shutdown => return self.shut_down(now),
         };
         match (message, self.clients.get(&client).copied()) {
             // A second call before the answer is ignored, which bounds what one client can have in flight.
@@ -107,6 +108,9 @@ impl<H: Host> Processor<H> {
         if row.state != PartState::Live {
             return Err(Refusal::Busy(format!("{name} is about to be declared dead; try again")));
         }
+        if self.leave_by.is_some() {
+            return Err(Refusal::Fenced(format!("{name} is shutting down; use another, or `fatewire up`")));
+        }
         if row.drained {
             return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
         }
@@ -155,6 +159,9 @@ impl<H: Host> Processor<H> {
             self.notify(now, id, cause);
         } else if self.held.contains(&id) {
             self.hold(now, id);
+        }
+        if self.leave_by.is_some() {
+            self.stop(now, id);
         }
         let welcome = Welcome { admission, rack: self.rack, ticket: self.host.ticket(id), timing: self.timing };
         self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));

@@ -15,7 +15,7 @@ use std::time::Duration;
 const WAKE_AFTER: Duration = Duration::from_millis(100);
 
 /// A pager that has still not done so, this long after its grace, is killed with its program.
-pub(crate) const KILL_AFTER: Duration = Duration::from_secs(5);
+const KILL_AFTER: Duration = Duration::from_secs(5);
 
 impl<H: Host> Processor<H> {
     /// Makes exactly these tasks held. The switch gets its confirmation once every program among them is frozen.

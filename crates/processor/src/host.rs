@@ -15,6 +15,8 @@ pub enum Local {
     Message(ClientId, FromTask),
     /// A client's connection has ended.
     Gone(ClientId),
+    /// The processor is to stop every task cleanly, and then exit.
+    Shutdown,
 }
 
 /// What a processor may do to a client's process.

@@ -1,7 +1,7 @@
 //! The processor blade: it admits tasks, gates them, and delivers their notices. Pages do not pass through it.
 //!
 //! [`Processor`] is the protocol, with no I/O inside. It reaches other parts through [`fatewire_wire::Io`], and its own
-//! tasks through a [`Host`].
+//! tasks through a [`Host`]. [`run`] drives it on real sockets.
 
 mod calls;
 mod endings;
@@ -9,9 +9,12 @@ mod fate;
 mod host;
 mod machine;
 mod questions;
+mod shell;
+mod stops;
 mod strays;
 mod switch_link;
 mod task;
 
 pub use host::{ClientId, Host, Local, Signal};
 pub use machine::Processor;
+pub use shell::{Error, run};

@@ -33,6 +33,8 @@ pub struct Processor<H> {
     pub(crate) name: String,
     pub(crate) rack: RackId,
     pub(crate) timing: Timing,
+    /// Set once it has been asked to shut down.
+    pub(crate) leave_by: Option<Time>,
     exit: Option<Exit>,
 
     pub(crate) uplink: Uplink,
@@ -72,6 +74,7 @@ impl<H: Host> Processor<H> {
             name: join.name.clone(),
             rack,
             timing,
+            leave_by: None,
             exit: None,
             uplink: Uplink::new(rack, controllers, timing, join),
             errands: BTreeMap::new(),
@@ -239,8 +242,11 @@ impl<H: Host> Machine for Processor<H> {
         }
         self.ring();
         self.replies.drain(..).for_each(|(link, answer)| io.say(link, &answer));
+        if self.has_shut_down(now) {
+            self.exit = Some(Exit::Stopped);
+        }
         let due = self.propose_endings(now).min(self.keep_switch_link(now, io));
-        due.min(self.uplink.tick(now, io)).min(self.tasks_due)
+        due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.leave_by.unwrap_or(Time::NEVER))
     }
 
     fn exit(&self) -> Option<Exit> {

@@ -1,12 +1,9 @@
 //! What operators and tenants ask of a processor: how its tasks are doing, and to stop one.
 
 use crate::Processor;
-use crate::fate::KILL_AFTER;
-use crate::host::{Host, Signal};
+use crate::host::Host;
 use crate::task::{Stage, Task};
 use fatewire_port::gate::Gauge;
-use fatewire_wire::command::{Refusal, TaskKind};
-use fatewire_wire::local::STOP_GRACE;
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::{Identity, LinkId, TaskId, Time};
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,9 +25,7 @@ impl<H: Host> Processor<H> {
                 }
                 Some(task) if matches!(task.stage, Stage::Running | Stage::Closing) => {
                     task.stoppers.push(link);
-                    task.gate.ask_stop();
-                    self.tasks_due = self.tasks_due.min(*task.stop_at.get_or_insert(now + STOP_GRACE));
-                    return self.to_ring.push(id);
+                    return self.stop(now, id);
                 }
                 _ => Answer::Stopped,
             },
@@ -58,29 +53,6 @@ impl<H: Host> Processor<H> {
             pinned_bytes: gauge(Gauge::PinnedBytes),
             waiting,
         })
-    }
-
-    /// Ends the tasks that have let their time to stop pass, and returns when the next will have.
-    pub(crate) fn force_stops(&mut self, now: Time) -> Time {
-        let stopping = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Running);
-        let (late, waiting): (Vec<_>, _) =
-            stopping.filter_map(|(id, task)| Some((*id, task.stop_at?))).partition(|(_, at)| *at <= now);
-        for (id, _) in late {
-            self.close(now, id, 0);
-            // A library's process may be doing much else, and only loses its task.
-            if self.tasks[&id].kind != TaskKind::Library {
-                self.chase(id, now + KILL_AFTER, Signal::Kill);
-            }
-        }
-        waiting.into_iter().map(|(_, at)| at).min().unwrap_or(Time::NEVER)
-    }
-
-    pub(crate) fn answer_stoppers(&mut self, id: TaskId, refusal: Option<&Refusal>) {
-        let answer = refusal.map_or(Answer::Stopped, |refusal| {
-            Answer::Refused(format!("the task has stopped, but its end is not recorded yet: {refusal}"))
-        });
-        let stoppers = std::mem::take(&mut self.task(id).stoppers);
-        self.replies.extend(stoppers.into_iter().map(|link| (link, answer.clone())));
     }
 }
 

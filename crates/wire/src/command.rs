@@ -31,12 +31,13 @@ pub struct Join {
 }
 
 /// How a task reaches its memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TaskKind {
     /// An unmodified program.
     Run,
     /// A client of the library.
+    #[default]
     Library,
     /// An NBD export or a mounted volume.
     Export,

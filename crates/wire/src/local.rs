@@ -13,7 +13,7 @@ use std::time::Duration;
 /// The largest packet in either direction.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;
 
-/// How long a task has to close after `fatewire stop`, before its processor ends it.
+/// How long a `run` task or an export has to close after `fatewire stop`, before its processor ends it.
 pub const STOP_GRACE: Duration = Duration::from_secs(10);
 
 /// From a task.

@@ -109,6 +109,8 @@ pub trait Machine {
 pub enum Exit {
     /// This life was declared dead. The part starts afresh and joins again.
     Fenced,
+    /// It was asked to stop, and has.
+    Stopped,
     /// The part cannot go on, for this reason.
     Failed(String),
 }

@@ -39,6 +39,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     cli::start_logging();
     tracing::info!(part = part.name, pid = std::process::id(), version = env!("CARGO_PKG_VERSION"), "starting");
     match serve(&config, part)? {
+        Exit::Stopped => Ok(()),
         Exit::Failed(reason) => bail!(reason),
         Exit::Fenced => {
             tracing::warn!(part = part.name, "declared dead; starting afresh");
@@ -58,11 +59,11 @@ pub fn command(program: &std::path::Path, config: &Config, name: &str) -> Comman
 }
 
 /// Runs one life of the part.
-fn serve(_config: &Config, part: &Part) -> anyhow::Result<Exit> {
+fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     match part.kind {
         PartKind::Controller => bail!("controllers are not built yet"),
 
-        PartKind::Processor => bail!("processors are not built yet"),
+        PartKind::Processor => Ok(fatewire_processor::run(config, &part.name)?),
 
         PartKind::Switch => bail!("switches are not built yet"),
         PartKind::Memory | PartKind::Storage => bail!("blades are not built yet"),

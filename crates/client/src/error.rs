@@ -1,0 +1,54 @@
+//! What can go wrong for a task.
+
+use fatewire_wire::command::Refusal;
+use std::io;
+
+/// Why something that a task asked for did not happen. Each is one line that names the cause.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The cluster's folder cannot be used.
+    #[error(transparent)]
+    Config(#[from] fatewire_config::Error),
+    /// No processor blade could be asked, or the one that was did not answer.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The processor blade or the controller said no.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The failure notice, with its cause. The task gets no more answers.
+    #[error("the task has failed: {0}")]
+    Failed(String),
+    /// The task has been closed or stopped.
+    #[error("the task has ended")]
+    Ended,
+    /// The region is tainted or lost. The task itself may live on, if its class says so.
+    #[error("{0}")]
+    Broken(String),
+    /// The request does not fit the mapping, or the mapping has ended.
+    #[error("{0}")]
+    Invalid(String),
+    /// No copy of a volume's page passes its checksum.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The request waited for thirty seconds, for this reason.
+    #[error("no answer in time: {0}")]
+    TimedOut(String),
+    /// This process has run out of something.
+    #[error("cannot keep a task open: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl From<fatewire_port::Error> for Error {
+    fn from(error: fatewire_port::Error) -> Self {
+        use fatewire_port::Error as Port;
+        match error {
+            Port::Failed(cause) => Self::Failed(cause),
+            Port::Ended => Self::Ended,
+            Port::Broken(text) => Self::Broken(text),
+            Port::Corrupt(text) => Self::Corrupt(text),
+            Port::TimedOut(text) => Self::TimedOut(text),
+            Port::Invalid(_) | Port::Full => Self::Invalid(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What a task hears without asking.
+
+use crate::session::Waiter;
+use crate::{Error, Task};
+use fatewire_port::gate::{Bell, State};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
+
+/// Something that has happened to a task.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The failure notice, with its cause. Nothing follows it.
+    Failed(String),
+    /// The task has ended cleanly. Nothing follows it.
+    Ended,
+    /// A region that the task maps has broken, as the text says, and the task's class lets it live.
+    Advice(String),
+    /// `fatewire stop` asks a `run` task or an export to close within ten seconds. A library task just ends.
+    Stop,
+    /// The task may be about to fail, and its answers wait. Only a `run` task is woken for this.
+    Held(u32),
+    /// The hold has ended, and the task lives.
+    Released,
+}
+
+/// A task's events. Its descriptor is readable when there may be one: then call [`Events::try_next`] until it has none.
+///
+/// Each `Events` reports every change of state, but a piece of advice goes to only one of them.
+pub struct Events {
+    task: Task,
+    waiter: Waiter,
+    state: State,
+    stop_reported: bool,
+}
+
+impl Events {
+    pub(crate) fn new(task: Task) -> Result<Self, Error> {
+        Ok(Self { waiter: Waiter::new(task.session())?, task, state: State::Open, stop_reported: false })
+    }
+
+    /// The next event, if there is one now.
+    pub fn try_next(&mut self) -> Option<Event> {
+        self.look().or_else(|| {
+            self.waiter.wait(Some(Duration::ZERO));
+            self.task.session().answer();
+            self.look()
+        })
+    }
+
+    /// Waits for the next event, for at most `timeout` if there is one. After the last event it returns at once.
+    pub fn next(&mut self, timeout: Option<Duration>) -> Option<Event> {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        loop {
+            let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            if let Some(event) = self.look() {
+                return Some(event);
+            } else if self.is_over() || left == Some(Duration::ZERO) {
+                return self.try_next();
+            }
+            self.waiter.wait(left);
+            // A notice is in the gate, and need not wait for the ring to be read.
+            if self.task.gate().state() != State::Failed {
+                self.task.session().answer();
+            }
+        }
+    }
+
+    fn is_over(&self) -> bool {
+        matches!(self.state, State::Failed | State::Ended)
+    }
+
+    fn look(&mut self) -> Option<Event> {
+        let gate = self.task.gate();
+        let state = gate.state();
+        if self.is_over() {
+            None
+        } else if state != self.state {
+            self.state = state;
+            Some(match state {
+                State::Open => Event::Released,
+                State::Held(hold) => Event::Held(hold),
+                State::Failed => Event::Failed(gate.cause()),
+                State::Ended => Event::Ended,
+            })
+        } else if gate.stop_asked() && !std::mem::replace(&mut self.stop_reported, true) {
+            Some(Event::Stop)
+        } else {
+            self.task.session().next_advice().map(Event::Advice)
+        }
+    }
+}
+
+impl AsFd for Events {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.waiter.as_fd()
+    }
+}

@@ -1,0 +1,24 @@
+//! Remote memory and volumes for a Rust program.
+
+mod error;
+mod events;
+mod options;
+mod port;
+mod session;
+mod task;
+
+pub use error::Error;
+pub use events::{Event, Events};
+pub use fatewire_wire::PAGE_SIZE;
+pub use fatewire_wire::command::{Attachment, Refusal, TaskKind};
+pub use fatewire_wire::domain::Cause;
+pub use options::Options;
+pub use port::Port;
+pub use task::Task;
+
+/// Many requests in flight at once, through [`Port::pipelined`].
+pub mod pipelined {
+    pub use fatewire_net::now;
+    pub use fatewire_port::{Completion, Error, Op, Options, Port, split};
+    pub use fatewire_wire::Time;
+}

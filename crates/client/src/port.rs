@@ -1,0 +1,119 @@
+//! Reads and writes of byte ranges.
+
+use crate::{Attachment, Error, PAGE_SIZE, Task};
+use fatewire_port::{Op, split};
+use fatewire_wire::Time;
+use std::ops::Range;
+
+/// One thread's path to a task's memory. Each call waits for its answer, and sends all its pages at once.
+///
+/// What a call does within one page is atomic. Its pages take effect in any order, and after an error each of
+/// them has taken effect once or not at all. A failover shows only as delay.
+pub struct Port {
+    pipelined: fatewire_port::Port,
+    // Dropped last, so that the next port with this index starts after this one's links have closed.
+    seat: Seat,
+}
+
+/// A port's index among its task's.
+pub(crate) struct Seat {
+    pub task: Task,
+    pub index: u16,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.task.free_seat(self.index);
+    }
+}
+
+impl Port {
+    pub(crate) fn new(pipelined: fatewire_port::Port, seat: Seat) -> Self {
+        Self { pipelined, seat }
+    }
+
+    /// Its task.
+    pub fn task(&self) -> &Task {
+        &self.seat.task
+    }
+
+    /// The same port, for many requests in flight at once. Let them complete before the next blocking call.
+    pub fn pipelined(&mut self) -> &mut fatewire_port::Port {
+        &mut self.pipelined
+    }
+
+    /// Fills `buffer` from `offset`. What was never written reads as zeros.
+    pub fn read(&mut self, from: &Attachment, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        within(from, offset, buffer.len() as u64)?;
+        let pieces: Vec<_> = split::bytes(offset, buffer.len()).collect();
+        self.perform(from, pieces.iter().map(|piece| Op::Read { page: piece.page }), |index, page| {
+            let piece = &pieces[index];
+            let target = &mut buffer[piece.in_range.clone()];
+            match page.get(piece.in_page.clone()) {
+                Some(bytes) => target.copy_from_slice(bytes),
+                None => target.fill(0),
+            }
+        })
+    }
+
+    /// Writes `data` at `offset`. When this returns, every live copy has it.
+    pub fn write(&mut self, to: &Attachment, offset: u64, data: &[u8]) -> Result<(), Error> {
+        within(to, offset, data.len() as u64)?;
+        self.perform(to, split::bytes(offset, data.len()).map(|piece| piece.write(data)), |_, _| {})
+    }
+
+    /// Makes `length` bytes at `offset` read as zeros, and frees the whole pages among them.
+    pub fn discard(&mut self, to: &Attachment, offset: u64, length: u64) -> Result<(), Error> {
+        const PAGE: u64 = PAGE_SIZE as u64;
+        static ZEROS: [u8; PAGE_SIZE] = [0; PAGE_SIZE];
+        let end = within(to, offset, length)?.end;
+        let head = offset..offset.next_multiple_of(PAGE).min(end);
+        let tail = (end - end % PAGE).max(head.end)..end;
+        let whole = split::discards(&to.extents, head.end / PAGE..tail.start / PAGE);
+        let edges = [head, tail].into_iter().flat_map(|edge| split::bytes(edge.start, edge.count()));
+        self.perform(to, edges.map(|piece| piece.write(&ZEROS)).chain(whole), |_, _| {})
+    }
+
+    /// Makes every acknowledged write to a volume durable, whichever task made it. For a region it does nothing.
+    pub fn flush(&mut self, volume: &Attachment) -> Result<(), Error> {
+        let extents = if volume.durable { &volume.extents[..] } else { &[] };
+        self.perform(volume, split::flushes(extents, 0..u64::MAX), |_, _| {})
+    }
+
+    /// Keeps the port full until every request has its answer. After an error it sends no more, and returns the first.
+    fn perform<'a>(
+        &mut self,
+        attachment: &Attachment,
+        ops: impl Iterator<Item = Op<'a>>,
+        mut answered: impl FnMut(usize, &[u8]),
+    ) -> Result<(), Error> {
+        let port = &mut self.pipelined;
+        if port.outstanding() > 0 {
+            return Err(Error::Invalid("the port has pipelined requests in flight; let them complete first".into()));
+        }
+        self.seat.task.session().verdict().map_or(Ok(()), Err)?;
+        port.attach(attachment)?;
+        let (mut ops, mut failure) = ((0..).zip(ops), None);
+        loop {
+            while failure.is_none()
+                && port.room() > 0
+                && let Some((token, op)) = ops.next()
+            {
+                failure = port.submit(token, attachment.mapping, op).err();
+            }
+            if port.outstanding() == 0 {
+                return failure.map_or(Ok(()), |error| Err(error.into()));
+            }
+            port.poll(Time::NEVER, |completion| match completion.result {
+                Ok(bytes) => answered(completion.token.try_into().expect("an index"), bytes),
+                Err(error) => drop(failure.get_or_insert(error)),
+            });
+        }
+    }
+}
+
+fn within(attachment: &Attachment, offset: u64, length: u64) -> Result<Range<u64>, Error> {
+    let end = offset.checked_add(length).filter(|end| *end <= attachment.bytes);
+    let beyond = || Error::Invalid(format!("{length} bytes at {offset} pass the end, at {}", attachment.bytes));
+    Ok(offset..end.ok_or_else(beyond)?)
+}

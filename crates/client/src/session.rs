@@ -1,0 +1,181 @@
+//! A task's connection to its processor blade, which any of its threads may read.
+//!
+//! There is no thread to read it. Instead each waiter has its own edge-triggered [`Waiter`], and after a wake moves
+//! whatever has arrived to the inbox before it looks for what it wants.
+
+use crate::Error;
+use fatewire_port::gate::{Bell, Gate, State};
+use fatewire_sys::packet::{PacketSocket, Received};
+use fatewire_wire::command::Refusal;
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
+use fatewire_wire::{decode, encode};
+use rustix::event::{Timespec, epoll};
+use std::collections::VecDeque;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
+
+/// Advice that nobody has read. Beyond this the oldest is dropped.
+const ADVICE_MAX: usize = 256;
+
+pub(crate) struct Session {
+    socket: PacketSocket,
+    pub processor: String,
+    /// How long a call waits. The processor refuses sooner, unless it is itself paused.
+    patience: Duration,
+    gate: OnceLock<Gate>,
+    inbox: Mutex<Inbox>,
+    /// Held for the length of a call. It says whether an earlier call gave up on an answer that is still to come.
+    calling: Mutex<bool>,
+}
+
+struct Inbox {
+    buffer: Vec<u8>,
+    answer: Option<Result<Answer, Refusal>>,
+    advice: VecDeque<String>,
+    ended: bool,
+}
+
+impl Session {
+    pub fn new(socket: PacketSocket, processor: &str, patience: Duration) -> Self {
+        let inbox = Inbox { buffer: vec![0; PACKET_BYTES_MAX], answer: None, advice: VecDeque::new(), ended: false };
+        let (gate, calling) = Default::default();
+        Self { socket, processor: processor.into(), patience, gate, inbox: Mutex::new(inbox), calling }
+    }
+
+    /// The gate, which arrives with the welcome.
+    pub fn gate(&self) -> Option<&Gate> {
+        self.gate.get()
+    }
+
+    /// Sends something that has no answer. If the processor has gone, the gate will say so.
+    pub fn say(&self, message: &FromTask) {
+        let _ = self.socket.send(&encode(message), None);
+    }
+
+    pub fn call(&self, call: Call) -> Result<Answer, Error> {
+        let packet = encode(&FromTask::Call(call));
+        if packet.len() > PACKET_BYTES_MAX {
+            return Err(Refusal::Invalid(format!("a request holds at most {PACKET_BYTES_MAX} bytes")).into());
+        }
+        let mut owed = lock(&self.calling);
+        let (waiter, deadline) = (Waiter::new(self)?, Instant::now() + self.patience);
+        if *owed {
+            let _ = self.await_answer(&waiter, deadline)?;
+        }
+        // Unread rings must not leave the answer without room.
+        self.read()?;
+        *owed = self.socket.send(&packet, None).is_ok();
+        let answer = self.await_answer(&waiter, deadline)?;
+        *owed = false;
+        answer.map_err(|refusal| self.verdict().unwrap_or(refusal.into()))
+    }
+
+    fn await_answer(&self, waiter: &Waiter, deadline: Instant) -> Result<Result<Answer, Refusal>, Error> {
+        let gone = |how: &str| Error::Unreachable(format!("{} {how}; see `fatewire status`", self.processor));
+        loop {
+            let late = Instant::now() >= deadline;
+            self.read()?;
+            let mut inbox = lock(&self.inbox);
+            match inbox.answer.take() {
+                Some(answer) => return Ok(answer),
+                None if inbox.ended => {
+                    let failure = self.verdict().filter(|verdict| matches!(verdict, Error::Failed(_)));
+                    return Err(failure.unwrap_or_else(|| gone("closed the connection")));
+                }
+                None if late => return Err(gone("does not answer")),
+                None => drop(inbox),
+            }
+            waiter.wait(Some(deadline.saturating_duration_since(Instant::now())));
+        }
+    }
+
+    /// Why the task gets no more answers, if it does not.
+    pub fn verdict(&self) -> Option<Error> {
+        let gate = self.gate()?;
+        match gate.state() {
+            State::Failed => Some(Error::Failed(gate.cause())),
+            State::Ended => Some(Error::Ended),
+            State::Open | State::Held(_) => None,
+        }
+    }
+
+    pub fn next_advice(&self) -> Option<String> {
+        lock(&self.inbox).advice.pop_front()
+    }
+
+    /// Moves what has arrived to the inbox. Only the mapping of the gate can fail.
+    fn read(&self) -> io::Result<()> {
+        let inbox = &mut *lock(&self.inbox);
+        while !inbox.ended {
+            let message = match self.socket.receive(&mut inbox.buffer) {
+                Received::Nothing => break,
+                Received::End => None,
+                Received::Packet(length, file) => {
+                    if let Some(file) = file {
+                        let _ = self.gate.set(Gate::open(file)?);
+                    }
+                    decode(&inbox.buffer[..length]).ok()
+                }
+            };
+            match message {
+                Some(FromProcessor::Ring) => {}
+                Some(FromProcessor::Answer(answer)) => inbox.answer = Some(answer),
+                Some(FromProcessor::Advice(text)) => {
+                    inbox.advice.drain(..inbox.advice.len().saturating_sub(ADVICE_MAX - 1));
+                    inbox.advice.push_back(text);
+                }
+                None => {
+                    inbox.ended = true;
+                    let cause = format!("its processor blade {} died", self.processor);
+                    self.gate().into_iter().for_each(|gate| gate.fail(&cause));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Bell for Session {
+    fn answer(&self) {
+        // Whoever rings the bell has its gate already.
+        let _ = self.read();
+    }
+}
+
+impl AsFd for Session {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// One thread's way to sleep until the session has had a packet. See [`Bell`].
+pub(crate) struct Waiter(OwnedFd);
+
+impl Waiter {
+    pub fn new(session: &Session) -> io::Result<Self> {
+        let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let flags = epoll::EventFlags::IN | epoll::EventFlags::OUT | epoll::EventFlags::ET;
+        epoll::add(&poller, session, epoll::EventData::new_u64(0), flags)?;
+        Ok(Self(poller))
+    }
+
+    /// It may return early, as it does for a signal.
+    pub fn wait(&self, timeout: Option<Duration>) {
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        let _ = epoll::wait(&self.0, &mut [MaybeUninit::uninit()], timeout.as_ref());
+    }
+}
+
+impl AsFd for Waiter {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// Nothing behind these locks is ever half changed, so another thread's panic is no reason to stop.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,169 @@
+//! A task: what dies as one.
+
+use crate::options::first_to_accept;
+use crate::port::Seat;
+use crate::session::{Session, lock};
+use crate::{Error, Events, Options, Port, pipelined};
+use fatewire_config::Config;
+use fatewire_port::gate::Gate;
+use fatewire_wire::command::{Admission, Attachment, Refusal, TaskKind};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
+use fatewire_wire::page::PORTS_PER_TASK_MAX;
+use fatewire_wire::{PROTOCOL_VERSION, RackId};
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+/// A handle to a task. Clones share it, and any thread may use one.
+///
+/// End it with [`Task::close`]. If its process ends, or its last handle is dropped, before that, the task has
+/// crashed: its declared group fails, and so do the taintable regions that it wrote.
+#[derive(Clone)]
+pub struct Task(Arc<Shared>);
+
+struct Shared {
+    session: Arc<Session>,
+    gate: Gate,
+    welcome: Welcome,
+    kind: TaskKind,
+    /// The indexes of its ports.
+    seats: Mutex<BTreeSet<u16>>,
+}
+
+impl Task {
+    /// Opens a task in the cluster whose folder is `dir`.
+    pub fn open(dir: impl AsRef<Path>, options: &Options) -> Result<Self, Error> {
+        Self::open_in(&Config::load(dir.as_ref())?, options)
+    }
+
+    /// Opens a task in a cluster whose description has been read already.
+    pub fn open_in(config: &Config, options: &Options) -> Result<Self, Error> {
+        let (tenant, credentials) = config.tenant(options.tenant.as_deref())?;
+        let credential = credentials.token().into_bytes();
+        let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant) };
+        let (session, answer) = first_to_accept(config, &options.processors(config)?, &open)?;
+        let (Answer::Welcome(welcome), Some(gate)) = (answer, session.gate().cloned()) else {
+            return Err(garbled(&session));
+        };
+        let (session, welcome, seats) = (Arc::new(session), *welcome, Mutex::default());
+        Ok(Self(Arc::new(Shared { session, gate, welcome, kind: options.kind, seats })))
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.admission().name
+    }
+
+    /// The name of its processor blade.
+    pub fn processor(&self) -> &str {
+        &self.session().processor
+    }
+
+    /// Its rack.
+    pub fn rack(&self) -> RackId {
+        self.0.welcome.rack
+    }
+
+    /// What the controller committed when it admitted the task.
+    pub fn admission(&self) -> &Admission {
+        &self.0.welcome.admission
+    }
+
+    /// Its private region as it was at first, if it asked for one.
+    pub fn private(&self) -> Option<&Attachment> {
+        self.admission().private.as_ref()
+    }
+
+    /// The mappings of [`Options::maps`], in that order.
+    pub fn maps(&self) -> &[Attachment] {
+        &self.admission().maps
+    }
+
+    /// Maps a named region or volume.
+    pub fn map(&self, name: &str) -> Result<Attachment, Error> {
+        self.attach(Call::Map(name.into()))
+    }
+
+    /// Ends a mapping. The task no longer depends on that region, and can no longer taint it.
+    pub fn unmap(&self, attachment: &Attachment) -> Result<(), Error> {
+        self.session().call(Call::Unmap(attachment.mapping)).map(drop)
+    }
+
+    /// Grows the private region to at least this many pages, and returns it as it now is.
+    pub fn grow(&self, pages: u64) -> Result<Attachment, Error> {
+        self.attach(Call::Grow(pages))
+    }
+
+    /// A new port, for one thread. Its requests give up after thirty seconds, except those of a `run` task.
+    pub fn port(&self) -> Result<Port, Error> {
+        self.port_with(self.port_options())
+    }
+
+    /// The options with which [`Task::port`] makes one.
+    pub fn port_options(&self) -> pipelined::Options {
+        let deadline = (self.0.kind != TaskKind::Run).then(|| self.0.welcome.timing.request_deadline());
+        pipelined::Options { deadline, ..Default::default() }
+    }
+
+    /// A new port with options of the caller's own.
+    pub fn port_with(&self, options: pipelined::Options) -> Result<Port, Error> {
+        let index = (0..PORTS_PER_TASK_MAX).find(|index| lock(&self.0.seats).insert(*index));
+        let full = || Refusal::Full(format!("a task has at most {PORTS_PER_TASK_MAX} ports; drop one first"));
+        let seat = Seat { task: self.clone(), index: index.ok_or_else(full)? };
+        let Shared { session, gate, welcome, .. } = &*self.0;
+        Ok(Port::new(pipelined::Port::new(gate.clone(), session.clone(), &welcome.ticket, seat.index, options)?, seat))
+    }
+
+    /// A source of the task's notice and other events.
+    pub fn events(&self) -> Result<Events, Error> {
+        Events::new(self.clone())
+    }
+
+    /// Ends the task cleanly, which harms nobody, and waits until that is committed.
+    ///
+    /// It fails with [`Error::Failed`] if the task failed first. If it is refused for want of a controller
+    /// majority, the task has still stopped, and its processor blade records the end when it can.
+    pub fn close(&self, status: i32) -> Result<(), Error> {
+        self.session().call(Call::Close(status)).map(drop)
+    }
+
+    /// Fails the task on purpose, with a [`Cause::Crashed`] or a [`Cause::Quota`]. Its notice follows.
+    pub fn crash(&self, cause: Cause) {
+        self.session().say(&FromTask::Crash(cause));
+    }
+
+    /// The memory that the task shares with its processor blade: its lease, and the numbers for `status`.
+    pub fn gate(&self) -> &Gate {
+        &self.0.gate
+    }
+
+    /// For a `run` task: confirms that its program is frozen for [`crate::Event::Held`] with this number.
+    pub fn frozen(&self, hold: u32) {
+        self.session().say(&FromTask::Frozen(hold));
+    }
+
+    /// For a `run` task: confirms that its program has had the signal for [`crate::Event::Failed`].
+    pub fn signalled(&self) {
+        self.session().say(&FromTask::Signalled);
+    }
+
+    pub(crate) fn session(&self) -> &Session {
+        &self.0.session
+    }
+
+    pub(crate) fn free_seat(&self, index: u16) {
+        lock(&self.0.seats).remove(&index);
+    }
+
+    fn attach(&self, call: Call) -> Result<Attachment, Error> {
+        match self.session().call(call)? {
+            Answer::Attached(attachment) => Ok(attachment),
+            _ => Err(garbled(self.session())),
+        }
+    }
+}
+
+fn garbled(session: &Session) -> Error {
+    Error::Unreachable(format!("{} gave no usable answer; is this process out of descriptors?", session.processor))
+}

@@ -1,0 +1,165 @@
+//! The connections of local processes, as a [`Host`].
+
+use crate::{ClientId, Host, Local, Signal};
+use fatewire_net::{Authority, Driver, Interest};
+use fatewire_port::gate::Gate;
+use fatewire_sys::packet::{PacketSocket, Received};
+use fatewire_wire::command::Refusal;
+use fatewire_wire::local::{Answer, FromProcessor, PACKET_BYTES_MAX};
+use fatewire_wire::{Identity, RackId, TaskId, Time, decode, encode};
+use rustix::net::UCred;
+use rustix::process::{self, PidfdFlags, Resource};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+
+/// Connections that have yet to show a credential. Beyond this the oldest is closed, so strangers lock nobody out.
+const STRANGERS_MAX: usize = 1024;
+
+/// Descriptors that are kept for links, and those that each client may need: its socket, its process and its gate.
+const DESCRIPTORS_RESERVED: u64 = 256;
+const DESCRIPTORS_PER_CLIENT: u64 = 3;
+
+/// How often to offer again an answer for which a client had no room.
+const RESEND_INTERVAL: Duration = Duration::from_millis(10);
+
+struct Client {
+    socket: PacketSocket,
+    peer: UCred,
+    /// Signals go through this, so that they never reach a later process with the same pid.
+    process: OwnedFd,
+    /// Its gate, until that has been sent.
+    gate: Option<OwnedFd>,
+}
+
+pub(super) struct Clients {
+    name: String,
+    rack: RackId,
+    authority: Authority,
+    clients: BTreeMap<ClientId, Client>,
+    clients_max: usize,
+    last: ClientId,
+    strangers: BTreeSet<ClientId>,
+    unsent: BTreeMap<ClientId, FromProcessor>,
+    buffer: Vec<u8>,
+}
+
+impl Clients {
+    pub fn new(name: &str, rack: RackId, authority: Authority) -> Self {
+        let descriptors = process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let clients_max = descriptors.saturating_sub(DESCRIPTORS_RESERVED) / DESCRIPTORS_PER_CLIENT;
+        Self {
+            name: name.into(),
+            rack,
+            authority,
+            clients: BTreeMap::new(),
+            clients_max: clients_max.try_into().unwrap_or(usize::MAX),
+            last: ClientId(0),
+            strangers: BTreeSet::new(),
+            unsent: BTreeMap::new(),
+            buffer: vec![0; PACKET_BYTES_MAX],
+        }
+    }
+
+    /// Takes a new connection, or tells it that there is no room.
+    pub fn add(&mut self, socket: PacketSocket, driver: &Driver<Local>, heard: &mut Vec<Local>) -> io::Result<()> {
+        let full = self.clients.len() >= self.clients_max;
+        if let Some(&oldest) = self.strangers.first().filter(|_| full || self.strangers.len() >= STRANGERS_MAX) {
+            self.remove(oldest, heard);
+        } else if full {
+            let (name, most) = (&self.name, self.clients_max);
+            let text = format!("{name} has its {most} tasks; add processors, or raise its limit on open files");
+            return socket.send(&encode(&FromProcessor::Answer(Err(Refusal::Fenced(text)))), None);
+        }
+        let peer = rustix::net::sockopt::socket_peercred(&socket)?;
+        let process = process::pidfd_open(peer.pid, PidfdFlags::empty())?;
+        self.last.0 += 1;
+        driver.watch(&socket, self.last.0, Interest::Read)?;
+        self.clients.insert(self.last, Client { socket, peer, process, gate: None });
+        self.strangers.insert(self.last);
+        Ok(())
+    }
+
+    /// Takes up to `most` packets from a client. A malformed one ends its connection, and nothing else.
+    pub fn read(&mut self, id: ClientId, most: usize, heard: &mut Vec<Local>) {
+        for _ in 0..most {
+            let Some(client) = self.clients.get(&id) else { return };
+            match client.socket.receive(&mut self.buffer) {
+                Received::Nothing => return,
+                Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => {
+                    heard.push(Local::Message(id, message));
+                }
+                Received::Packet(..) | Received::End => self.remove(id, heard),
+            }
+        }
+    }
+
+    /// Offers again the answers that found no room, and returns when to call again.
+    pub fn resend(&mut self, now: Time) -> Time {
+        std::mem::take(&mut self.unsent).into_iter().for_each(|(id, answer)| self.send(id, answer));
+        if self.unsent.is_empty() { Time::NEVER } else { now + RESEND_INTERVAL }
+    }
+
+    fn remove(&mut self, id: ClientId, heard: &mut Vec<Local>) {
+        self.clients.remove(&id);
+        self.strangers.remove(&id);
+        heard.push(Local::Gone(id));
+    }
+}
+
+impl Host for Clients {
+    fn authenticate(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<(), String> {
+        match str::from_utf8(credential).ok().and_then(|token| self.authority.check_token(token)) {
+            Some(Identity::Operator) => {}
+            Some(Identity::Tenant(name)) if name == tenant => {}
+            _ => return Err(format!("that is not tenant {tenant:?}'s credential for this cluster; ask the operator")),
+        }
+        self.strangers.remove(&client);
+        Ok(())
+    }
+
+    fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
+        let (gate, file) = Gate::create().map_err(|error| format!("{} has no room for a task: {error}", self.name))?;
+        if let Some(client) = self.clients.get_mut(&client) {
+            client.gate = Some(file);
+        }
+        Ok(gate)
+    }
+
+    fn ticket(&self, task: TaskId) -> Vec<u8> {
+        self.authority.ticket(self.rack, task).to_bytes()
+    }
+
+    fn pid(&self, client: ClientId) -> u32 {
+        self.clients.get(&client).map_or(0, |client| client.peer.pid.as_raw_pid().cast_unsigned())
+    }
+
+    fn send(&mut self, id: ClientId, message: FromProcessor) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        let welcomes = matches!(message, FromProcessor::Answer(Ok(Answer::Welcome(_))));
+        let mut packet = encode(&message);
+        if packet.len() > PACKET_BYTES_MAX {
+            let text = "those regions have too many extents for one answer; map them one at a time";
+            packet = encode(&FromProcessor::Answer(Err(Refusal::Full(text.into()))));
+        }
+        let sent = client.socket.send(&packet, client.gate.as_ref().filter(|_| welcomes).map(AsFd::as_fd));
+        match (sent, &message) {
+            (Err(error), FromProcessor::Answer(_)) if error.kind() != io::ErrorKind::BrokenPipe => {
+                self.unsent.insert(id, message);
+            }
+            (_, FromProcessor::Answer(_)) => client.gate = None,
+            _ => {}
+        }
+    }
+
+    fn signal(&mut self, id: ClientId, signal: Signal) {
+        let Some(client) = self.clients.get(&id) else { return };
+        let number = if signal == Signal::Kill { process::Signal::KILL } else { process::Signal::CONT };
+        if let Err(error) = process::pidfd_send_signal(&client.process, number) {
+            tracing::debug!(%error, pid = self.pid(id), ?signal, "cannot signal a task");
+        } else if signal == Signal::Kill {
+            tracing::warn!(pid = self.pid(id), "killed a task's process, which did not do as it was told");
+        }
+    }
+}

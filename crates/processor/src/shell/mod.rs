@@ -1,0 +1,99 @@
+//! The processor on real sockets: one thread for its links and all its tasks' connections.
+
+mod clients;
+
+use crate::{ClientId, Local, Processor};
+use clients::Clients;
+use fatewire_config::{Config, socket};
+use fatewire_net::{Driver, Interest, Listener, now, run_urgently};
+use fatewire_sys::packet::PacketListener;
+use fatewire_wire::machine::Exit;
+use fatewire_wire::{Event, Machine};
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+/// The tokens of watched descriptors. Those of clients are their ids, which count from one.
+const LISTENER: u64 = 0;
+const TERMINATION: u64 = 1 << 62;
+
+/// What one turn takes from the listener and from each client, so that neither delays a notice for long.
+const ACCEPTS_PER_TURN: usize = 32;
+const PACKETS_PER_TURN: usize = 4;
+
+/// Why a processor blade cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster's folder cannot be used.
+    #[error(transparent)]
+    Config(#[from] fatewire_config::Error),
+    /// It cannot listen for its tasks or for other parts.
+    #[error("cannot listen at {0}: {1}")]
+    Listen(String, io::Error),
+    /// The kernel refused something that the event loop needs.
+    #[error("cannot serve: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Runs one life of the processor blade `name` on the calling thread.
+pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
+    let (part, authority) = (config.part(name)?, config.authority()?);
+    let links = Listener::bind(part.bind).map_err(|error| Error::Listen(part.bind.to_string(), error))?;
+    let path = config.folder.socket(name);
+    let listener = listen(&path).map_err(|error| Error::Listen(path.display().to_string(), error))?;
+    let join = config.join(part, links.address());
+
+    let mut driver = Driver::new(&authority.part(name))?;
+    driver.listen(links)?;
+    driver.watch(&listener, LISTENER, Interest::Read)?;
+    let (termination, raised) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(signal_hook::consts::SIGTERM, raised)?;
+    driver.watch(&termination, TERMINATION, Interest::Read)?;
+    let clients = Clients::new(name, part.rack, authority);
+    let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
+    run_urgently();
+
+    let mut heard = Vec::new();
+    loop {
+        // After mail, a turn must not wait: its tick sends what the mail led to.
+        let until = if heard.is_empty() { processor.host().resend(now()) } else { now() };
+        heard.drain(..).for_each(|local| processor.handle(now(), Event::Mail(local), &mut driver));
+        driver.turn(&mut processor, until);
+        if let Some(exit) = processor.exit() {
+            return Ok(exit);
+        }
+        for ready in driver.take_ready() {
+            match ready.token {
+                LISTENER => accept(&listener, processor.host(), &driver, &mut heard),
+                TERMINATION => {
+                    driver.unwatch(&termination)?;
+                    heard.push(Local::Shutdown);
+                }
+                id => processor.host().read(ClientId(id), PACKETS_PER_TURN, &mut heard),
+            }
+        }
+    }
+}
+
+/// Listens for any local user, in place of the socket of an earlier life.
+fn listen(path: &Path) -> io::Result<PacketListener> {
+    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+    let listener = socket::shortened(path, PacketListener::bind)?;
+    fs::set_permissions(path, Permissions::from_mode(0o666))?;
+    Ok(listener)
+}
+
+fn accept(listener: &PacketListener, clients: &mut Clients, driver: &Driver<Local>, heard: &mut Vec<Local>) {
+    for _ in 0..ACCEPTS_PER_TURN {
+        let admitted = match listener.accept() {
+            Ok(None) => return,
+            Ok(Some(socket)) => clients.add(socket, driver, heard),
+            Err(error) => Err(error),
+        };
+        if let Err(error) = admitted {
+            return tracing::debug!(%error, "dropped a new connection");
+        }
+    }
+}
