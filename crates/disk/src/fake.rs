@@ -149,6 +149,10 @@ impl Medium for FakeFile {
         Ok(())
     }
 
+    fn submit(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn punch(&self, mut blocks: Range<u32>) -> io::Result<()> {
         blocks.try_for_each(|block| self.write(block, &[0; PAGE_SIZE]))
     }

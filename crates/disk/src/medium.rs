@@ -1,12 +1,21 @@
 //! The file layer.
 
 use fatewire_wire::{PAGE_SIZE, Page};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+use zerocopy::{Immutable, IntoBytes};
+
+/// A run of neighbouring blocks is written when it reaches this length, if nothing ends it sooner.
+const RUN_BLOCKS_MAX: usize = 256;
+
+/// A run this long bypasses the page cache, which costs more than the disk does. Shorter ones go through it, so that
+/// the next sync sends them to the disk all at once.
+const DIRECT_BLOCKS_MIN: usize = 32;
 
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
@@ -19,6 +28,9 @@ pub trait Medium: Send + Sync + 'static {
     /// Writes a block.
     fn write(&self, block: u32, image: &Page) -> io::Result<()>;
 
+    /// Hands what was written to the kernel, so that it outlives the process.
+    fn submit(&self) -> io::Result<()>;
+
     /// Turns blocks into zeros that take no room.
     fn punch(&self, blocks: Range<u32>) -> io::Result<()>;
 
@@ -29,16 +41,49 @@ pub trait Medium: Send + Sync + 'static {
     fn uncache(&self) -> io::Result<()>;
 }
 
-/// A real file, which one process uses at a time.
+/// A real file, which one process uses at a time. It gathers writes to neighbouring blocks into one.
 #[derive(Debug)]
-pub struct FileMedium(File);
+pub struct FileMedium {
+    cached: File,
+    direct: File,
+    run: Mutex<Run>,
+}
+
+/// Writes that the kernel has not seen yet.
+#[derive(Debug, Default)]
+struct Run {
+    first: u32,
+    images: Vec<Aligned>,
+}
+
+#[derive(Debug, IntoBytes, Immutable)]
+#[repr(C, align(4096))]
+struct Aligned(Page);
+
+impl Run {
+    fn index(&self, block: u32) -> Option<usize> {
+        block.checked_sub(self.first).map(|index| index as usize)
+    }
+}
 
 impl FileMedium {
     /// Opens the file, creating it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        file.try_lock().map_err(|error| io::Error::other(format!("another blade is using it ({error})")))?;
-        Ok(Self(file))
+        let cached = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        cached.try_lock().map_err(|error| io::Error::other(format!("another blade is using it ({error})")))?;
+        let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path)?;
+        Ok(Self { cached, direct, run: Mutex::default() })
+    }
+
+    fn run(&self) -> MutexGuard<'_, Run> {
+        self.run.lock().expect("a panic ends the process")
+    }
+
+    fn end_run(&self, run: &mut Run) -> io::Result<()> {
+        let file = if run.images.len() >= DIRECT_BLOCKS_MIN { &self.direct } else { &self.cached };
+        file.write_all_at(run.images.as_bytes(), bytes(run.first))?;
+        run.images.clear();
+        Ok(())
     }
 }
 
@@ -48,11 +93,18 @@ fn bytes(blocks: u32) -> u64 {
 
 impl Medium for FileMedium {
     fn blocks(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len() / PAGE_SIZE as u64)
+        self.submit()?;
+        Ok(self.cached.metadata()?.len() / PAGE_SIZE as u64)
     }
 
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()> {
-        match self.0.read_exact_at(into, bytes(block)) {
+        let run = self.run();
+        if let Some(image) = run.index(block).and_then(|index| run.images.get(index)) {
+            *into = image.0;
+            return Ok(());
+        }
+        drop(run);
+        match self.cached.read_exact_at(into, bytes(block)) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 into.fill(0);
                 Ok(())
@@ -62,19 +114,31 @@ impl Medium for FileMedium {
     }
 
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {
-        self.0.write_all_at(image, bytes(block))
+        let mut run = self.run();
+        if run.index(block) != Some(run.images.len()) || run.images.len() == RUN_BLOCKS_MAX {
+            self.end_run(&mut run)?;
+            run.first = block;
+        }
+        run.images.push(Aligned(*image));
+        Ok(())
+    }
+
+    fn submit(&self) -> io::Result<()> {
+        self.end_run(&mut self.run())
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
+        self.submit()?;
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(fallocate(&self.0, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
+        Ok(fallocate(&self.cached, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.submit()?;
+        self.cached.sync_data()
     }
 
     fn uncache(&self) -> io::Result<()> {
-        Ok(fadvise(&self.0, 0, None, Advice::DontNeed)?)
+        Ok(fadvise(&self.cached, 0, None, Advice::DontNeed)?)
     }
 }

@@ -95,9 +95,10 @@ impl Space {
         Ok(())
     }
 
-    /// Fills the file with zeros a little past its last slot. A sync that has to grow the file costs thrice as much.
-    pub fn prime(&mut self, medium: &impl Medium) -> io::Result<()> {
-        if self.end > self.primed {
+    /// Fills the file with zeros a little past its last slot. A sync that has to grow the file costs thrice as much,
+    /// which matters only while batches are small.
+    pub fn prime(&mut self, medium: &impl Medium, batch_pages: usize) -> io::Result<()> {
+        if self.end > self.primed && batch_pages < RUN_SLOTS as usize / 2 {
             self.primed = self.end + 2 * RUN_SLOTS;
             (self.end..self.primed).try_for_each(|slot| medium.write(slot, &[0; PAGE_SIZE]))?;
         }

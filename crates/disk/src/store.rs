@@ -91,6 +91,12 @@ fn describe(name: &str, error: &Error) -> StoreError {
     StoreError(format!("the store in {name} cannot be used: {error}"))
 }
 
+/// The seal is never synced. It is written after the fact, so whichever version of it survives is true.
+fn write_seal(seal: &impl Medium, durable: u64) -> io::Result<()> {
+    write_twinned(seal, 0, &durable)?;
+    seal.submit()
+}
+
 impl DiskStore {
     /// Opens the store in a blade's folder, creating both if need be.
     pub fn open(data_dir: &Path) -> Result<Self, StoreError> {
@@ -112,7 +118,7 @@ impl<M: Medium> DiskStore<M> {
     /// Opens the store on any two media. Errors call it `name`.
     pub fn on(name: String, medium: M, seal: M, limits: Limits) -> Result<Self, StoreError> {
         let (anchor, index) = recover(&medium, &seal, &limits).map_err(|error| describe(&name, &error))?;
-        write_twinned(&seal, 0, &anchor.start).map_err(|error| describe(&name, &error.into()))?;
+        write_seal(&seal, anchor.start).map_err(|error| describe(&name, &error.into()))?;
         let groups = index.directory.positions.keys().copied().collect();
         let mut journal = Journal::default();
         journal.restart(anchor.start);
@@ -189,14 +195,13 @@ impl<M: Medium> Shared<M> {
         }
         self.attempt(&mut state, |state| {
             state.journal.write_batch(&self.medium)?;
-            Ok(state.index.space.prime(&self.medium)?)
+            Ok(state.index.space.prime(&self.medium, state.unsynced_pages)?)
         })?;
         let (covers, end) = (state.committed, state.journal.next());
         (state.syncing, state.unsynced_pages) = (true, 0);
         drop(state);
 
-        // The seal is never synced. It is written after the fact, so whichever version of it survives is true.
-        let outcome = self.medium.sync().and_then(|()| write_twinned(&self.seal, 0, &end));
+        let outcome = self.medium.sync().and_then(|()| write_seal(&self.seal, end));
 
         let mut state = self.state.lock().expect("a panic ends the process");
         state.syncing = false;
@@ -223,7 +228,7 @@ impl<M: Medium> Shared<M> {
                 state.anchor.advance(&self.medium, &mut state.index, lap, self.limits.retired_slots)?;
                 state.journal.restart(state.anchor.start);
                 (state.durable, state.unsynced_pages) = (state.committed, 0);
-                Ok(write_twinned(&self.seal, 0, &state.anchor.start)?)
+                Ok(write_seal(&self.seal, state.anchor.start)?)
             })?;
         }
         Ok(state)
