@@ -80,6 +80,14 @@ impl Port {
         self.perform(volume, split::flushes(extents, 0..u64::MAX), |_, _| {})
     }
 
+    /// Whether every page is a hole: never written, or discarded. It counts as a read.
+    pub fn is_blank(&mut self, of: &Attachment) -> Result<bool, Error> {
+        let mut blank = true;
+        let probes = split::probes(&of.extents, 0..of.bytes / PAGE_SIZE as u64);
+        self.perform(of, probes, |_, bitmap| blank &= bitmap.iter().all(|&bits| bits == 0))?;
+        Ok(blank)
+    }
+
     /// Keeps the port full until every request has its answer. After an error it sends no more, and returns the first.
     fn perform<'a>(
         &mut self,

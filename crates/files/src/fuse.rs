@@ -18,7 +18,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 /// Calls that one file serves at a time. The kernel queues the rest.
-pub const THREADS_PER_FILE: usize = 4;
+const THREADS_PER_FILE: usize = 4;
 
 const BLOCK_BYTES: u32 = 4096;
 

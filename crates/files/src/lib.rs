@@ -1,12 +1,15 @@
 //! Regions and volumes as files, and file systems on volumes.
 //!
-//! [`show`] serves a [`Device`] through FUSE as one file that nothing caches. [`Mounted`] puts ext4 on such a file.
+//! [`show`] serves a [`Device`] (a [`Remote`], on a cluster) through FUSE as one file that nothing caches.
+//! [`Mounted`] puts ext4 on such a file.
 
 mod ext4;
 mod fuse;
+mod remote;
 
 pub use ext4::{Mounted, VOLUME_BYTES_MIN};
-pub use fuse::{THREADS_PER_FILE, show};
+pub use fuse::show;
+pub use remote::Remote;
 
 use std::io;
 use std::path::PathBuf;
