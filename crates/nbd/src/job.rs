@@ -1,0 +1,211 @@
+//! One command, as the page requests that carry it out.
+
+use crate::protocol::{Errno, Reply, allocation};
+use fatewire_wire::command::Attachment;
+use fatewire_wire::page::{Op, PROBE_PAGES_MAX};
+use fatewire_wire::view::Extent;
+use fatewire_wire::{MapId, PAGE_SIZE, Page};
+
+const PAGE: u64 = PAGE_SIZE as u64;
+static ZEROS: Page = [0; PAGE_SIZE];
+
+/// Names a page request within its session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tag {
+    pub(crate) job: u16,
+    /// How far into the command's range the request starts.
+    pub(crate) at: u32,
+}
+
+/// A request for the switch. The fields are those of [`fatewire_wire::page::Request`].
+#[derive(Clone, Copy, Debug)]
+pub struct PageRequest<'a> {
+    /// What to do.
+    pub op: Op,
+    /// The mapping to go through.
+    pub mapping: MapId,
+    /// The first page.
+    pub page: u64,
+    /// An offset in the page, or a count of pages.
+    pub arg: u32,
+    /// What a write writes.
+    pub body: &'a [u8],
+}
+
+/// Where a session sends its page requests. Each answer comes back through [`crate::Session::answer`].
+pub trait Pages {
+    /// Takes the request, unless there is no room for it now.
+    fn submit(&mut self, tag: Tag, request: PageRequest<'_>) -> bool;
+}
+
+/// What a job does to its range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    Read,
+    /// Writes the payload, a page at a time as it arrives.
+    Write,
+    /// Writes zeros.
+    Fill,
+    /// Turns whole pages into holes, and writes zeros over the ends.
+    Punch,
+    /// Flushes each extent that the range touches.
+    Flush,
+    /// Reports which pages hold data, in one descriptor or in as many as one probe yields.
+    Status {
+        only_one: bool,
+    },
+}
+
+/// Why a job cannot send its next page request now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blocked {
+    /// It needs more of its payload.
+    Input,
+    /// The port has no free slot.
+    Room,
+}
+
+/// A command in progress.
+pub struct Job {
+    pub cookie: u64,
+    pub work: Work,
+    /// Once its writes have been acknowledged, it flushes them.
+    pub then_flush: bool,
+    start: u64,
+    /// The first byte for which no request has been sent.
+    next: u64,
+    end: u64,
+    unanswered: u32,
+    /// What a read of several pages has gathered.
+    gathered: Vec<u8>,
+    failure: Option<String>,
+}
+
+fn narrow<T: TryFrom<u64>>(value: u64) -> T {
+    T::try_from(value).ok().expect("bounded by a page, an extent or a command's length")
+}
+
+impl Job {
+    /// A job for a range that is not empty and lies within the export.
+    pub fn new(cookie: u64, work: Work, start: u64, end: u64, then_flush: bool) -> Self {
+        let scattered = work == Work::Read && start / PAGE != (end - 1) / PAGE;
+        let gathered = if scattered { vec![0; narrow(end - start)] } else { Vec::new() };
+        Self { cookie, work, then_flush, start, next: start, end, unanswered: 0, gathered, failure: None }
+    }
+
+    /// The memory that it holds.
+    pub fn held_bytes(&self) -> usize {
+        self.gathered.len()
+    }
+
+    /// Sends page requests until all have gone. A write takes its payload off the front of `input`.
+    pub fn issue(
+        &mut self,
+        job: u16,
+        export: &Attachment,
+        input: &mut &[u8],
+        to: &mut impl Pages,
+    ) -> Result<(), Blocked> {
+        while self.next < self.end {
+            let (page, offset) = (self.next / PAGE, self.next % PAGE);
+            let page_end = self.end.min((page + 1) * PAGE);
+            let length: usize = narrow(page_end - self.next);
+            // A range of pages must not leave its extent.
+            let extent_end = || Extent::find(&export.extents, page).map_or(self.end.div_ceil(PAGE), Extent::end);
+            let (op, arg, body, next) = match self.work {
+                Work::Read => (Op::Read, 0, &[][..], page_end),
+                Work::Write => (Op::Write, offset, input.get(..length).ok_or(Blocked::Input)?, page_end),
+                Work::Punch if length == PAGE_SIZE => {
+                    let end = extent_end().min(self.end / PAGE);
+                    (Op::Discard, end - page, &[][..], end * PAGE)
+                }
+                Work::Punch | Work::Fill => (Op::Write, offset, &ZEROS[..length], page_end),
+                Work::Flush => (Op::Flush, 0, &[][..], self.end.min(extent_end() * PAGE)),
+                Work::Status { .. } => {
+                    // The protocol lets the reply cover less than was asked for.
+                    self.end = self.end.min(extent_end().min(page + u64::from(PROBE_PAGES_MAX)) * PAGE);
+                    (Op::Probe, self.end.div_ceil(PAGE) - page, &[][..], self.end)
+                }
+            };
+            let tag = Tag { job, at: if op == Op::Read { narrow(self.next - self.start) } else { 0 } };
+            // After a failure the rest is not sent, though a payload must still be read past.
+            if self.failure.is_none() {
+                if !to.submit(tag, PageRequest { op, mapping: export.mapping, page, arg: narrow(arg), body }) {
+                    return Err(Blocked::Room);
+                }
+                self.unanswered += 1;
+            }
+            if self.work == Work::Write {
+                *input = &input[length..];
+            }
+            self.next = next;
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to one page request.
+    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &str>) {
+        self.unanswered -= 1;
+        match answer {
+            Ok(page) if !self.gathered.is_empty() => {
+                let piece = self.piece(self.start + u64::from(tag.at), page);
+                self.gathered[tag.at as usize..][..piece.len()].copy_from_slice(piece);
+            }
+            Ok(_) => {}
+            Err(why) => _ = self.failure.get_or_insert_with(|| why.to_owned()),
+        }
+    }
+
+    /// Whether every request has been sent and answered.
+    pub fn is_settled(&self) -> bool {
+        self.next == self.end && self.unanswered == 0
+    }
+
+    /// Turns a settled job that must still be made durable into a flush of the same range, and says whether it did.
+    pub fn begin_flush(&mut self) -> bool {
+        let flushes = std::mem::take(&mut self.then_flush) && self.failure.is_none();
+        if flushes {
+            (self.work, self.next) = (Work::Flush, self.start);
+        }
+        flushes
+    }
+
+    /// Appends the reply of a settled job, whose last answer had this body.
+    pub fn reply(&self, last: &[u8], output: &mut Vec<u8>, structured: bool) {
+        let mut put = |reply: Reply<'_>| reply.put(output, self.cookie, structured);
+        match (&self.failure, self.work) {
+            (Some(why), _) => put(Reply::Error(Errno::Io, why)),
+            (None, Work::Read) if self.gathered.is_empty() => {
+                put(Reply::Data(self.start, self.piece(self.start, last)))
+            }
+            (None, Work::Read) => put(Reply::Data(self.start, &self.gathered)),
+            (None, Work::Status { only_one }) => put(Reply::Status(&self.descriptors(last, only_one))),
+            (None, Work::Write | Work::Fill | Work::Punch | Work::Flush) => put(Reply::Done),
+        }
+    }
+
+    /// The wanted bytes, from offset `from` in the export, of the page that holds it. An empty page is a hole.
+    fn piece<'a>(&self, from: u64, page: &'a [u8]) -> &'a [u8] {
+        let rest = &(if page.is_empty() { &ZEROS } else { page })[narrow(from % PAGE)..];
+        &rest[..rest.len().min(narrow(self.end - from))]
+    }
+
+    /// The runs of data and of holes in a probe's bitmap.
+    fn descriptors(&self, bitmap: &[u8], only_one: bool) -> Vec<u8> {
+        let first = self.start / PAGE;
+        let is_hole = |page: u64| {
+            let bit: usize = narrow(page - first);
+            bitmap.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 0)
+        };
+        let (mut descriptors, mut from) = (Vec::new(), self.start);
+        while from < self.end && (descriptors.is_empty() || !only_one) {
+            let hole = is_hole(from / PAGE);
+            let change = (from / PAGE..self.end.div_ceil(PAGE)).find(|&page| is_hole(page) != hole);
+            let until = change.map_or(self.end, |page| page * PAGE);
+            descriptors.extend(narrow::<u32>(until - from).to_be_bytes());
+            descriptors.extend((if hole { allocation::HOLE_OF_ZEROS } else { 0 }).to_be_bytes());
+            from = until;
+        }
+        descriptors
+    }
+}

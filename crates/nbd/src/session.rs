@@ -1,0 +1,147 @@
+//! One connection from greeting to close, with its two buffers.
+
+use crate::catalog::Catalog;
+use crate::handshake::{Handshake, OPTION_BYTES_MAX, Step};
+use crate::job::{Pages, Tag};
+use crate::transmission::{BACKLOG_BYTES_MAX, Pause, Transmission};
+use fatewire_wire::command::Attachment;
+
+/// Holds the longest option, and a deep queue of one-page writes. A longer write streams through it.
+const INPUT_BYTES: usize = 4 * OPTION_BYTES_MAX;
+
+enum Phase {
+    Handshake(Handshake),
+    Transmission(Transmission),
+    /// Only the output is left.
+    Over,
+}
+
+/// The server's side of one connection.
+///
+/// Put what the socket has into [`Session::room`] and say how much with [`Session::received`], call
+/// [`Session::advance`], and write [`Session::output`] to the socket. Advance again after answers have come, and
+/// after output has gone. Close the socket once [`Session::is_over`].
+pub struct Session {
+    phase: Phase,
+    input: Box<[u8]>,
+    /// The part of `input` that has been received and not yet used.
+    unread: std::ops::Range<usize>,
+    /// The client has closed its side.
+    input_ended: bool,
+    /// No further command is taken.
+    closing: bool,
+    output: Vec<u8>,
+    sent: usize,
+}
+
+impl Default for Session {
+    fn default() -> Self {
+        let mut output = Vec::new();
+        let phase = Phase::Handshake(Handshake::new(&mut output));
+        Self {
+            phase,
+            input: vec![0; INPUT_BYTES].into(),
+            unread: 0..0,
+            input_ended: false,
+            closing: false,
+            output,
+            sent: 0,
+        }
+    }
+}
+
+impl Session {
+    /// Where the next bytes from the client go. It is empty while the session cannot take any.
+    pub fn room(&mut self) -> &mut [u8] {
+        if self.input_ended || matches!(self.phase, Phase::Over) {
+            return &mut [];
+        }
+        // Moving a long backlog for a little room would copy each byte many times.
+        if self.unread.start > 0 && self.unread.len() <= INPUT_BYTES / 2 {
+            self.input.copy_within(self.unread.clone(), 0);
+            self.unread = 0..self.unread.len();
+        }
+        &mut self.input[self.unread.end..]
+    }
+
+    /// Notes that this many bytes were put into [`Session::room`]. Zero means that the client has closed its side.
+    pub fn received(&mut self, bytes: usize) {
+        self.unread.end += bytes;
+        self.input_ended |= bytes == 0;
+    }
+
+    /// Does all that the input and the room in `pages` allow.
+    pub fn advance(&mut self, catalog: &Catalog, pages: &mut impl Pages) {
+        let mut input = &self.input[self.unread.clone()];
+        while let Phase::Handshake(handshake) = &mut self.phase
+            && self.output.len() < BACKLOG_BYTES_MAX
+        {
+            match handshake.step(catalog, &mut input, &mut self.output) {
+                Step::Continue => {}
+                Step::Starved if !self.input_ended && !self.closing => break,
+                Step::Starved | Step::Close => self.phase = Phase::Over,
+                Step::Transmit(terms) => {
+                    let export = catalog.exports[terms.export].attachment.clone();
+                    self.phase = Phase::Transmission(Transmission::new(export, terms));
+                }
+            }
+        }
+        if let Phase::Transmission(transmission) = &mut self.phase {
+            let pause = transmission.advance(!self.closing, &mut input, &mut self.output, pages);
+            let starved = pause == Pause::Starved && self.input_ended;
+            if (starved || pause == Pause::Ended) && !transmission.is_busy(starved) {
+                self.phase = Phase::Over;
+            }
+        }
+        self.unread.start = self.unread.end - input.len();
+    }
+
+    /// Takes the body of the answer to a page request, or the reason why it failed.
+    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &str>) {
+        if let Phase::Transmission(transmission) = &mut self.phase {
+            transmission.answer(tag, answer, &mut self.output);
+        }
+    }
+
+    /// What is waiting to go to the client.
+    pub fn output(&self) -> &[u8] {
+        &self.output[self.sent..]
+    }
+
+    /// Notes that this many bytes of [`Session::output`] have gone.
+    pub fn sent(&mut self, bytes: usize) {
+        self.sent += bytes;
+        if self.sent >= self.output.len() / 2 {
+            self.output.drain(..std::mem::take(&mut self.sent));
+        }
+    }
+
+    /// The export, once the client has chosen one.
+    pub fn export(&self) -> Option<&Attachment> {
+        if let Phase::Transmission(transmission) = &self.phase { Some(transmission.export()) } else { None }
+    }
+
+    /// Takes no further command, and ends once those in progress have their replies.
+    pub fn close(&mut self) {
+        self.closing = true;
+    }
+
+    /// Ends at once, with an error for each command in progress.
+    ///
+    /// Output that has not gone may hold acknowledgements, which must not arrive after a failure. It may also begin
+    /// in the middle of a reply, so then nothing more is sent at all.
+    pub fn fail(&mut self, why: &str) {
+        let between_replies = self.output().is_empty();
+        (self.output, self.sent) = (Vec::new(), 0);
+        if let (Phase::Transmission(transmission), true) =
+            (std::mem::replace(&mut self.phase, Phase::Over), between_replies)
+        {
+            transmission.fail(why, &mut self.output);
+        }
+    }
+
+    /// Whether nothing more will be sent.
+    pub fn is_over(&self) -> bool {
+        matches!(self.phase, Phase::Over) && self.output().is_empty()
+    }
+}

@@ -1,0 +1,180 @@
+//! The commands of one connection: checking them, bounding them and replying in the order in which they end.
+
+use crate::handshake::Terms;
+use crate::job::{Blocked, Job, Pages, Tag, Work};
+use crate::protocol::{Errno, PAYLOAD_BYTES_MAX, Reply, RequestHead, command, flag, magic};
+use fatewire_wire::command::Attachment;
+use std::collections::VecDeque;
+use zerocopy::FromBytes;
+
+/// Commands in progress on one connection. Further ones wait in its socket.
+const JOBS_MAX: usize = 1024;
+
+/// Once a connection's unsent replies and gathered reads hold this much, its further commands wait in its socket.
+pub const BACKLOG_BYTES_MAX: usize = 8 << 20;
+
+/// Why no more can be done now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pause {
+    /// The input does not hold the next thing.
+    Starved,
+    /// Answers or the socket must make room first.
+    Full,
+    /// The client disconnected, or broke the protocol. Commands in progress still get their replies.
+    Ended,
+}
+
+/// The transmission phase of one connection.
+pub struct Transmission {
+    export: Attachment,
+    terms: Terms,
+    jobs: Vec<Option<Job>>,
+    free: Vec<u16>,
+    /// Jobs with requests to send. Only the last can be a write, since the next command lies behind its payload.
+    unsent: VecDeque<u16>,
+    /// A write that was refused: the bytes of its payload still to be read past, and its reply.
+    refused: Option<(usize, Vec<u8>)>,
+    held_bytes: usize,
+}
+
+impl Transmission {
+    pub fn new(export: Attachment, terms: Terms) -> Self {
+        let (jobs, free, unsent) = Default::default();
+        Self { export, terms, jobs, free, unsent, refused: None, held_bytes: 0 }
+    }
+
+    pub fn export(&self) -> &Attachment {
+        &self.export
+    }
+
+    /// Whether any command awaits its reply, other than a write that still lacks some of its payload.
+    pub fn is_busy(&self, starved: bool) -> bool {
+        let half_sent = usize::from(starved && !self.unsent.is_empty());
+        self.jobs.len() - self.free.len() > half_sent
+    }
+
+    /// Sends page requests, and takes commands off the front of `input` for as long as `admit` holds and there is room.
+    pub fn advance(&mut self, admit: bool, input: &mut &[u8], output: &mut Vec<u8>, pages: &mut impl Pages) -> Pause {
+        loop {
+            while let Some(&index) = self.unsent.front() {
+                let job = self.jobs[usize::from(index)].as_mut().expect("an unsent job is in progress");
+                match job.issue(index, &self.export, input, pages) {
+                    Err(Blocked::Input) => return Pause::Starved,
+                    Err(Blocked::Room) => return Pause::Full,
+                    Ok(()) => self.unsent.pop_front(),
+                };
+                self.settle(index, &[], output);
+            }
+            if let Some((left, reply)) = &mut self.refused {
+                let skipped = input.len().min(*left);
+                (*input, *left) = (&input[skipped..], *left - skipped);
+                if *left > 0 {
+                    return Pause::Starved;
+                }
+                output.append(reply);
+                self.refused = None;
+            }
+            if !admit {
+                return Pause::Ended;
+            }
+            if self.jobs.len() - self.free.len() == JOBS_MAX || self.held_bytes + output.len() >= BACKLOG_BYTES_MAX {
+                return Pause::Full;
+            }
+            let Ok((head, rest)) = RequestHead::read_from_prefix(input) else { return Pause::Starved };
+            if head.magic.get() != magic::REQUEST || head.command.get() == command::DISC {
+                return Pause::Ended;
+            }
+            *input = rest;
+            match self.check(&head) {
+                Ok(job) => self.begin(job),
+                Err((errno, why)) => {
+                    let mut reply = Vec::new();
+                    Reply::Error(errno, why).put(&mut reply, head.cookie.get(), self.terms.structured);
+                    let payload = if head.command.get() == command::WRITE { head.length.get() } else { 0 };
+                    self.refused = Some((payload as usize, reply));
+                }
+            }
+        }
+    }
+
+    /// The job for a command, or the error that the specification gives for it.
+    fn check(&self, head: &RequestHead) -> Result<Job, (Errno, &'static str)> {
+        let (command, flags, offset, length) =
+            (head.command.get(), head.flags.get(), head.offset.get(), head.length.get());
+        let has = |wanted: u16| flags & wanted == wanted;
+        let zero_flags = flag::NO_HOLE | flag::FAST_ZERO;
+        let (work, allowed) = match command {
+            command::READ => (Work::Read, if self.terms.structured { flag::DF } else { 0 }),
+            command::WRITE => (Work::Write, 0),
+            command::FLUSH => (Work::Flush, 0),
+            command::TRIM => (Work::Punch, 0),
+            command::WRITE_ZEROES if has(zero_flags) => return Err((Errno::NotSupported, "only holes are fast")),
+            command::WRITE_ZEROES => (if has(flag::NO_HOLE) { Work::Fill } else { Work::Punch }, zero_flags),
+            command::BLOCK_STATUS if self.terms.allocation => {
+                (Work::Status { only_one: has(flag::REQ_ONE) }, flag::REQ_ONE)
+            }
+            command::BLOCK_STATUS => return Err((Errno::Invalid, "select the context base:allocation first")),
+            _ => return Err((Errno::Invalid, "unknown command")),
+        };
+        if flags & !(allowed | flag::FUA) != 0 {
+            return Err((Errno::Invalid, "a flag does not suit the command"));
+        }
+        if work == Work::Flush {
+            return Ok(Job::new(head.cookie.get(), work, 0, self.export.bytes, false));
+        }
+        if length == 0 {
+            return Err((Errno::Invalid, "the length is zero"));
+        }
+        let Some(end) = offset.checked_add(length.into()).filter(|&end| end <= self.export.bytes) else {
+            let writes = matches!(command, command::WRITE | command::WRITE_ZEROES);
+            return Err((
+                if writes { Errno::NoSpace } else { Errno::Invalid },
+                "the range passes the end of the export",
+            ));
+        };
+        if matches!(work, Work::Read | Work::Write) && length > PAYLOAD_BYTES_MAX {
+            let errno = if self.terms.structured { Errno::Overflow } else { Errno::Invalid };
+            return Err((errno, "a read or write is at most 32 MiB"));
+        }
+        let then_flush =
+            has(flag::FUA) && self.export.durable && matches!(work, Work::Write | Work::Fill | Work::Punch);
+        Ok(Job::new(head.cookie.get(), work, offset, end, then_flush))
+    }
+
+    fn begin(&mut self, job: Job) {
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.jobs.push(None);
+            u16::try_from(self.jobs.len() - 1).expect("there are at most JOBS_MAX")
+        });
+        self.held_bytes += job.held_bytes();
+        self.jobs[usize::from(index)] = Some(job);
+        self.unsent.push_back(index);
+    }
+
+    /// Takes the answer to one page request.
+    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &str>, output: &mut Vec<u8>) {
+        self.jobs[usize::from(tag.job)].as_mut().expect("a job outlives its requests").answer(tag, answer);
+        self.settle(tag.job, answer.unwrap_or_default(), output);
+    }
+
+    /// Replies to a job that has all of its answers, or starts the flush that it still needs.
+    fn settle(&mut self, index: u16, last: &[u8], output: &mut Vec<u8>) {
+        let slot = &mut self.jobs[usize::from(index)];
+        let Some(job) = slot.as_mut().filter(|job| job.is_settled()) else { return };
+        if job.begin_flush() {
+            self.unsent.push_front(index);
+            return;
+        }
+        job.reply(last, output, self.terms.structured);
+        self.held_bytes -= job.held_bytes();
+        *slot = None;
+        self.free.push(index);
+    }
+
+    /// Fails every command in progress.
+    pub fn fail(self, why: &str, output: &mut Vec<u8>) {
+        for job in self.jobs.into_iter().flatten() {
+            Reply::Error(Errno::Io, why).put(output, job.cookie, self.terms.structured);
+        }
+    }
+}
