@@ -4,6 +4,7 @@
 mod background;
 mod cli;
 mod completions;
+mod export;
 mod launch;
 mod part;
 mod units;
@@ -35,6 +36,7 @@ commands! {
     Down(launch::down::Args) => launch::down::run,
     Start(launch::start::Args) => launch::start::run,
     Restart(launch::restart::Args) => launch::restart::run,
+    Export(export::Args) => export::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,

@@ -1,8 +1,9 @@
 //! One command, as the page requests that carry it out.
 
 use crate::protocol::{Errno, Reply, allocation};
+use fatewire_port::{Error, Op};
 use fatewire_wire::command::Attachment;
-use fatewire_wire::page::{Op, PROBE_PAGES_MAX};
+use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::view::Extent;
 use fatewire_wire::{MapId, PAGE_SIZE, Page};
 
@@ -17,25 +18,10 @@ pub struct Tag {
     pub(crate) at: u32,
 }
 
-/// A request for the switch. The fields are those of [`fatewire_wire::page::Request`].
-#[derive(Clone, Copy, Debug)]
-pub struct PageRequest<'a> {
-    /// What to do.
-    pub op: Op,
-    /// The mapping to go through.
-    pub mapping: MapId,
-    /// The first page.
-    pub page: u64,
-    /// An offset in the page, or a count of pages.
-    pub arg: u32,
-    /// What a write writes.
-    pub body: &'a [u8],
-}
-
 /// Where a session sends its page requests. Each answer comes back through [`crate::Session::answer`].
 pub trait Pages {
-    /// Takes the request, unless there is no room for it now.
-    fn submit(&mut self, tag: Tag, request: PageRequest<'_>) -> bool;
+    /// Takes a request. After [`Error::Full`] it is offered again later, and any other error fails its command.
+    fn submit(&mut self, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error>;
 }
 
 /// What a job does to its range.
@@ -107,33 +93,34 @@ impl Job {
         to: &mut impl Pages,
     ) -> Result<(), Blocked> {
         while self.next < self.end {
-            let (page, offset) = (self.next / PAGE, self.next % PAGE);
+            let (page, offset) = (self.next / PAGE, narrow(self.next % PAGE));
             let page_end = self.end.min((page + 1) * PAGE);
             let length: usize = narrow(page_end - self.next);
             // A range of pages must not leave its extent.
             let extent_end = || Extent::find(&export.extents, page).map_or(self.end.div_ceil(PAGE), Extent::end);
-            let (op, arg, body, next) = match self.work {
-                Work::Read => (Op::Read, 0, &[][..], page_end),
-                Work::Write => (Op::Write, offset, input.get(..length).ok_or(Blocked::Input)?, page_end),
+            let (op, next) = match self.work {
+                Work::Read => (Op::Read { page }, page_end),
+                Work::Write => (Op::Write { page, offset, data: input.get(..length).ok_or(Blocked::Input)? }, page_end),
                 Work::Punch if length == PAGE_SIZE => {
                     let end = extent_end().min(self.end / PAGE);
-                    (Op::Discard, end - page, &[][..], end * PAGE)
+                    (Op::Discard { page, pages: narrow(end - page) }, end * PAGE)
                 }
-                Work::Punch | Work::Fill => (Op::Write, offset, &ZEROS[..length], page_end),
-                Work::Flush => (Op::Flush, 0, &[][..], self.end.min(extent_end() * PAGE)),
+                Work::Punch | Work::Fill => (Op::Write { page, offset, data: &ZEROS[..length] }, page_end),
+                Work::Flush => (Op::Flush { page }, self.end.min(extent_end() * PAGE)),
                 Work::Status { .. } => {
                     // The protocol lets the reply cover less than was asked for.
                     self.end = self.end.min(extent_end().min(page + u64::from(PROBE_PAGES_MAX)) * PAGE);
-                    (Op::Probe, self.end.div_ceil(PAGE) - page, &[][..], self.end)
+                    (Op::Probe { page, pages: narrow(self.end.div_ceil(PAGE) - page) }, self.end)
                 }
             };
-            let tag = Tag { job, at: if op == Op::Read { narrow(self.next - self.start) } else { 0 } };
+            let tag = Tag { job, at: if self.work == Work::Read { narrow(self.next - self.start) } else { 0 } };
             // After a failure the rest is not sent, though a payload must still be read past.
             if self.failure.is_none() {
-                if !to.submit(tag, PageRequest { op, mapping: export.mapping, page, arg: narrow(arg), body }) {
-                    return Err(Blocked::Room);
+                match to.submit(tag, export.mapping, op) {
+                    Ok(()) => self.unanswered += 1,
+                    Err(Error::Full) => return Err(Blocked::Room),
+                    Err(error) => self.failure = Some(error.to_string()),
                 }
-                self.unanswered += 1;
             }
             if self.work == Work::Write {
                 *input = &input[length..];
@@ -144,7 +131,7 @@ impl Job {
     }
 
     /// Takes the answer to one page request.
-    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &str>) {
+    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>) {
         self.unanswered -= 1;
         match answer {
             Ok(page) if !self.gathered.is_empty() => {
@@ -152,7 +139,7 @@ impl Job {
                 self.gathered[tag.at as usize..][..piece.len()].copy_from_slice(piece);
             }
             Ok(_) => {}
-            Err(why) => _ = self.failure.get_or_insert_with(|| why.to_owned()),
+            Err(why) => _ = self.failure.get_or_insert_with(|| why.to_string()),
         }
     }
 

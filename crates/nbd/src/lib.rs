@@ -1,15 +1,18 @@
 //! A server of the Network Block Device protocol, over one task's regions and volumes.
 //!
 //! [`Session`] is the whole protocol for one connection, with no I/O: bytes and answers in, page requests and
-//! bytes out.
+//! bytes out. [`serve`] runs sessions on sockets, in threads that each have a port of their own.
 
 mod catalog;
 mod handshake;
 mod job;
 mod protocol;
+mod server;
 mod session;
 mod transmission;
+mod worker;
 
 pub use catalog::{Catalog, Export};
-pub use job::{PageRequest, Pages, Tag};
+pub use job::{Pages, Tag};
+pub use server::serve;
 pub use session::Session;

@@ -4,6 +4,7 @@ use crate::catalog::Catalog;
 use crate::handshake::{Handshake, OPTION_BYTES_MAX, Step};
 use crate::job::{Pages, Tag};
 use crate::transmission::{BACKLOG_BYTES_MAX, Pause, Transmission};
+use fatewire_port::Error;
 use fatewire_wire::command::Attachment;
 
 /// Holds the longest option, and a deep queue of one-page writes. A longer write streams through it.
@@ -97,7 +98,7 @@ impl Session {
     }
 
     /// Takes the body of the answer to a page request, or the reason why it failed.
-    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &str>) {
+    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>) {
         if let Phase::Transmission(transmission) = &mut self.phase {
             transmission.answer(tag, answer, &mut self.output);
         }

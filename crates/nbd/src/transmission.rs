@@ -3,6 +3,7 @@
 use crate::handshake::Terms;
 use crate::job::{Blocked, Job, Pages, Tag, Work};
 use crate::protocol::{Errno, PAYLOAD_BYTES_MAX, Reply, RequestHead, command, flag, magic};
+use fatewire_port::Error;
 use fatewire_wire::command::Attachment;
 use std::collections::VecDeque;
 use zerocopy::FromBytes;
@@ -152,7 +153,7 @@ impl Transmission {
     }
 
     /// Takes the answer to one page request.
-    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &str>, output: &mut Vec<u8>) {
+    pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>, output: &mut Vec<u8>) {
         self.jobs[usize::from(tag.job)].as_mut().expect("a job outlives its requests").answer(tag, answer);
         self.settle(tag.job, answer.unwrap_or_default(), output);
     }

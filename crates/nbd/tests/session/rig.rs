@@ -1,6 +1,7 @@
 //! A session between a scripted client and a fake rack, which answers in a seeded order.
 
-use fatewire_nbd::{Catalog, Export, PageRequest, Pages, Session, Tag};
+use fatewire_nbd::{Catalog, Export, Pages, Session, Tag};
+use fatewire_port::{Error, Op as Asked};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::page::{Op, PROBE_PAGES_MAX};
 use fatewire_wire::view::Extent;
@@ -47,19 +48,26 @@ pub struct Rack {
 }
 
 impl Pages for Rack {
-    fn submit(&mut self, tag: Tag, PageRequest { op, page, arg, body, .. }: PageRequest<'_>) -> bool {
+    fn submit(&mut self, tag: Tag, _: MapId, asked: Asked<'_>) -> Result<(), Error> {
+        let (op, page, arg, body) = match asked {
+            Asked::Read { page } => (Op::Read, page, 0, &[][..]),
+            Asked::Write { page, offset, data } => (Op::Write, page, u32::try_from(offset).unwrap(), data),
+            Asked::Discard { page, pages } => (Op::Discard, page, pages, &[][..]),
+            Asked::Flush { page } => (Op::Flush, page, 0, &[][..]),
+            Asked::Probe { page, pages } => (Op::Probe, page, pages, &[][..]),
+        };
         let extent = *Extent::find(&extents(), page).expect("the page is in the export");
         match op {
             Op::Write => assert!(!body.is_empty() && arg as usize + body.len() <= 4096),
             Op::Discard | Op::Probe => assert!(arg > 0 && page + u64::from(arg) <= extent.end()),
-            Op::Read | Op::Flush => assert!(body.is_empty()),
+            Op::Read | Op::Flush => {}
         }
         assert!(op != Op::Probe || arg <= PROBE_PAGES_MAX);
-        let room = self.pending.len() < self.slots;
-        if room {
-            self.pending.push((tag, op, page, arg, body.to_vec()));
+        if self.pending.len() == self.slots {
+            return Err(Error::Full);
         }
-        room
+        self.pending.push((tag, op, page, arg, body.to_vec()));
+        Ok(())
     }
 }
 
@@ -143,7 +151,7 @@ impl Rig {
         if waiting > 0 {
             let (tag, op, page, arg, body) = self.rack.pending.swap_remove(self.random.random_range(0..waiting));
             let answer = (self.rack.broken != Some(page)).then(|| self.rack.apply(op, page, arg, &body));
-            self.session.answer(tag, answer.as_deref().ok_or("the page is broken"));
+            self.session.answer(tag, answer.as_deref().ok_or(&Error::Corrupt("the page is broken".into())));
         }
         let output = self.session.output();
         let taken = output.len().min(self.random.random_range(1..20_000));

@@ -1,0 +1,104 @@
+//! `fatewire export`.
+
+use crate::background;
+use crate::cli::{self, Global, TaskArgs};
+use anyhow::Context;
+use fatewire_client::{Task, TaskKind};
+use fatewire_nbd::{Catalog, Export};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use tempfile::TempPath;
+
+/// What a URI must escape in a name or a path.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
+/// Serve regions and volumes over NBD, and print a URI for each
+///
+/// One task maps them all, and stays in the background until `fatewire stop`. If it fails, so do its clients'
+/// pending requests, and their connections close.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  qemu-img convert -n -O raw disk.img \"$(fatewire export disk)\"
+  fatewire export --name cache --fate process left right
+  fatewire export --listen 127.0.0.1:10809 disk")]
+pub struct Args {
+    /// The regions and volumes
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    #[command(flatten)]
+    task: TaskArgs,
+    /// The Unix socket to make, for this user alone [default: a new one in the temporary folder]
+    #[arg(long, value_name = "PATH")]
+    socket: Option<PathBuf>,
+    /// Serve over TCP, unencrypted; each URI then holds a random key, and whoever has it has the data
+    #[arg(long, value_name = "ADDRESS:PORT", conflicts_with = "socket")]
+    listen: Option<SocketAddr>,
+}
+
+/// Where clients connect.
+enum Place {
+    /// The socket's file is removed when this is dropped.
+    Unix(TempPath),
+    Tcp(SocketAddr),
+}
+
+impl Place {
+    fn open(args: &Args) -> anyhow::Result<(Self, OwnedFd)> {
+        if let Some(address) = args.listen {
+            let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+            return Ok((Self::Tcp(listener.local_addr()?), listener.into()));
+        }
+        let usual = || std::env::temp_dir().join(format!("fatewire-{:016x}.nbd", rand::random::<u64>()));
+        let path = std::path::absolute(args.socket.clone().unwrap_or_else(usual))?;
+        // A socket is born with the mode that the mask leaves, and this process makes no other file.
+        rustix::process::umask(0o177.into());
+        let listener = UnixListener::bind(&path);
+        let listener =
+            listener.with_context(|| format!("name another socket with --socket, as {path:?} cannot be made"))?;
+        Ok((Self::Unix(TempPath::try_from_path(path)?), listener.into()))
+    }
+
+    fn uri(&self, name: &str) -> String {
+        let name = percent_encode(name.as_bytes(), ESCAPED);
+        match self {
+            Self::Unix(path) => {
+                format!("nbd+unix:///{name}?socket={}", percent_encode(path.as_os_str().as_bytes(), ESCAPED))
+            }
+            Self::Tcp(address) => format!("nbd://{address}/{name}"),
+        }
+    }
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    background::detach(|caller| {
+        fatewire_net::raise_descriptor_limit();
+        let (interrupt, trigger) = UnixStream::pair()?;
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::low_level::pipe::register(signal, trigger.try_clone()?)?;
+        }
+        let (place, listener) = Place::open(&args)?;
+        let task = Task::open(&global.dir, &args.task.options(global, TaskKind::Export, args.names.clone()))?;
+
+        let secret = args.listen.is_some();
+        let exports = args.names.iter().zip(task.maps()).map(|(name, attachment)| Export {
+            name: if secret { format!("{name}-{:032x}", rand::random::<u128>()) } else { name.clone() },
+            attachment: attachment.clone(),
+        });
+        let catalog = Catalog { exports: exports.collect(), secret };
+        let uris: Vec<_> = catalog.exports.iter().map(|export| place.uri(&export.name)).collect();
+        let result = serde_json::json!({ "task": task.name(), "processor": task.processor(), "uris": uris });
+        if args.task.name.is_none() && !global.json {
+            cli::complain(&format!("serving until `fatewire stop {}`", task.name()));
+        }
+        // With nobody to hear of the URIs, the task ends cleanly, since a crash would take its group along.
+        let announced = global.print(&result, || uris.join("\n")).and_then(|()| caller.release());
+        announced.inspect_err(|_| drop(task.close(1)))?;
+        Ok(fatewire_nbd::serve(&task, &catalog, listener, interrupt)?)
+    })
+}
