@@ -6,6 +6,7 @@ use crate::handshake::{self, Challenged, Host};
 use crate::link::{Deadlines, Table};
 use crate::mail::Mailbox;
 use crate::queue::next_frame;
+use crate::seats::Seats;
 use crate::stream::Stream;
 use crate::{now, tls};
 use fatewire_sys::priority::{self, Priority};
@@ -88,6 +89,7 @@ impl Door {
             tls: tls::server(authority),
             visitors: Table::new(),
             deadlines: Deadlines::default(),
+            seats: Seats::default(),
             next_warning: Time::default(),
         };
         let thread = thread::Builder::new().name("door".into()).spawn(move || keeper.run(admit))?;
@@ -121,6 +123,7 @@ struct Keeper {
     tls: Arc<rustls::ServerConfig>,
     visitors: Table<Visitor>,
     deadlines: Deadlines,
+    seats: Seats,
     next_warning: Time,
 }
 
@@ -193,7 +196,11 @@ impl Keeper {
         let mut outcome = Ok(None);
         if let Some(frame) = next_frame(&mut bytes, handshake::FRAME_BYTES_MAX)? {
             outcome = match std::mem::replace(step, Step::Hello) {
-                Step::Proof(challenged) => challenged.finish(frame).map(Some),
+                Step::Proof(challenged) => {
+                    let (peer, lane) = challenged.finish(frame)?;
+                    stream.seat = Some(self.seats.take(&peer).ok_or(LinkError::TooManyLinks)?);
+                    Ok(Some((peer, lane)))
+                }
                 Step::FirstByte | Step::Hello => {
                     let (answer, verdict) = self.host.answer(frame, &stream.binding(stream.socket().local_addr()?)?);
                     stream.output.push(&answer, &[]);

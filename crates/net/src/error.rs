@@ -27,6 +27,9 @@ pub enum LinkError {
     /// The part has no such lane, or none for this kind of caller.
     #[error("these credentials may not use that lane")]
     NoSuchLane,
+    /// This tenant or task holds all the links that it may.
+    #[error("too many links are open with these credentials; close some")]
+    TooManyLinks,
     /// TLS failed.
     #[error("TLS failed ({0}); check that both ends have this cluster's credentials")]
     Tls(#[from] rustls::Error),

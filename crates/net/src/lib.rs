@@ -15,6 +15,7 @@ mod idle;
 mod link;
 mod mail;
 mod queue;
+mod seats;
 mod serve;
 mod stream;
 mod tls;

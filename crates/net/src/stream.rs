@@ -2,6 +2,7 @@
 
 use crate::error::LinkError;
 use crate::queue::Queue;
+use crate::seats::Seat;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use std::io::{self, BufRead, ErrorKind, Read, Write};
@@ -20,6 +21,8 @@ pub struct Stream {
     held: Vec<u8>,
     pub output: Queue,
     awaits_room: bool,
+    /// Counts the link against its peer's share for as long as it lives.
+    pub seat: Option<Seat>,
 }
 
 /// What one read gave, after whatever was held from the last.
@@ -47,7 +50,7 @@ fn progress(result: io::Result<usize>) -> io::Result<Option<usize>> {
 
 impl Stream {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, tls: None, held: Vec::new(), output: Queue::default(), awaits_room: false }
+        Self { socket, tls: None, held: Vec::new(), output: Queue::default(), awaits_room: false, seat: None }
     }
 
     /// Starts to connect. A failure may also come from a later read or write.
