@@ -1,14 +1,16 @@
 //! Regions and volumes as files, and file systems on volumes.
 //!
 //! [`show`] serves a [`Device`] (a [`Remote`], on a cluster) through FUSE as one file that nothing caches.
-//! [`Mounted`] puts ext4 on such a file.
+//! [`Maps`] gives such files to a task's programs, and [`Mounted`] puts ext4 on one.
 
 mod ext4;
 mod fuse;
+mod maps;
 mod remote;
 
 pub use ext4::{Mounted, VOLUME_BYTES_MIN};
 pub use fuse::show;
+pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;
 
 use std::io;
@@ -47,6 +49,10 @@ pub enum Error {
     Occupied(PathBuf),
     #[error("cannot mount through /dev/fuse: {0}; load the fuse module and let this user open that device")]
     Fuse(io::Error),
+    #[error("a task can map at most {MAPS_MAX} files; use fewer, larger ones")]
+    TooMany,
+    #[error("--map needs a mount namespace ({0}); run as root, or allow unprivileged user namespaces")]
+    Namespace(io::Error),
     #[error("mounting a file system needs root; run this with sudo, or use `fatewire run --map`")]
     NotRoot,
     #[error("it is too small for a file system; make one of at least {} MiB", VOLUME_BYTES_MIN >> 20)]

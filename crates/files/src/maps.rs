@@ -1,0 +1,57 @@
+//! `run --map`: files that only one task's programs see.
+
+use crate::{Error, Remote, show};
+use fatewire_client::Task;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+/// Mapped files of one task. With a port for each of their threads, they take at most half of its ports.
+pub const MAPS_MAX: usize = 8;
+
+/// A region or volume, and where to show it. It is written `NAME:PATH`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Map {
+    /// The region or volume.
+    pub name: String,
+    /// The file.
+    pub path: PathBuf,
+}
+
+impl FromStr for Map {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let halves = text.split_once(':').filter(|(name, path)| !name.is_empty() && !path.is_empty());
+        halves.map(|(name, path)| Self { name: name.into(), path: path.into() }).ok_or("write it as NAME:PATH")
+    }
+}
+
+/// Maps that this process is ready to show, to itself and to the programs that it starts.
+#[derive(Debug)]
+pub struct Maps(Vec<Map>);
+
+impl Maps {
+    /// Moves the process to a mount namespace of its own, if there are any maps. It must have only one thread.
+    pub fn prepare(maps: &[Map]) -> Result<Self, Error> {
+        if maps.len() > MAPS_MAX {
+            return Err(Error::TooMany);
+        }
+        if !maps.is_empty() {
+            fatewire_sys::mount::isolate().map_err(Error::Namespace)?;
+        }
+        Ok(Self(maps.to_vec()))
+    }
+
+    /// What the task must map, in order.
+    pub fn names(&self) -> Vec<String> {
+        self.0.iter().map(|map| map.name.clone()).collect()
+    }
+
+    /// Shows the files, and serves them on threads of their own until the process ends.
+    pub fn show(self, task: &Task) -> Result<(), Error> {
+        self.0
+            .iter()
+            .zip(task.maps())
+            .try_for_each(|(map, mapping)| show(Remote::new(task, mapping), &map.path).map(drop))
+    }
+}
