@@ -190,6 +190,18 @@ pub enum FromBlade<'a> {
     Done { call: Call },
 }
 
+impl FromBlade<'_> {
+    /// The call that this answers, if any.
+    pub fn call(&self) -> Option<Call> {
+        match self {
+            Self::Opened { call, .. } | Self::Patch { call, .. } | Self::Digests { call, .. } | Self::Done { call } => {
+                Some(*call)
+            }
+            Self::Pong | Self::Groups(_) | Self::Failed(_) => None,
+        }
+    }
+}
+
 /// A frame to a blade.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "see the types")]

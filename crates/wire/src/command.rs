@@ -113,6 +113,8 @@ pub struct Proposal {
     pub held: Domain,
     /// Every edge that the computation consulted and found touched.
     pub touches: Vec<Touch>,
+    /// The longest time for which a dead part had not been heard. Zero if only tasks died.
+    pub silent_for: std::time::Duration,
 }
 
 /// The tenant of whoever names none.
@@ -189,14 +191,14 @@ pub enum Command {
     /// in place of an earlier life of itself, and of absent or draining members that are no longer needed.
     Whole { switch: SwitchEpoch, group: GroupId, epoch: Epoch, floor: Position },
     /// The members of a volume's group at `epoch` become exactly `members`, all durable up to `floor`; the rest become
-    /// former. With `lost_writes`, every task that maps the volume is condemned.
+    /// former. The tasks in `lost_writes` are condemned.
     Settle {
         switch: SwitchEpoch,
         group: GroupId,
         epoch: Epoch,
         members: Vec<Incarnation>,
         floor: Position,
-        lost_writes: bool,
+        lost_writes: Vec<TaskId>,
     },
     /// Answers [`Reply::Admitted`].
     AddTask { processor: Incarnation, task: NewTask },

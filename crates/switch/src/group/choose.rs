@@ -1,0 +1,84 @@
+//! Which copy of a volume to trust when every one of them has restarted.
+//!
+//! Each member's disk held every acknowledged flush when its blade stopped, but a disk may since have been wiped or
+//! swapped for an earlier copy, and cannot tell. So the furthest copy wins, provided that:
+//!
+//! 1. it is whole, and has reached the floor in the group's row;
+//! 2. it has every flush that this switch remembers acknowledging;
+//! 3. if the switch remembers nothing, every member has answered, since any of them may be the only honest one.
+
+use fatewire_wire::Position;
+
+/// What a switch remembers of a volume that it has served.
+#[derive(Clone, Copy, Debug)]
+pub struct Remembered {
+    pub confirmed: u64,
+    pub flushed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    /// Copies at this position win.
+    Trust { winner: Position, lost_writes: bool },
+    /// They could win, at the price of unflushed writes that an absent member may still have.
+    Hesitate(Position),
+    /// Nothing that has answered is known to be current, for this reason.
+    Wait(&'static str),
+}
+
+const ABSENT: &str =
+    "the volume waits for a storage blade that holds it to be started, since no other copy is known to be current";
+const OUTDATED: &str =
+    "every copy of the volume is older than its last acknowledged flush: its blades' folders were wiped or replaced";
+
+/// Chooses among the `answers` of a group that has `members` and `floor`.
+pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Remembered>) -> Choice {
+    let everyone = answers.len() == members;
+    let never_served = floor == Position::default();
+    let current = |best: &Position| *best >= floor && remembered.is_none_or(|past| best.seq >= past.flushed);
+    let Some(winner) = answers.iter().copied().max().filter(current) else {
+        return Choice::Wait(if everyone { OUTDATED } else { ABSENT });
+    };
+    let lost_writes = !never_served && remembered.is_none_or(|past| winner.seq < past.confirmed);
+    match remembered {
+        _ if everyone || !lost_writes => Choice::Trust { winner, lost_writes },
+        Some(_) => Choice::Hesitate(winner),
+        None => Choice::Wait(ABSENT),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOOR: Position = at(3, 10);
+    const WIPED: Position = at(0, 0);
+    const PAST: Option<Remembered> = Some(Remembered { confirmed: 30, flushed: 20 });
+
+    const fn at(term: u64, seq: u64) -> Position {
+        Position { term, seq }
+    }
+
+    #[test]
+    fn with_no_memory_every_member_must_answer_and_the_furthest_wins() {
+        assert_eq!(choose(&[at(3, 25)], 2, FLOOR, None), Choice::Wait(ABSENT));
+        assert_eq!(choose(&[WIPED, at(3, 25)], 2, FLOOR, None), Choice::Trust { winner: at(3, 25), lost_writes: true });
+    }
+
+    #[test]
+    fn an_abandoned_fork_or_a_half_built_copy_never_wins() {
+        assert_eq!(choose(&[at(2, 99), at(0, 99)], 2, FLOOR, None), Choice::Wait(OUTDATED));
+    }
+
+    #[test]
+    fn one_copy_is_enough_once_it_has_what_the_switch_remembers() {
+        assert_eq!(choose(&[at(3, 19)], 2, FLOOR, PAST), Choice::Wait(ABSENT));
+        assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 20)));
+        assert_eq!(choose(&[at(3, 30)], 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
+    }
+
+    #[test]
+    fn a_new_volume_starts_empty() {
+        assert_eq!(choose(&[WIPED], 2, WIPED, None), Choice::Trust { winner: WIPED, lost_writes: false });
+    }
+}

@@ -1,0 +1,295 @@
+//! A mirror group, as the pipeline that owns it sees it.
+//!
+//! A group has one way to recover. Whenever it may have lost step with a replica (a takeover, a broken link, a member
+//! gone) it *stops*, sends every request in flight back to its port, and *opens* again: it asks each replica where it
+//! stands, brings them level, and takes the ledger from the one furthest ahead. So the switch keeps no page data.
+//!
+//! - [`sequence`] is the page path of a group that serves.
+//! - [`open`] gets it there, and [`choose`] picks the copy to trust.
+//! - [`transfer`] copies pages between replicas, to [`rebuild`] one or to repair a page; [`scrub`] compares them.
+
+mod choose;
+mod open;
+mod rebuild;
+mod scrub;
+mod sequence;
+mod transfer;
+
+use crate::mail::{Assignment, Commit, Holder, Letter, Mail, Report};
+use crate::pipeline::{Parked, ROUNDS_PER_EXCUSE, Turn};
+use fatewire_wire::blade::{Call, FromBlade, ToBlade};
+use fatewire_wire::ledger::Ledger;
+use fatewire_wire::page::Status;
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const REOPEN_DELAY_MIN: Duration = Duration::from_millis(1);
+const REOPEN_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// A ledger is swept for ended tasks once it has this many entries, and again whenever it has doubled.
+const LEDGER_SWEEP_MIN: usize = 64;
+
+enum Phase {
+    /// It opens at this time, or when its row changes.
+    Stopped(Time),
+    Opening(Box<open::Opening>),
+    /// It waits for the controller to commit what it asked for.
+    Committing,
+    Serving,
+}
+
+/// A copy that gets every write.
+struct Replica {
+    life: Incarnation,
+    link: LinkId,
+    /// It is a member, so it may answer reads.
+    whole: bool,
+    applied: u64,
+    synced: u64,
+    /// Operations sent since the last round.
+    operations: u64,
+}
+
+/// What this pipeline knows from having served the group, which a volume needs once every copy has restarted.
+struct Past {
+    /// Every replica had applied this much, so it may have been acknowledged.
+    confirmed: u64,
+    /// No flush beyond this was acknowledged.
+    flushed: u64,
+    /// Writes that were sequenced but not confirmed: sequence number, port, slot and serial.
+    unconfirmed: Vec<(u64, PortId, u16, u64)>,
+    /// The last mapping that can have used the group.
+    last_mapping: MapId,
+}
+
+pub struct Group {
+    id: GroupId,
+    assignment: Assignment,
+    phase: Phase,
+    /// Empty unless the group serves.
+    replicas: Vec<Replica>,
+    term: u64,
+    stream: sequence::Stream,
+    ledger: Ledger,
+    sweep_at: usize,
+    past: Option<Past>,
+    /// The row's epoch from which a commit has been asked for. Any change to the row settles it.
+    committing: Option<Epoch>,
+    reopen_delay: Duration,
+    transfers: transfer::Transfers,
+    rebuild: Option<rebuild::Rebuild>,
+    scrub: Option<scrub::Scrub>,
+    /// Requests that wait for the group to serve, or for room in it.
+    pub backlog: VecDeque<Parked>,
+    /// Rounds for which the group has had work and not got anywhere.
+    stalled_rounds: u32,
+}
+
+impl Group {
+    pub fn new(id: GroupId, assignment: Assignment) -> Self {
+        Self {
+            id,
+            assignment,
+            phase: Phase::Stopped(Time::NEVER),
+            replicas: Vec::new(),
+            term: 0,
+            stream: sequence::Stream::default(),
+            ledger: Ledger::default(),
+            sweep_at: LEDGER_SWEEP_MIN,
+            past: None,
+            committing: None,
+            reopen_delay: REOPEN_DELAY_MIN,
+            transfers: transfer::Transfers::default(),
+            rebuild: None,
+            scrub: None,
+            backlog: VecDeque::new(),
+            stalled_rounds: 0,
+        }
+    }
+
+    fn serving(&self) -> bool {
+        matches!(self.phase, Phase::Serving)
+    }
+
+    fn durable(&self) -> bool {
+        self.assignment.row.floor.is_some()
+    }
+
+    /// The blades that the group may need a link to.
+    pub fn holders(&self) -> impl Iterator<Item = &Holder> {
+        self.assignment.members.iter().chain(&self.assignment.newcomer)
+    }
+
+    /// The members that have not restarted since they were last current.
+    fn intact(&self) -> impl Iterator<Item = &Holder> {
+        self.assignment.members.iter().filter(|holder| self.assignment.row.members.contains(&holder.life))
+    }
+
+    fn name_of(&self, life: Incarnation) -> &str {
+        self.holders().find(|holder| holder.life == life).map_or("a blade", |holder| &holder.endpoint.name)
+    }
+
+    fn replica(&self, life: Incarnation) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.life == life)
+    }
+
+    /// Takes a new row, or news of a member's death or return.
+    pub fn assign(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, assignment: Assignment) {
+        let (wants_writers, inherited) = (self.assignment.wants_writers, self.assignment.inherited);
+        self.assignment = Assignment { wants_writers, inherited, ..assignment };
+        self.committing = self.committing.filter(|epoch| *epoch == self.assignment.row.epoch);
+        if self.serving() {
+            self.follow_newcomer(turn);
+            let mut whole = self.replicas.iter().filter(|replica| replica.whole);
+            let unchanged = whole.clone().count() == self.intact().count()
+                && whole.all(|replica| self.intact().any(|holder| holder.life == replica.life));
+            if unchanged {
+                self.advance(turn);
+                return self.drive_rebuild(turn);
+            }
+        }
+        self.reopen_delay = REOPEN_DELAY_MIN;
+        self.stop(turn, turn.now);
+        self.open(turn);
+    }
+
+    pub fn lost_link(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, life: Incarnation) {
+        let needed = match &self.phase {
+            Phase::Serving => !self.lost_newcomer(turn, life) && self.replica(life).is_some(),
+            Phase::Opening(opening) => opening.involves(life),
+            Phase::Stopped(_) | Phase::Committing => false,
+        };
+        if needed {
+            let at = turn.now + self.reopen_delay;
+            self.reopen_delay = REOPEN_DELAY_MAX.min(self.reopen_delay * 2);
+            self.stop(turn, at);
+            turn.wake_at(at, self.id);
+        }
+    }
+
+    /// Sends back whatever is in flight. A port's next sending of a write finds out from the ledger whether it took.
+    fn stop(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, until: Time) {
+        if self.serving() {
+            self.past = Some(self.stream.past(MapId(turn.shared.tables.index().complete_through)));
+        }
+        self.phase = Phase::Stopped(until);
+        std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
+        self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.life, replica.operations));
+        (self.transfers, self.rebuild) = Default::default();
+        self.restart_scrub();
+    }
+
+    /// Gives the group up, and returns the requests that were waiting for it.
+    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> VecDeque<Parked> {
+        self.stop(turn, Time::NEVER);
+        self.abandon_scrub(turn);
+        self.backlog
+    }
+
+    pub fn wake(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        match self.phase {
+            Phase::Stopped(until) if until <= turn.now => self.open(turn),
+            Phase::Opening(_) => self.decide(turn),
+            Phase::Serving => self.drive_rebuild(turn),
+            Phase::Stopped(_) | Phase::Committing => {}
+        }
+    }
+
+    /// Takes a blade's answer to a call. One to a call that has been abandoned matches nothing.
+    pub fn answered(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        from: Incarnation,
+        call: Call,
+        answer: FromBlade<'_>,
+    ) {
+        if matches!(&self.phase, Phase::Opening(opening) if opening.call == call) {
+            self.opening_answered(turn, from, answer);
+        } else if self.transfers.call() == Some(call) {
+            self.transfer_answered(turn, answer);
+        } else if self.rebuild.as_ref().is_some_and(|rebuild| rebuild.call == call) {
+            self.rebuild_answered(turn, &answer);
+        } else if self.scrub.as_ref().is_some_and(|scrub| scrub.call == Some(call)) {
+            self.scrub_answered(turn, from, answer);
+        }
+    }
+
+    /// Asks the supervisor to have a change committed. It keeps asking until the row changes.
+    fn commit(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, commit: Commit) {
+        let epoch = self.assignment.row.epoch;
+        if self.committing.replace(epoch).is_none() {
+            turn.tell(Letter::Commit(self.id, epoch, commit));
+        }
+    }
+
+    /// What the group asked for has been overtaken, so it starts again from what the blades say.
+    pub fn refused(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, epoch: Epoch) {
+        if self.committing.take_if(|committing| *committing == epoch).is_some() {
+            self.stop(turn, turn.now + REOPEN_DELAY_MAX);
+            turn.wake_at(turn.now + REOPEN_DELAY_MAX, self.id);
+        }
+    }
+
+    /// Why requests wait.
+    pub fn excuse(&self) -> String {
+        let names = |lives: &mut dyn Iterator<Item = Incarnation>| {
+            lives.map(|life| self.name_of(life)).collect::<Vec<_>>().join(" and ")
+        };
+        let awaited = match &self.phase {
+            _ if self.committing.is_some() => return "waiting for the controller to commit a change of copies".into(),
+            Phase::Opening(opening) => match opening.obstacle {
+                Some(obstacle) => return obstacle.into(),
+                None => names(&mut opening.awaited()),
+            },
+            Phase::Serving => names(&mut self.awaited()),
+            Phase::Stopped(_) | Phase::Committing => {
+                names(&mut self.assignment.members.iter().map(|holder| holder.life))
+            }
+        };
+        format!("waiting for {awaited} to answer, or to be declared dead by the controller")
+    }
+
+    /// Reports, explains a stall to those who wait, and trims the ledger. Returns whether the group has work.
+    pub fn round(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: &mut Report) -> bool {
+        let busy = !self.serving() || self.stream.callers().next().is_some() || self.transfers.call().is_some();
+        self.stalled_rounds = if busy { self.stalled_rounds + 1 } else { 0 };
+        let waiting = busy || self.rebuild.is_some() || self.scrub.is_some();
+        for replica in self.replicas.iter_mut().filter(|replica| waiting || replica.operations > 0) {
+            turn.shared.blades.used(replica.life, std::mem::take(&mut replica.operations));
+        }
+        if let Phase::Opening(opening) = &self.phase {
+            opening.awaited().for_each(|life| turn.shared.blades.used(life, 0));
+        }
+        if let Some(rebuild) = &self.rebuild {
+            turn.shared.blades.used(rebuild.newcomer, 0);
+            report.rebuilding.push((self.id, rebuild.next.start));
+        }
+        if self.stalled_rounds > 1 {
+            let excuse = self.excuse();
+            if self.stalled_rounds.is_multiple_of(ROUNDS_PER_EXCUSE) {
+                self.stream.callers().for_each(|caller| turn.answer(caller, Status::Waiting, excuse.as_bytes()));
+            }
+            report.stalled.push((self.id, excuse));
+        }
+        self.watch_scrub(turn);
+        if self.serving() && self.ledger.entries() >= self.sweep_at {
+            self.sweep_ledger(turn);
+        }
+        waiting
+    }
+
+    /// A fenced task can send nothing again, and an ended mapping has no edge, so their entries can go.
+    fn sweep_ledger(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        let index = turn.shared.tables.index();
+        let ended = |id: u64, present: bool| !present && id <= index.complete_through;
+        let tasks: Vec<_> = self.ledger.tasks().filter(|id| ended(id.0, index.tasks.contains_key(id))).collect();
+        let writers = self.ledger.writers().map(|touch| touch.mapping);
+        let mappings: Vec<_> = writers.filter(|id| ended(id.0, index.mappings.contains_key(id))).collect();
+        drop(index);
+        self.ledger.forget(&tasks, &mappings);
+        self.sweep_at = LEDGER_SWEEP_MIN.max(2 * self.ledger.entries());
+        let forget = ToBlade::Forget { group: self.id, tasks, mappings };
+        self.replicas.iter().for_each(|replica| turn.io.say(replica.link, &forget));
+    }
+}

@@ -1,0 +1,212 @@
+//! Opening a group: ask where each replica stands, bring them level, and take the ledger.
+//!
+//! Members that have not restarted hold prefixes of one sequence, so the longest has every acknowledged write and the
+//! others need only its tail. If a volume has no such member, [`choose`] picks among the disks; the winners begin a
+//! new term, the controller makes them the members, and the group opens again in the ordinary way.
+
+use super::choose::{Choice, Remembered, choose};
+use super::sequence::Stream;
+use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
+use crate::mail::{Commit, Holder, Letter, Mail};
+use crate::pipeline::Turn;
+use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
+use fatewire_wire::ledger::Ledger;
+use fatewire_wire::{Incarnation, Io, LinkId, Position, Time};
+use std::time::Duration;
+
+/// How long a volume waits for an absent copy that might spare its tasks the loss of unflushed writes.
+const HESITATION: Duration = Duration::from_secs(5);
+
+struct Candidate {
+    life: Incarnation,
+    link: LinkId,
+    answer: Option<(Position, Ledger)>,
+    /// It has been sent something, or is about to be, that it has not yet confirmed.
+    owes: bool,
+}
+
+/// Where the candidates are being brought.
+struct Goal {
+    position: Position,
+    /// What to commit once they are there. Without it, the group serves.
+    then: Option<Commit>,
+}
+
+pub struct Opening {
+    pub call: Call,
+    began: Time,
+    /// The candidates have all restarted, or have never held the volume.
+    from_disks: bool,
+    candidates: Vec<Candidate>,
+    goal: Option<Goal>,
+    /// Why the answers are not enough.
+    pub obstacle: Option<&'static str>,
+}
+
+impl Opening {
+    pub fn involves(&self, life: Incarnation) -> bool {
+        self.candidates.iter().any(|candidate| candidate.life == life)
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = Incarnation> {
+        self.candidates.iter().filter(|candidate| candidate.owes).map(|candidate| candidate.life)
+    }
+}
+
+impl Candidate {
+    fn position(&self) -> Position {
+        self.answer.as_ref().expect("every candidate has answered").0
+    }
+}
+
+impl Group {
+    /// Claims a blade's copy for this pipeline's link.
+    pub(super) fn ask_to_open(&self, turn: &mut Turn<'_, impl Io<Mail>>, holder: &Holder, call: Call) -> LinkId {
+        let reign = turn.shared.tables.reign().expect("only an active switch assigns groups");
+        let link = turn.shared.blades.link(holder, reign, turn.io);
+        turn.io.say(link, &ToBlade::Open { call, pages: self.assignment.row.pages, version: self.assignment.version });
+        link
+    }
+
+    pub(super) fn open(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        // A commit under way may yet make a newcomer a member, or drop a member, as they are now.
+        if self.committing.is_some() {
+            self.phase = Phase::Committing;
+            return;
+        }
+        let from_disks = self.intact().next().is_none() || self.assignment.row.floor == Some(Position::default());
+        let holders: Vec<_> =
+            if from_disks { self.assignment.members.iter().collect() } else { self.intact().collect() };
+        let call = turn.call(self.id);
+        let candidate = |holder: &Holder| Candidate {
+            life: holder.life,
+            link: self.ask_to_open(turn, holder, call),
+            answer: None,
+            owes: true,
+        };
+        let candidates = holders.into_iter().map(candidate).collect();
+        let opening = Opening { call, began: turn.now, from_disks, candidates, goal: None, obstacle: None };
+        self.phase = Phase::Opening(Box::new(opening));
+        self.decide(turn);
+    }
+
+    pub(super) fn opening_answered(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        from: Incarnation,
+        answer: FromBlade<'_>,
+    ) {
+        let Phase::Opening(opening) = &mut self.phase else { return };
+        let Some(sender) = opening.candidates.iter_mut().find(|candidate| candidate.life == from) else { return };
+        match (answer, &opening.goal) {
+            (FromBlade::Opened { position, ledger, .. }, None) => {
+                if self.assignment.wants_writers {
+                    turn.tell(Letter::Writers(self.id, ledger.writers().collect()));
+                }
+                (sender.answer, sender.owes) = (Some((position, ledger)), false);
+            }
+            (FromBlade::Patch { patch, .. }, Some(goal)) => {
+                sender.owes = false;
+                let adopt =
+                    ToBlade::Adopt { call: opening.call, position: goal.position, ledger: self.ledger.clone(), patch };
+                opening.candidates.iter().filter(|it| it.owes).for_each(|laggard| turn.io.say(laggard.link, &adopt));
+            }
+            (FromBlade::Done { .. }, Some(_)) => sender.owes = false,
+            _ => {}
+        }
+        self.decide(turn);
+    }
+
+    /// Takes the next step, once no candidate owes an answer.
+    pub(super) fn decide(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        let mut opening = match std::mem::replace(&mut self.phase, Phase::Committing) {
+            Phase::Opening(opening) if opening.awaited().next().is_none() => opening,
+            other => return self.phase = other,
+        };
+        if opening.goal.is_none() {
+            opening.goal = if opening.from_disks {
+                self.recover(turn, &mut opening)
+            } else {
+                Some(self.level(turn, &mut opening))
+            };
+        }
+        let level = opening.awaited().next().is_none();
+        match opening.goal.take_if(|_| level) {
+            Some(Goal { then: Some(commit), .. }) => self.commit(turn, commit),
+            Some(Goal { position, then: None }) => self.serve(turn, &opening.candidates, position),
+            None => self.phase = Phase::Opening(opening),
+        }
+    }
+
+    /// Asks the longest replica for all that the shortest lacks. Each laggard then takes it, and the ledger, in one step.
+    fn level(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Goal {
+        let candidates = &mut opening.candidates;
+        candidates.sort_by_key(Candidate::position);
+        let (shortest, longest) = (&candidates[0], &candidates[candidates.len() - 1]);
+        let (position, ledger) = longest.answer.clone().expect("every candidate has answered");
+        let kept = self.durable() || self.past.as_ref().is_none_or(|past| past.confirmed <= position.seq);
+        assert!(kept, "a memory blade lost a confirmed write");
+        self.ledger = ledger;
+        if shortest.position() < position {
+            turn.io.say(longest.link, &ToBlade::Tail { call: opening.call, seq: shortest.position().seq });
+            let source = longest.life;
+            candidates.iter_mut().for_each(|it| it.owes = it.life == source || it.position() < position);
+        }
+        Goal { position, then: None }
+    }
+
+    fn recover(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
+        let row = &self.assignment.row;
+        let answers: Vec<_> = opening.candidates.iter().map(Candidate::position).collect();
+        let remembered = self.past.as_ref().map(|past| Remembered { confirmed: past.confirmed, flushed: past.flushed });
+        let (winner, lost_writes) = match choose(&answers, row.members.len(), row.floor.unwrap_or_default(), remembered)
+        {
+            Choice::Trust { winner, lost_writes } => (winner, lost_writes),
+            Choice::Hesitate(winner) if turn.now >= opening.began + HESITATION => (winner, true),
+            Choice::Hesitate(_) => {
+                turn.wake_at(opening.began + HESITATION, self.id);
+                opening.obstacle =
+                    Some("the volume waits briefly for a storage blade that may still have its unflushed writes");
+                return None;
+            }
+            Choice::Wait(reason) => {
+                opening.obstacle = Some(reason);
+                return None;
+            }
+        };
+        // Ledgers do not outlive a blade, so the winners get this pipeline's, less what they never applied.
+        let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
+        for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > winner.seq) {
+            self.ledger.revoke(*port, *slot, *serial);
+        }
+        let position = Position { term: self.assignment.version.0.max(winner.term + 1), seq: winner.seq };
+        let adopt =
+            ToBlade::Adopt { call: opening.call, position, ledger: self.ledger.clone(), patch: Patch::default() };
+        opening.obstacle = None;
+        opening.candidates.retain(|candidate| candidate.position() == winner);
+        for candidate in &mut opening.candidates {
+            candidate.owes = true;
+            turn.io.say(candidate.link, &adopt);
+        }
+        let last_mapping = self.past.as_ref().map_or(self.assignment.inherited, |past| past.last_mapping);
+        let members = opening.candidates.iter().map(|candidate| candidate.life).collect();
+        let settle = Commit::Settle { members, floor: position, lost_writes: lost_writes.then_some(last_mapping) };
+        Some(Goal { position, then: Some(settle) })
+    }
+
+    fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
+        let replica = |it: &Candidate| Replica {
+            life: it.life,
+            link: it.link,
+            whole: true,
+            applied: seq,
+            synced: seq,
+            operations: 0,
+        };
+        self.replicas = members.iter().map(replica).collect();
+        (self.phase, self.term, self.stream, self.past) = (Phase::Serving, term, Stream::at(seq), None);
+        (self.reopen_delay, self.stalled_rounds, self.assignment.wants_writers) = (REOPEN_DELAY_MIN, 0, false);
+        self.drive_rebuild(turn);
+        self.drive_scrub(turn);
+    }
+}

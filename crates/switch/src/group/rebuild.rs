@@ -1,0 +1,146 @@
+//! Building a new copy while the group serves.
+//!
+//! The newcomer joins at a mark in the sequence, with the ledger as of that mark, and from there every write waits
+//! for it too. The older pages follow in paced chunks. It answers no read until the controller has committed it as
+//! whole, and until then it keeps term zero, so that its disk can never pass for a copy. Any stop starts it again.
+
+use super::transfer::{Job, Moved};
+use super::{Group, Replica};
+use crate::mail::{Commit, Mail};
+use crate::pipeline::Turn;
+use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
+use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Position, Time};
+use std::ops::Range;
+use std::time::Duration;
+
+/// How long to leave a newcomer alone after its link has failed.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// How soon to look again while the last step waits for a lagging member.
+const LAG_POLL: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// Not a replica yet. It is asked to open at this time.
+    Idle(Time),
+    Opening(LinkId),
+    /// A replica. Its next chunk starts at this time.
+    Resting(Time),
+    /// A chunk has been under way since this time.
+    Copying(Time),
+    /// It has every page, and is taking the group's term.
+    Sealing,
+    Whole,
+}
+
+pub struct Rebuild {
+    pub newcomer: Incarnation,
+    pub call: Call,
+    /// The next chunk. All before it has been copied.
+    pub next: Range<u32>,
+    mark: u64,
+    step: Step,
+}
+
+impl Group {
+    fn adopt(&self, call: Call, term: u64) -> ToBlade<'static> {
+        let position = Position { term, seq: self.stream.sequenced };
+        ToBlade::Adopt { call, position, ledger: self.ledger.clone(), patch: Patch::default() }
+    }
+
+    /// After a change to the row: the newcomer may have become a member, or have been given up.
+    pub(super) fn follow_newcomer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        let row = &self.assignment.row;
+        let Some(rebuild) = self.rebuild.take_if(|rebuild| row.newcomer != Some(rebuild.newcomer)) else { return };
+        if rebuild.step == Step::Whole && row.members.contains(&rebuild.newcomer) {
+            self.replicas.iter_mut().for_each(|replica| replica.whole = true);
+        } else {
+            self.drop_newcomer(turn);
+        }
+    }
+
+    fn drop_newcomer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        self.replicas.retain(|replica| replica.whole);
+        self.transfers.cancel_rebuild();
+        self.next_transfer(turn);
+    }
+
+    /// Carries on without a newcomer whose link has failed, unless it may already be a member. Says whether it did.
+    pub(super) fn lost_newcomer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, life: Incarnation) -> bool {
+        let rebuild = self.rebuild.as_mut().filter(|rebuild| rebuild.newcomer == life && rebuild.step != Step::Whole);
+        let Some(rebuild) = rebuild else { return false };
+        rebuild.step = Step::Idle(turn.now + RETRY_DELAY);
+        turn.wake_at(turn.now + RETRY_DELAY, self.id);
+        // A visit at once restarts whatever waited in the backlog for the newcomer's range lock.
+        turn.wake_at(turn.now, self.id);
+        self.drop_newcomer(turn);
+        self.advance(turn);
+        true
+    }
+
+    /// Takes the next step that is due, if the row names a newcomer.
+    pub(super) fn drive_rebuild(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        let Some(holder) = self.assignment.newcomer.clone() else { return };
+        // A returning disk is overwritten, so first the controller must have stopped counting on it.
+        if !self.settled(turn) {
+            return;
+        }
+        let mut rebuild = self.rebuild.take().unwrap_or_else(|| Rebuild {
+            newcomer: holder.life,
+            call: turn.call(self.id),
+            next: 0..0,
+            mark: 0,
+            step: Step::Idle(turn.now),
+        });
+        match rebuild.step {
+            Step::Idle(at) if at <= turn.now => {
+                rebuild.call = turn.call(self.id);
+                rebuild.step = Step::Opening(self.ask_to_open(turn, &holder, rebuild.call));
+            }
+            Step::Resting(at) if at > turn.now => turn.wake_at(at, self.id),
+            Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
+                let source = self.replicas.iter().rfind(|replica| replica.whole).expect("a group serves from a member");
+                rebuild.step = Step::Copying(turn.now);
+                self.transfer(
+                    turn,
+                    Job { from: source.life, to: holder.life, range: rebuild.next.clone(), rebuilds: true },
+                );
+            }
+            // The newcomer's tail starts at the mark, so it could not level a member that is still short of that.
+            Step::Resting(_) if self.stream.confirmed < rebuild.mark => turn.wake_at(turn.now + LAG_POLL, self.id),
+            Step::Resting(_) => {
+                rebuild.call = turn.call(self.id);
+                rebuild.step = Step::Sealing;
+                self.say(turn, holder.life, &self.adopt(rebuild.call, self.term));
+            }
+            Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor() }),
+            Step::Idle(_) | Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
+        }
+        self.rebuild = Some(rebuild);
+    }
+
+    pub(super) fn rebuild_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: &FromBlade<'_>) {
+        let Some(mut rebuild) = self.rebuild.take() else { return };
+        match (rebuild.step, answer) {
+            (Step::Opening(link), FromBlade::Opened { .. }) => {
+                turn.io.say(link, &self.adopt(rebuild.call, 0));
+                // Writes before the mark reach it with the copy, and are on its disk once it is sealed.
+                let mark = self.stream.sequenced;
+                let life = rebuild.newcomer;
+                self.replicas.push(Replica { life, link, whole: false, applied: mark, synced: mark, operations: 0 });
+                (rebuild.mark, rebuild.next, rebuild.step) = (mark, 0..0, Step::Resting(turn.now));
+            }
+            (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
+            _ => {}
+        }
+        self.rebuild = Some(rebuild);
+        self.drive_rebuild(turn);
+    }
+
+    pub(super) fn chunk_copied(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, moved: Moved) {
+        let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
+        let nanos = (moved.pages * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
+        (rebuild.next, rebuild.step) = (moved.next, Step::Resting(began + Duration::from_nanos(nanos)));
+        self.drive_rebuild(turn);
+    }
+}

@@ -1,0 +1,280 @@
+//! The page path of a group that serves.
+//!
+//! A write gets the next sequence number, goes to every replica, and is acknowledged once all have applied it.
+//! A read goes to one member, and its answer is released once every earlier write to its page is on all replicas,
+//! so no one sees a value that a failure could take back.
+
+use super::{Group, Past};
+use crate::Map;
+use crate::mail::{Commit, Mail};
+use crate::pipeline::{Caller, Turn};
+use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
+use fatewire_wire::page::{Op, Request, Status};
+use fatewire_wire::{Incarnation, Io, MapId, Position};
+use std::collections::VecDeque;
+use zerocopy::IntoBytes;
+
+struct Write {
+    caller: Caller,
+    seq: u64,
+    page: u32,
+}
+
+struct Read {
+    caller: Caller,
+    fetch: Fetch,
+    /// The replica that was asked, and how much it will have applied by the time it answers.
+    asked: Incarnation,
+    sequenced: u64,
+    /// The answer waits until this much is confirmed.
+    gate: u64,
+    /// Replicas that found the page corrupt.
+    corrupt: Vec<Incarnation>,
+}
+
+/// A group's sequence, and the requests in flight on it.
+#[derive(Default)]
+pub struct Stream {
+    pub sequenced: u64,
+    /// Every replica has applied this much.
+    pub confirmed: u64,
+    /// Every replica has this much on disk.
+    pub flushed: u64,
+    /// The replicas have been asked to sync this much.
+    syncing: u64,
+    writes: VecDeque<Write>,
+    /// The last unconfirmed write to each page.
+    dirty: Map<u32, u64>,
+    last_discard: u64,
+    reads: Map<u64, Read>,
+    /// Answers, each with the sequence number that must be confirmed first.
+    gated: Vec<(u64, Caller, Vec<u8>)>,
+    flushes: VecDeque<(u64, Caller)>,
+}
+
+impl Stream {
+    /// The stream of replicas that all stand at `seq`, durably.
+    pub fn at(seq: u64) -> Self {
+        Self { sequenced: seq, confirmed: seq, flushed: seq, syncing: seq, ..Self::default() }
+    }
+
+    /// Everyone who waits for an answer.
+    pub fn callers(&self) -> impl Iterator<Item = &Caller> {
+        (self.writes.iter().map(|write| &write.caller))
+            .chain(self.reads.values().map(|read| &read.caller))
+            .chain(self.gated.iter().map(|(_, caller, _)| caller))
+            .chain(self.flushes.iter().map(|(_, caller)| caller))
+    }
+
+    pub fn past(&self, last_mapping: MapId) -> Past {
+        let name =
+            |Write { caller, seq, .. }: &Write| (*seq, caller.origin.port, caller.slot.get(), caller.serial.get());
+        let unconfirmed = self.writes.iter().map(name).collect();
+        Past { confirmed: self.confirmed, flushed: self.flushed, unconfirmed, last_mapping }
+    }
+}
+
+impl Group {
+    /// Whether a request for this page of the extent can start now.
+    pub fn has_room(&self, request: &Request, page: u32) -> bool {
+        let writes = matches!(request.op, Op::Write | Op::Discard);
+        let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
+        self.serving() && !(writes && blocked())
+    }
+
+    /// Starts a request that has been admitted.
+    pub fn start(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        caller: Caller,
+        request: &Request,
+        page: u32,
+        body: &[u8],
+    ) {
+        match request.op {
+            Op::Write | Op::Discard if self.ledger.has(caller.origin.port, caller.slot.get(), caller.serial.get()) => {
+                turn.shared.counters.duplicates += 1;
+                self.release_at(turn, self.stream.sequenced, caller, &[]);
+            }
+            Op::Write | Op::Discard => self.write(turn, caller, request, page, body),
+            Op::Read | Op::Probe => {
+                turn.shared.counters.reads += 1;
+                let tag = if request.op == Op::Read { Tag::Read } else { Tag::Probe };
+                let fetch =
+                    Fetch { tag, group: self.id.0.into(), ticket: 0.into(), page: page.into(), arg: request.arg };
+                self.read(turn, caller, fetch, Vec::new());
+            }
+            Op::Flush => self.flush(turn, caller),
+        }
+    }
+
+    fn write(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller, request: &Request, page: u32, body: &[u8]) {
+        turn.shared.counters.writes += 1;
+        let stream = &mut self.stream;
+        stream.sequenced += 1;
+        let seq = stream.sequenced;
+        let tag = if request.op == Op::Discard {
+            stream.last_discard = seq;
+            Tag::Discard
+        } else {
+            stream.dirty.insert(page, seq);
+            Tag::Write
+        };
+        let apply = Apply {
+            tag,
+            group: self.id.0.into(),
+            seq: seq.into(),
+            confirmed: stream.confirmed.into(),
+            page: page.into(),
+            arg: request.arg,
+            task: caller.task.id.0.into(),
+            port: caller.origin.port.index.into(),
+            slot: caller.slot,
+            serial: caller.serial,
+            mapping: request.mapping,
+            generation: caller.generation.0.into(),
+        };
+        self.ledger.record(&apply);
+        stream.writes.push_back(Write { caller, seq, page });
+        for replica in &mut self.replicas {
+            replica.operations += 1;
+            turn.io.send(replica.link, apply.as_bytes(), body);
+        }
+    }
+
+    /// Asks a member that has not found the page corrupt. A group keeps to one member, which makes one batch, not two.
+    fn read(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        caller: Caller,
+        mut fetch: Fetch,
+        corrupt: Vec<Incarnation>,
+    ) {
+        let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let sound = self.replicas.iter_mut().filter(|replica| replica.whole && !corrupt.contains(&replica.life));
+        let Some(replica) = sound.max_by_key(|replica| u64::from(replica.life.part.0) ^ spread) else {
+            let reason = format!("no copy of page {} of extent {} passes its checksum", fetch.page, self.id);
+            turn.shared.counters.refused += 1;
+            return turn.answer(&caller, Status::Corrupt, reason.as_bytes());
+        };
+        let stream = &mut self.stream;
+        let gate = match fetch.tag {
+            Tag::Probe => stream.sequenced,
+            _ => stream.last_discard.max(stream.dirty.get(&fetch.page.get()).copied().unwrap_or(0)),
+        };
+        fetch.ticket = turn.serial().into();
+        replica.operations += 1;
+        turn.io.send(replica.link, fetch.as_bytes(), &[]);
+        let read = Read { caller, fetch, asked: replica.life, sequenced: stream.sequenced, gate, corrupt };
+        stream.reads.insert(fetch.ticket.get(), read);
+    }
+
+    fn flush(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller) {
+        turn.shared.counters.flushes += 1;
+        if !self.durable() {
+            return turn.acknowledge(&caller, &[]);
+        }
+        let stream = &mut self.stream;
+        if stream.syncing < stream.confirmed {
+            stream.syncing = stream.sequenced;
+            let sync = Mark { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
+            self.replicas.iter().for_each(|replica| turn.io.send(replica.link, sync.as_bytes(), &[]));
+        }
+        stream.flushes.push_back((stream.confirmed, caller));
+        self.advance(turn);
+    }
+
+    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, caller: Caller, body: &[u8]) {
+        if gate <= self.stream.confirmed {
+            turn.acknowledge(&caller, body);
+        } else {
+            self.stream.gated.push((gate, caller, body.to_vec()));
+        }
+    }
+
+    pub fn fetched(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, head: &Fetched, body: &[u8]) {
+        let Some(mut read) = self.stream.reads.remove(&head.ticket.get()) else { return };
+        if head.tag == Tag::Corrupt {
+            read.corrupt.push(read.asked);
+            return self.read(turn, read.caller, read.fetch, read.corrupt);
+        }
+        for bad in read.corrupt {
+            self.repair(turn, read.fetch.page.get(), read.asked, bad);
+        }
+        if read.gate > self.stream.confirmed {
+            // The answer proves that its replica has come this far, which often opens the gate without a copy.
+            self.progress(turn, read.asked, read.sequenced, false);
+        } else if self.stream.writes.is_empty() && self.stream.flushes.is_empty() {
+            self.stalled_rounds = 0;
+        }
+        self.release_at(turn, read.gate, read.caller, body);
+    }
+
+    pub fn marked(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, mark: &Mark) {
+        self.progress(turn, from, mark.seq.get(), mark.tag == Tag::Synced);
+    }
+
+    fn progress(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, seq: u64, synced: bool) {
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.life == from) else { return };
+        assert!(seq <= self.stream.sequenced, "a replica applied a write that was never sequenced");
+        replica.applied = replica.applied.max(seq);
+        if synced {
+            replica.synced = replica.synced.max(seq);
+        }
+        self.advance(turn);
+    }
+
+    /// Answers all that every replica has now reached.
+    pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        let reached = |mark: fn(&super::Replica) -> u64| self.replicas.iter().map(mark).min().unwrap_or(0);
+        let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
+        let stream = &mut self.stream;
+        if applied > stream.confirmed {
+            (stream.confirmed, self.stalled_rounds) = (applied, 0);
+            while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
+                if stream.dirty.get(&write.page) == Some(&write.seq) {
+                    stream.dirty.remove(&write.page);
+                }
+                turn.acknowledge(&write.caller, &[]);
+            }
+            for (_, caller, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
+                turn.acknowledge(&caller, &body);
+            }
+        }
+        stream.flushed = stream.flushed.max(synced);
+        if stream.flushes.front().is_some_and(|(seq, _)| *seq <= stream.flushed) && self.settled(turn) {
+            self.stalled_rounds = 0;
+            while let Some((_, caller)) = self.stream.flushes.pop_front_if(|(seq, _)| *seq <= self.stream.flushed) {
+                turn.acknowledge(&caller, &[]);
+            }
+        }
+    }
+
+    /// Whether every member of the row is a replica. If not, this asks for the absent ones to be dropped: until then
+    /// the controller counts on their disks to hold every acknowledged flush.
+    pub(super) fn settled(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
+        let settled = self.assignment.row.members.iter().all(|member| self.replica(*member).is_some());
+        if !settled {
+            let members = self.intact().map(|holder| holder.life).collect();
+            self.commit(turn, Commit::Settle { members, floor: self.floor(), lost_writes: None });
+        }
+        settled
+    }
+
+    /// What every replica has on disk.
+    pub(super) fn floor(&self) -> Position {
+        Position { term: self.term, seq: self.stream.flushed }
+    }
+
+    /// The replicas that owe an answer.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = Incarnation> {
+        let stream = &self.stream;
+        let behind = move |replica: &&super::Replica| {
+            replica.applied < stream.sequenced
+                || replica.synced < stream.syncing
+                || stream.reads.values().any(|read| read.asked == replica.life)
+                || self.transfers.involves(replica.life)
+        };
+        self.replicas.iter().filter(behind).map(|replica| replica.life)
+    }
+}

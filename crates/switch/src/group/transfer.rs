@@ -1,0 +1,132 @@
+//! Copying a range of pages from one replica to another, while the group serves.
+//!
+//! The export and the import travel on the same links as the writes, and no write to the range is sequenced between
+//! the two. So both happen at one point of the sequence, as far as those pages go, and a copy never overwrites a live write.
+
+use super::Group;
+use crate::mail::Mail;
+use crate::pipeline::Turn;
+use fatewire_wire::blade::{Call, FromBlade, ToBlade};
+use fatewire_wire::{Incarnation, Io};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// Repairs that may wait. One more is dropped, and the next read or scrub of its page asks again.
+const REPAIRS_MAX: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Job {
+    pub from: Incarnation,
+    pub to: Incarnation,
+    pub range: Range<u32>,
+    /// It is a chunk of a rebuild, not a repair.
+    pub rebuilds: bool,
+}
+
+/// What a finished job moved.
+pub struct Moved {
+    pub pages: usize,
+    /// A range that starts where this one ended, and would make about a full chunk.
+    pub next: Range<u32>,
+}
+
+struct Running {
+    job: Job,
+    call: Call,
+    /// Set once the import has been sent.
+    moved: Option<Moved>,
+}
+
+/// One job at a time, and those that wait.
+#[derive(Default)]
+pub struct Transfers {
+    running: Option<Running>,
+    queue: VecDeque<Job>,
+}
+
+impl Transfers {
+    pub fn call(&self) -> Option<Call> {
+        self.running.as_ref().map(|running| running.call)
+    }
+
+    /// Whether a write to these pages must wait.
+    pub fn locks(&self, pages: Range<u32>) -> bool {
+        let locked = self.running.as_ref().filter(|running| running.moved.is_none()).map(|running| &running.job.range);
+        locked.is_some_and(|locked| locked.start < pages.end && pages.start < locked.end)
+    }
+
+    pub fn involves(&self, life: Incarnation) -> bool {
+        self.running.as_ref().is_some_and(|running| [running.job.from, running.job.to].contains(&life))
+    }
+
+    /// Drops the jobs of a rebuild.
+    pub fn cancel_rebuild(&mut self) {
+        self.running.take_if(|running| running.job.rebuilds);
+        self.queue.retain(|job| !job.rebuilds);
+    }
+}
+
+impl Group {
+    /// Rewrites a page that failed its checksum on `bad`.
+    pub(super) fn repair(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        page: u32,
+        good: Incarnation,
+        bad: Incarnation,
+    ) {
+        let job = Job { from: good, to: bad, range: page..page + 1, rebuilds: false };
+        if self.transfers.queue.len() < REPAIRS_MAX && !self.transfers.queue.contains(&job) {
+            tracing::warn!(group = %self.id, page, blade = self.name_of(bad), "repairing a corrupt page from its mirror");
+            self.transfer(turn, job);
+        }
+    }
+
+    pub(super) fn transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: Job) {
+        self.transfers.queue.push_back(job);
+        self.next_transfer(turn);
+    }
+
+    pub(super) fn next_transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        if self.transfers.running.is_some() {
+            return;
+        }
+        let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
+        let (call, range) = (turn.call(self.id), job.range.clone());
+        // A disk may have most of the pages already, so it says what it has and gets only what differs.
+        if job.rebuilds && self.durable() {
+            self.say(turn, job.to, &ToBlade::Digest { call, range });
+        } else {
+            self.say(turn, job.from, &ToBlade::Export { call, range, have: Vec::new() });
+        }
+        self.transfers.running = Some(Running { job, call, moved: None });
+    }
+
+    pub(super) fn say(&self, turn: &mut Turn<'_, impl Io<Mail>>, to: Incarnation, message: &ToBlade<'_>) {
+        turn.io.say(self.replica(to).expect("a job ends when its replica leaves").link, message);
+    }
+
+    pub(super) fn transfer_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: FromBlade<'_>) {
+        let Some(Running { job, call, moved }) = self.transfers.running.take() else { return };
+        self.stalled_rounds = 0;
+        match (answer, moved) {
+            (FromBlade::Digests { digests, .. }, None) => {
+                self.say(turn, job.from, &ToBlade::Export { call, range: job.range.clone(), have: digests });
+                self.transfers.running = Some(Running { job, call, moved: None });
+            }
+            (FromBlade::Patch { end, next_end, patch, .. }, None) => {
+                let moved = Some(Moved { pages: patch.pages.len(), next: end..next_end });
+                turn.shared.counters.copied += patch.pages.len() as u64;
+                self.say(turn, job.to, &ToBlade::Import { call, patch });
+                self.transfers.running = Some(Running { job, call, moved });
+            }
+            (FromBlade::Done { .. }, Some(moved)) => {
+                if job.rebuilds {
+                    self.chunk_copied(turn, moved);
+                }
+                self.next_transfer(turn);
+            }
+            (_, moved) => self.transfers.running = Some(Running { job, call, moved }),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! What the lanes of a switch post to each other.
+
+use fatewire_wire::domain::Touch;
+use fatewire_wire::page::{Reply, Request};
+use fatewire_wire::switch::{Counters, Scrubbed};
+use fatewire_wire::view::GroupRow;
+use fatewire_wire::{
+    Boot, Endpoint, Epoch, GroupId, Incarnation, LinkId, MapId, PartId, PipelineId, PortId, Position, Version,
+};
+use std::time::Duration;
+
+/// A message between two lanes of a switch.
+#[derive(Debug)]
+pub struct Mail(pub(crate) Letter);
+
+#[derive(Debug)]
+pub(crate) enum Letter {
+    // From the supervisor to a pipeline.
+    /// The groups are this pipeline's, as described.
+    Assign(Vec<(GroupId, Assignment)>),
+    /// The group has gone, or is moving. Answered by `Released`.
+    Release(GroupId),
+    /// Answered by `Scrubbed`.
+    Scrub(GroupId),
+    /// The controller will never commit what the group asked for at this epoch.
+    Refused(GroupId, Epoch),
+
+    // From a pipeline to the supervisor.
+    Released(GroupId),
+    Scrubbed(Scrubbed),
+    /// What a replica remembers of who wrote the group.
+    Writers(GroupId, Vec<Touch>),
+    /// The group cannot go on from this epoch until the controller has committed this.
+    Commit(GroupId, Epoch, Commit),
+    Report(PipelineId, Report),
+
+    // Between pipelines.
+    Requests(Batch<(Origin, Request)>),
+    Replies(Batch<(LinkId, Reply)>),
+    /// This link of this pipeline has closed, so its waiting requests can go.
+    HungUp(PipelineId, LinkId),
+}
+
+/// The way back to the port that sent a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub pipeline: PipelineId,
+    pub link: LinkId,
+    pub port: PortId,
+}
+
+/// Frames that cross together, in two allocations.
+#[derive(Debug)]
+pub(crate) struct Batch<Head> {
+    heads: Vec<(Head, usize)>,
+    bodies: Vec<u8>,
+}
+
+impl<Head> Default for Batch<Head> {
+    fn default() -> Self {
+        Self { heads: Vec::new(), bodies: Vec::new() }
+    }
+}
+
+impl<Head: Copy> Batch<Head> {
+    pub fn push(&mut self, head: Head, body: &[u8]) {
+        self.heads.push((head, body.len()));
+        self.bodies.extend_from_slice(body);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Head, &[u8])> {
+        let mut rest = self.bodies.as_slice();
+        self.heads.iter().map(move |(head, length)| (*head, rest.split_off(..*length).expect("pushed together")))
+    }
+}
+
+/// How to reach one life of one blade.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Holder {
+    pub life: Incarnation,
+    pub boot: Boot,
+    pub endpoint: Endpoint,
+}
+
+/// A group's row, with what a pipeline needs from the other tables.
+#[derive(Clone, Debug)]
+pub(crate) struct Assignment {
+    pub row: GroupRow,
+    pub version: Version,
+    /// The present lives of those members that are not dead. A restarted storage blade's differs from the row's.
+    pub members: Vec<Holder>,
+    pub newcomer: Option<Holder>,
+    /// The last mapping that can have used the group before it came to this pipeline.
+    pub inherited: MapId,
+    /// The supervisor has taken over, and waits to hear who wrote the group.
+    pub wants_writers: bool,
+}
+
+/// A change of membership that a group asks for.
+#[derive(Clone, Debug)]
+pub(crate) enum Commit {
+    Whole {
+        floor: Position,
+    },
+    /// With `lost_writes`, the tasks of this mapping and earlier ones may have been acknowledged what no copy has.
+    Settle {
+        members: Vec<Incarnation>,
+        floor: Position,
+        lost_writes: Option<MapId>,
+    },
+}
+
+/// A pipeline's state, sent a few times a second while it has work.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Report {
+    pub counters: Counters,
+    pub blade_operations: Vec<(PartId, u64)>,
+    /// Blades that owe this pipeline an answer, and for how long it has been asking.
+    pub unanswered: Vec<(Incarnation, Duration)>,
+    pub stalled: Vec<(GroupId, String)>,
+    pub rebuilding: Vec<(GroupId, u32)>,
+}

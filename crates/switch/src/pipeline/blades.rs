@@ -1,0 +1,82 @@
+//! A pipeline's links to blades, and whether they answer.
+
+use super::ROUND;
+use crate::Map;
+use crate::mail::{Holder, Mail, Report};
+use fatewire_wire::blade::ToBlade;
+use fatewire_wire::{Incarnation, Io, LinkId, PartId, SwitchEpoch};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+struct Blade {
+    link: Option<LinkId>,
+    /// It has been sent something since the last ping.
+    used: bool,
+    /// Rounds for which a ping has gone unanswered. Counting rounds, not time, leaves out this thread's own stalls.
+    unanswered: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Blades {
+    blades: BTreeMap<Incarnation, Blade>,
+    lives: Map<LinkId, Incarnation>,
+    operations: BTreeMap<PartId, u64>,
+}
+
+impl Blades {
+    /// The link to a blade, dialled if there is none.
+    pub fn link(&mut self, holder: &Holder, reign: SwitchEpoch, io: &mut impl Io<Mail>) -> LinkId {
+        let blade = self.blades.entry(holder.life).or_default();
+        blade.used = true;
+        *blade.link.get_or_insert_with(|| {
+            let link = io.dial(&holder.endpoint);
+            io.say(link, &ToBlade::Claim { boot: holder.boot, switch: reign });
+            self.lives.insert(link, holder.life);
+            link
+        })
+    }
+
+    pub fn life_of(&self, link: LinkId) -> Option<Incarnation> {
+        self.lives.get(&link).copied()
+    }
+
+    /// Notes that a group has sent a blade this many operations, or waits for it.
+    pub fn used(&mut self, life: Incarnation, operations: u64) {
+        self.blades.entry(life).or_default().used = true;
+        *self.operations.entry(life.part).or_default() += operations;
+    }
+
+    pub fn answered(&mut self, life: Incarnation) {
+        self.blades.entry(life).or_default().unanswered = None;
+    }
+
+    /// Forgets a link, and returns whose it was.
+    pub fn closed(&mut self, link: LinkId) -> Option<Incarnation> {
+        let life = self.lives.remove(&link)?;
+        self.blades.entry(life).or_default().link = None;
+        Some(life)
+    }
+
+    /// Hangs up on blades that no group needs, and pings those in use: a blade may answer heartbeats while this
+    /// lane of it, or its disk, is stuck. Returns whether any answer is owed.
+    pub fn round(&mut self, needed: &BTreeSet<Incarnation>, report: &mut Report, io: &mut impl Io<Mail>) -> bool {
+        for (_, blade) in self.blades.extract_if(.., |life, _| !needed.contains(life)) {
+            if let Some(link) = blade.link {
+                self.lives.remove(&link);
+                io.close(link);
+            }
+        }
+        for (life, blade) in &mut self.blades {
+            if !std::mem::take(&mut blade.used) && (blade.unanswered.is_none() || blade.link.is_none()) {
+                blade.unanswered = None;
+                continue;
+            }
+            let rounds = blade.unanswered.map_or(0, |rounds| rounds + 1);
+            blade.unanswered = Some(rounds);
+            report.unanswered.push((*life, ROUND * rounds));
+            blade.link.into_iter().for_each(|link| io.say(link, &ToBlade::Ping));
+        }
+        report.blade_operations = self.operations.iter().map(|(part, count)| (*part, *count)).collect();
+        !report.unanswered.is_empty()
+    }
+}

@@ -1,0 +1,358 @@
+//! A pipeline: admit, translate and protect, check for taint, record the touch, then sequence and mirror.
+
+mod blades;
+mod ports;
+mod stages;
+
+pub(crate) use blades::Blades;
+pub(crate) use ports::{Caller, Ports};
+
+use crate::group::Group;
+use crate::mail::{Letter, Mail, Origin, Report};
+use crate::{Map, Tables};
+use fatewire_wire::blade::{Call, FromBlade, Outbound};
+use fatewire_wire::domain::Edge;
+use fatewire_wire::page::{Op, Request, Status};
+use fatewire_wire::switch::{Counters, Scrubbed};
+use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, Time};
+use stages::{Stages, Stop};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often parked requests look for a change in the tables. The supervisor so never has to wake a pipeline.
+const PARKED_POLL: Duration = Duration::from_micros(500);
+
+/// The time between rounds of housekeeping, while there is work.
+pub(crate) const ROUND: Duration = Duration::from_millis(250);
+
+/// A request that has waited for this many rounds is told why, and again after as many more.
+pub(crate) const ROUNDS_PER_EXCUSE: u32 = 4;
+
+/// A request that waits its turn. Ports' credits bound how many there are.
+#[derive(Debug)]
+pub(crate) struct Parked {
+    pub origin: Origin,
+    pub request: Request,
+    body: Vec<u8>,
+    rounds: u32,
+}
+
+/// What a request waits for.
+enum Wait {
+    Tables(&'static str),
+    Group(GroupId),
+}
+
+/// All of a pipeline that its groups use.
+pub(crate) struct Shared {
+    pub tables: Arc<Tables>,
+    pub ports: Ports,
+    pub blades: Blades,
+    pub counters: Counters,
+    timers: BTreeSet<(Time, GroupId)>,
+    serial: u64,
+}
+
+/// One moment of one pipeline.
+pub(crate) struct Turn<'a, I> {
+    pub now: Time,
+    pub io: &'a mut I,
+    pub shared: &'a mut Shared,
+}
+
+impl<I: Io<Mail>> Turn<'_, I> {
+    /// A number that this pipeline has never used, for a ticket or a call.
+    pub fn serial(&mut self) -> u64 {
+        self.shared.serial += 1;
+        self.shared.serial
+    }
+
+    pub fn call(&mut self, group: GroupId) -> Call {
+        Call { group, serial: self.serial() }
+    }
+
+    pub fn wake_at(&mut self, at: Time, group: GroupId) {
+        self.shared.timers.insert((at, group));
+    }
+
+    pub fn tell(&mut self, letter: Letter) {
+        self.io.post(Lane::Control, Mail(letter));
+    }
+
+    /// Acknowledges, if the lease and the task still allow it. Otherwise the port asks again, and admission decides.
+    pub fn acknowledge(&mut self, caller: &Caller, body: &[u8]) {
+        let tables = &self.shared.tables;
+        if tables.leased(self.now) && tables.standing(caller.task) == crate::tables::Standing::Admitted {
+            self.answer(caller, Status::Ok, body);
+        } else {
+            self.answer(caller, Status::Retry, &[]);
+        }
+    }
+
+    pub fn answer(&mut self, caller: &Caller, status: Status, body: &[u8]) {
+        self.shared.ports.reply(caller.origin, caller.reply(status), body, self.io);
+    }
+}
+
+/// The machine on one of a switch's data lanes.
+pub struct Pipeline {
+    id: PipelineId,
+    stages: Stages,
+    groups: Map<GroupId, Group>,
+    shared: Shared,
+    /// Requests that wait for a lease, a rule or the end of a hold.
+    parked: VecDeque<Parked>,
+    /// The tables' stamp when the parked requests were last tried. `None` forces another try.
+    tried_at: Option<u64>,
+    next_round: Time,
+}
+
+impl Pipeline {
+    /// Pipeline `id` of the switch of `rack` that owns `tables`.
+    pub fn new(rack: RackId, id: PipelineId, tables: Arc<Tables>) -> Self {
+        let shared = Shared {
+            tables: tables.clone(),
+            ports: Ports::new(rack, id),
+            blades: Blades::default(),
+            counters: Counters::default(),
+            timers: BTreeSet::new(),
+            serial: 0,
+        };
+        let (stages, groups, parked) = (Stages::new(tables), Map::default(), VecDeque::new());
+        Self { id, stages, groups, shared, parked, tried_at: None, next_round: Time::NEVER }
+    }
+
+    /// Runs a request through the stages. Unless it has to wait, it is on its way or has been answered.
+    fn run(
+        &mut self,
+        now: Time,
+        origin: Origin,
+        request: &Request,
+        body: &[u8],
+        io: &mut impl Io<Mail>,
+    ) -> Option<Wait> {
+        let (mapping, extent) = match self.stages.route(now, origin.port.task, request) {
+            Ok(route) => route,
+            Err(Stop::Wait(reason)) => return Some(Wait::Tables(reason)),
+            Err(Stop::Refuse(status, reason)) => {
+                self.shared.counters.refused += 1;
+                self.shared.ports.tell(origin, request, status, &reason, io);
+                return None;
+            }
+        };
+        if extent.pipeline != self.id {
+            self.shared.counters.crossed += 1;
+            self.shared.ports.cross(extent.pipeline, origin, request, body);
+            return None;
+        }
+        let Some(group) = self.groups.get_mut(&extent.group) else {
+            return Some(Wait::Tables("the switch is loading the extent's rule"));
+        };
+        let page = u32::try_from(request.page.get() - extent.first).expect("the page lies in the extent");
+        if !group.has_room(request, page) {
+            return Some(Wait::Group(extent.group));
+        }
+        let edge = match request.op {
+            Op::Read | Op::Probe => Edge::READ,
+            Op::Write | Op::Discard => Edge::WROTE,
+            Op::Flush => Edge::NONE,
+        };
+        let Some(generation) = self.shared.tables.touch(mapping, edge) else { return Some(Wait::Tables(stages::HELD)) };
+        let caller = Caller { origin, task: mapping.task, slot: request.slot, serial: request.serial, generation };
+        group.start(&mut Turn { now, io, shared: &mut self.shared }, caller, request, page, body);
+        None
+    }
+
+    fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
+        if let Some(wait) = self.run(now, origin, &request, body, io) {
+            self.park(&wait, Parked { origin, request, body: body.to_vec(), rounds: 0 });
+        }
+    }
+
+    fn park(&mut self, wait: &Wait, parked: Parked) {
+        match wait {
+            Wait::Tables(_) => self.parked.push_back(parked),
+            Wait::Group(id) => self.groups.get_mut(id).expect("just looked up").backlog.push_back(parked),
+        }
+    }
+
+    /// Tries requests again. With `round`, those that have waited long are told why.
+    fn retry(&mut self, now: Time, requests: VecDeque<Parked>, round: bool, io: &mut impl Io<Mail>) {
+        for mut parked in requests {
+            let Some(wait) = self.run(now, parked.origin, &parked.request, &parked.body, io) else { continue };
+            parked.rounds += u32::from(round);
+            if round && parked.rounds % ROUNDS_PER_EXCUSE == 0 {
+                let reason = match wait {
+                    Wait::Tables(reason) => reason.to_owned(),
+                    Wait::Group(id) => self.groups[&id].excuse(),
+                };
+                self.shared.ports.tell(parked.origin, &parked.request, Status::Waiting, &reason, io);
+            }
+            self.park(&wait, parked);
+        }
+    }
+
+    /// Lets a group act, and then starts as much of its backlog as it has room for.
+    fn visit<I: Io<Mail>>(
+        &mut self,
+        now: Time,
+        id: GroupId,
+        io: &mut I,
+        act: impl FnOnce(&mut Group, &mut Turn<'_, I>),
+    ) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        act(group, &mut Turn { now, io, shared: &mut self.shared });
+        let mut next = group.backlog.pop_front();
+        while let Some(parked) = next {
+            let wait = self.run(now, parked.origin, &parked.request, &parked.body, io);
+            match wait {
+                Some(Wait::Group(same)) if same == id => {
+                    return self.groups.get_mut(&id).expect("just looked up").backlog.push_front(parked);
+                }
+                Some(wait) => self.park(&wait, parked),
+                None => {}
+            }
+            next = self.groups.get_mut(&id).and_then(|group| group.backlog.pop_front());
+        }
+    }
+
+    fn blade_frame(
+        &mut self,
+        now: Time,
+        from: Incarnation,
+        frame: &[u8],
+        io: &mut impl Io<Mail>,
+    ) -> Result<(), Malformed> {
+        match Outbound::parse(frame)? {
+            Outbound::Fetched(head, body) => {
+                self.visit(now, GroupId(head.group.get()), io, |group, turn| group.fetched(turn, &head, body));
+            }
+            Outbound::Mark(mark) => {
+                self.visit(now, GroupId(mark.group.get()), io, |group, turn| group.marked(turn, from, &mark));
+            }
+            Outbound::Control(FromBlade::Pong) => self.shared.blades.answered(from),
+            Outbound::Control(message) => {
+                let call = message.call().ok_or(Malformed)?;
+                self.visit(now, call.group, io, |group, turn| group.answered(turn, from, call, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, io: &mut impl Io<Mail>) {
+        if let Some(life) = self.shared.blades.closed(link) {
+            let turn = &mut Turn { now, io, shared: &mut self.shared };
+            self.groups.values_mut().for_each(|group| group.lost_link(turn, life));
+        } else if self.shared.ports.closed(link, io) {
+            self.forget_link(self.id, link);
+        }
+    }
+
+    fn forget_link(&mut self, pipeline: PipelineId, link: LinkId) {
+        let queues = self.groups.values_mut().map(|group| &mut group.backlog).chain([&mut self.parked]);
+        queues.for_each(|queue| queue.retain(|it| (it.origin.pipeline, it.origin.link) != (pipeline, link)));
+    }
+
+    fn mail(&mut self, now: Time, letter: Letter, io: &mut impl Io<Mail>) {
+        match letter {
+            Letter::Requests(batch) => {
+                batch.iter().for_each(|((origin, request), body)| self.arrive(now, origin, request, body, io));
+            }
+            Letter::Replies(batch) => {
+                batch.iter().for_each(|((link, reply), body)| self.shared.ports.deliver(link, reply, body, io));
+            }
+            Letter::HungUp(pipeline, link) => self.forget_link(pipeline, link),
+            Letter::Assign(assignments) => {
+                for (id, assignment) in assignments {
+                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone()));
+                    self.visit(now, id, io, |group, turn| group.assign(turn, assignment));
+                }
+                self.tried_at = None;
+            }
+            Letter::Release(id) => {
+                let turn = &mut Turn { now, io, shared: &mut self.shared };
+                self.parked.extend(self.groups.remove(&id).into_iter().flat_map(|group| group.release(turn)));
+                turn.tell(Letter::Released(id));
+                self.tried_at = None;
+            }
+            Letter::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
+            Letter::Scrub(id) if self.groups.contains_key(&id) => self.visit(now, id, io, Group::scrub),
+            Letter::Scrub(group) => {
+                io.post(Lane::Control, Mail(Letter::Scrubbed(Scrubbed { group, ..Scrubbed::default() })));
+            }
+            Letter::Released(_)
+            | Letter::Scrubbed(_)
+            | Letter::Writers(..)
+            | Letter::Commit(..)
+            | Letter::Report(..) => {
+                unreachable!("the supervisor's mail came to a pipeline")
+            }
+        }
+    }
+
+    /// Explains long waits, watches the blades, trims what has ended, and reports. Returns whether work remains.
+    fn round(&mut self, now: Time, io: &mut impl Io<Mail>) -> bool {
+        let mut waiting = std::mem::take(&mut self.parked);
+        let (mut report, mut used, mut busy) = (Report::default(), BTreeSet::new(), false);
+        for group in self.groups.values_mut() {
+            busy |= group.round(&mut Turn { now, io, shared: &mut self.shared }, &mut report);
+            used.extend(group.holders().map(|holder| holder.life));
+            waiting.append(&mut group.backlog);
+        }
+        busy |= !waiting.is_empty();
+        self.retry(now, waiting, true, io);
+        self.stages.trim();
+        busy |= self.shared.blades.round(&used, &mut report, io);
+        report.counters = self.shared.counters;
+        io.post(Lane::Control, Mail(Letter::Report(self.id, report)));
+        busy
+    }
+}
+
+impl Machine for Pipeline {
+    type Mail = Mail;
+
+    fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
+        if self.next_round == Time::NEVER {
+            self.next_round = now + ROUND;
+        }
+        match event {
+            Event::Accepted(link, who) => self.shared.ports.accept(link, &who, self.shared.tables.reign(), io),
+            Event::Frame(link, frame) => {
+                let outcome = match self.shared.blades.life_of(link) {
+                    Some(blade) => self.blade_frame(now, blade, frame, io),
+                    None => (self.shared.ports.receive(link, frame))
+                        .map(|(origin, request, body)| self.arrive(now, origin, request, body, io)),
+                };
+                if outcome.is_err() {
+                    self.shared.counters.malformed += 1;
+                    io.close(link);
+                    self.closed(now, link, io);
+                }
+            }
+            Event::Closed { link, .. } => self.closed(now, link, io),
+            Event::Mail(Mail(letter)) => self.mail(now, letter, io),
+        }
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        while let Some(&(at, id)) = self.shared.timers.first().filter(|(at, _)| *at <= now) {
+            self.shared.timers.remove(&(at, id));
+            self.visit(now, id, io, Group::wake);
+        }
+        // Read before the requests are tried, so that a change meanwhile leads to another try.
+        let stamp = Some(self.shared.tables.stamp());
+        if std::mem::replace(&mut self.tried_at, stamp) != stamp {
+            let parked = std::mem::take(&mut self.parked);
+            self.retry(now, parked, false, io);
+        }
+        if self.next_round <= now {
+            self.next_round = if self.round(now, io) { now + ROUND } else { Time::NEVER };
+        }
+        self.shared.ports.flush(io);
+        let timer = self.shared.timers.first().map_or(Time::NEVER, |(at, _)| *at);
+        let poll = if self.parked.is_empty() { Time::NEVER } else { now + PARKED_POLL };
+        timer.min(poll).min(self.next_round)
+    }
+}

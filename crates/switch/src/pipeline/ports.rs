@@ -1,0 +1,119 @@
+//! A pipeline's links from ports, their credits, and the crossing to other pipelines.
+
+use crate::Map;
+use crate::mail::{Batch, Letter, Mail, Origin};
+use crate::tables::TaskKey;
+use fatewire_wire::page::{Greeting, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::{
+    Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch,
+};
+use std::collections::BTreeSet;
+use zerocopy::IntoBytes;
+use zerocopy::little_endian::{U16, U64};
+
+/// An admitted request, as its answer will need it.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub origin: Origin,
+    pub task: TaskKey,
+    pub slot: U16,
+    pub serial: U64,
+    pub generation: Generation,
+}
+
+impl Caller {
+    pub fn reply(&self, status: Status) -> Reply {
+        Reply { status, slot: self.slot, serial: self.serial, generation: self.generation.0.into() }
+    }
+}
+
+struct Link {
+    port: PortId,
+    unanswered: usize,
+}
+
+pub struct Ports {
+    rack: RackId,
+    pipeline: PipelineId,
+    links: Map<LinkId, Link>,
+    requests: Map<PipelineId, Batch<(Origin, Request)>>,
+    replies: Map<PipelineId, Batch<(LinkId, Reply)>>,
+    /// Pipelines where requests from these links may be waiting.
+    crossed_to: BTreeSet<PipelineId>,
+}
+
+impl Ports {
+    pub fn new(rack: RackId, pipeline: PipelineId) -> Self {
+        let (links, requests, replies) = Default::default();
+        Self { rack, pipeline, links, requests, replies, crossed_to: BTreeSet::new() }
+    }
+
+    pub fn accept(&mut self, link: LinkId, who: &Identity, reign: Option<SwitchEpoch>, io: &mut impl Io<Mail>) {
+        match (who, reign) {
+            (&Identity::Port(rack, port), Some(switch)) if rack == self.rack => {
+                self.links.insert(link, Link { port, unanswered: 0 });
+                io.say(link, &Greeting { switch });
+            }
+            _ => io.close(link),
+        }
+    }
+
+    /// Parses a request and takes a credit for it.
+    pub fn receive<'a>(&mut self, link: LinkId, frame: &'a [u8]) -> Result<(Origin, Request, &'a [u8]), Malformed> {
+        let (request, body) = Request::parse(frame)?;
+        let from = self.links.get_mut(&link).filter(|from| from.unanswered < SLOTS_PER_PORT).ok_or(Malformed)?;
+        from.unanswered += 1;
+        Ok((Origin { pipeline: self.pipeline, link, port: from.port }, request, body))
+    }
+
+    /// Forgets a link, and says whether any of its requests may still be waiting.
+    pub fn closed(&mut self, link: LinkId, io: &mut impl Io<Mail>) -> bool {
+        let waiting = self.links.remove(&link).is_some_and(|link| link.unanswered > 0);
+        if waiting {
+            self.flush(io);
+            for other in &self.crossed_to {
+                io.post(Lane::Data(*other), Mail(Letter::HungUp(self.pipeline, link)));
+            }
+        }
+        waiting
+    }
+
+    /// Passes a request to the pipeline that owns its group.
+    pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8]) {
+        self.requests.entry(owner).or_default().push((origin, *request), body);
+    }
+
+    pub fn reply(&mut self, origin: Origin, reply: Reply, body: &[u8], io: &mut impl Io<Mail>) {
+        if origin.pipeline == self.pipeline {
+            self.deliver(origin.link, reply, body, io);
+        } else {
+            self.replies.entry(origin.pipeline).or_default().push((origin.link, reply), body);
+        }
+    }
+
+    /// Answers a request that has not been admitted, with a reason.
+    pub fn tell(&mut self, origin: Origin, request: &Request, status: Status, reason: &str, io: &mut impl Io<Mail>) {
+        let reply = Reply { status, slot: request.slot, serial: request.serial, generation: 0.into() };
+        self.reply(origin, reply, &reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)], io);
+    }
+
+    /// Sends a reply on one of this pipeline's own links, and returns its credit.
+    pub fn deliver(&mut self, link: LinkId, reply: Reply, body: &[u8], io: &mut impl Io<Mail>) {
+        let Some(to) = self.links.get_mut(&link) else { return };
+        if reply.status != Status::Waiting {
+            to.unanswered = to.unanswered.checked_sub(1).expect("a request has one final reply");
+        }
+        io.send(link, reply.as_bytes(), body);
+    }
+
+    /// Posts what this turn has for other pipelines.
+    pub fn flush(&mut self, io: &mut impl Io<Mail>) {
+        for (to, batch) in self.requests.drain() {
+            self.crossed_to.insert(to);
+            io.post(Lane::Data(to), Mail(Letter::Requests(batch)));
+        }
+        for (to, batch) in self.replies.drain() {
+            io.post(Lane::Data(to), Mail(Letter::Replies(batch)));
+        }
+    }
+}

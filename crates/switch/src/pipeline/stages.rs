@@ -1,0 +1,88 @@
+//! The stages that only read the tables: admit, translate and protect, and taint.
+
+use crate::tables::{MappingEntry, Standing};
+use crate::{Map, Tables};
+use fatewire_wire::page::{Request, Status};
+use fatewire_wire::view::{Extent, RegionState};
+use fatewire_wire::{MapId, TaskId, Time};
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+pub const HELD: &str = "the switch holds this task or region until the controller has ruled on a death";
+const UNLEASED: &str = "the switch has a lease from neither its standby nor a controller majority";
+const UNKNOWN: &str = "the switch has yet to hear of this mapping from the controller";
+
+/// Why a request goes no further.
+pub enum Stop {
+    Wait(&'static str),
+    Refuse(Status, String),
+}
+
+fn fenced() -> Stop {
+    Stop::Refuse(Status::Fenced, "the task has failed or ended, and is fenced".into())
+}
+
+fn unmapped(tables: &Tables, task: TaskId, mapping: MapId) -> Stop {
+    match tables.index().tasks.get(&task).map(|key| tables.standing(*key)) {
+        Some(Standing::Admitted | Standing::Held) => {
+            Stop::Refuse(Status::Invalid, format!("the task has no mapping {mapping}"))
+        }
+        Some(Standing::Fenced) | None => fenced(),
+    }
+}
+
+pub struct Stages {
+    tables: Arc<Tables>,
+    /// The rows that this pipeline has used, so that a request takes no lock.
+    mappings: Map<MapId, Arc<MappingEntry>>,
+}
+
+impl Stages {
+    pub fn new(tables: Arc<Tables>) -> Self {
+        Self { tables, mappings: Map::default() }
+    }
+
+    /// The mapping and the extent that a request of `task` goes through.
+    pub fn route(&mut self, now: Time, task: TaskId, request: &Request) -> Result<(&MappingEntry, Extent), Stop> {
+        let (tables, id) = (&*self.tables, MapId(request.mapping.get()));
+        if !tables.leased(now) {
+            return Err(Stop::Wait(UNLEASED));
+        }
+        let mapping = match self.mappings.entry(id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(vacant) => {
+                let index = tables.index();
+                let (found, complete_through) = (index.mappings.get(&id).cloned(), index.complete_through);
+                drop(index);
+                match found {
+                    Some(mapping) => vacant.insert(mapping),
+                    None if id.0 > complete_through => return Err(Stop::Wait(UNKNOWN)),
+                    None => return Err(unmapped(tables, task, id)),
+                }
+            }
+        };
+        if mapping.task.id != task || mapping.gone.load(SeqCst) {
+            return Err(unmapped(tables, task, id));
+        }
+        // Before the region's row is read: a hold lifts only once the row says what became of the region.
+        if tables.holds(mapping) {
+            return Err(if tables.standing(mapping.task) == Standing::Fenced { fenced() } else { Stop::Wait(HELD) });
+        }
+        let region = mapping.region.row.load();
+        if let RegionState::Tainted(cause) | RegionState::Lost(cause) = &region.state {
+            return Err(Stop::Refuse(Status::Broken, cause.clone()));
+        }
+        let (page, pages) = (request.page.get(), request.pages());
+        match Extent::find(&region.extents, page) {
+            Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent)),
+            Some(_) => Err(Stop::Refuse(Status::Invalid, format!("{pages} pages from page {page} leave their extent"))),
+            // Ports check their bounds, so the region has grown and this switch has yet to hear of it.
+            None => Err(Stop::Wait("the page lies past the end of the region, as far as the switch has heard")),
+        }
+    }
+
+    pub fn trim(&mut self) {
+        self.mappings.retain(|_, mapping| !mapping.gone.load(SeqCst));
+    }
+}

@@ -1,0 +1,153 @@
+//! The deaths under way: hold their domain, and propose it until the controller has ruled.
+//!
+//! A hold that has not been proposed lifts when its suspect comes back. One that has been proposed may be committed
+//! at any later time, whatever the answer was, so it stays until the rows show every one of its seeds as declared.
+
+use super::Base;
+use super::loader::Loader;
+use fatewire_wire::command::{Command, Outcome, Proposal, Refusal, Reply};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::{Domain, Edge, Seeds, Touch, Verdict};
+use fatewire_wire::view::{MappingRow, TaskState, View};
+use fatewire_wire::{Incarnation, MapId, SwitchEpoch, TaskId, Time, Version};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The wait after a refusal that no newer rows will explain.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+fn absorb(whole: &mut Domain, part: Domain) {
+    whole.hurt.extend(part.hurt);
+    whole.broken.extend(part.broken);
+    whole.failed.extend(part.failed);
+}
+
+#[derive(Default)]
+pub struct Case {
+    seeds: Seeds,
+    /// The domain of the seeds, and the touches that it rests on.
+    domain: Domain,
+    touches: Vec<Touch>,
+    /// All that has been proposed and may yet be committed.
+    proposed_seeds: Seeds,
+    proposed: Domain,
+    /// That and the domain together.
+    held: Domain,
+    /// The domain must be computed again.
+    stale: bool,
+    in_flight: Option<RequestId>,
+    /// The next proposal waits for these rows, and this time.
+    not_before: (Version, Time),
+}
+
+impl Case {
+    pub fn held_tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.held.failed.keys().copied()
+    }
+
+    pub fn proposed_parts(&self) -> impl Iterator<Item = Incarnation> {
+        self.proposed_seeds.parts.keys().copied()
+    }
+
+    pub fn seeds(&self) -> &Seeds {
+        &self.seeds
+    }
+
+    /// Whether it rests on a silence that has not been put to the controller yet.
+    pub fn rests_on_silence(&self) -> bool {
+        let mut new = self.seeds.parts.iter().filter(|(life, _)| !self.proposed_seeds.parts.contains_key(life));
+        new.any(|(_, verdict)| *verdict == Verdict::Silent)
+    }
+
+    /// Touches have come from elsewhere than the pipelines.
+    pub fn invalidate(&mut self) {
+        self.stale |= self.seeds != Seeds::default();
+    }
+
+    /// Holds the domain of `seeds` and of what has been proposed, and nothing else. Says whether it computed anew.
+    /// A mapping counts as touched where `unknowable`.
+    pub fn hold(
+        &mut self,
+        now: Time,
+        view: &View,
+        loader: &mut Loader,
+        mut seeds: Seeds,
+        unknowable: impl Fn(&MappingRow) -> bool,
+    ) -> bool {
+        let undeclared = |id: &TaskId| view.tasks.get(id).is_some_and(|row| !matches!(row.state, TaskState::Failed(_)));
+        self.proposed_seeds.parts.retain(|life, _| view.alive(*life).is_some());
+        self.proposed_seeds.tasks.retain(|id, _| undeclared(id));
+        if self.proposed_seeds == Seeds::default() {
+            self.stale |= self.proposed != Domain::default();
+            (self.proposed, self.in_flight) = (Domain::default(), None);
+        }
+        seeds.parts.extend(self.proposed_seeds.parts.clone());
+        seeds.tasks.extend(self.proposed_seeds.tasks.clone());
+        let stale = self.stale && view.version >= self.not_before.0;
+        if seeds == self.seeds && !stale {
+            return false;
+        }
+        (self.seeds, self.stale) = (seeds, self.stale && !stale);
+
+        // Each pass sees the touches that raced the last one's holds. Held tasks and regions gain none, so this ends.
+        let mut held = Domain::default();
+        loop {
+            let mut touches = BTreeMap::new();
+            let edge = |id: MapId, row: &MappingRow| {
+                let Some(mut touch) = loader.touch(id) else { return Edge::NONE };
+                if unknowable(row) {
+                    touch.edge = Edge::TOUCHED;
+                }
+                touches.insert(id, touch);
+                touch.edge
+            };
+            self.domain =
+                if self.seeds == Seeds::default() { Domain::default() } else { Domain::of(view, &self.seeds, edge) };
+            if held.covers(&self.domain) {
+                self.touches = touches.into_values().filter(|touch| touch.edge != Edge::NONE).collect();
+                break;
+            }
+            absorb(&mut held, self.domain.clone());
+            loader.hold(now, &held, false);
+        }
+        self.held = self.proposed.clone();
+        absorb(&mut self.held, self.domain.clone());
+        loader.hold(now, &self.held, true);
+        true
+    }
+
+    /// Proposes the held domain, unless a proposal is under way. Returns when to try again.
+    pub fn propose(&mut self, now: Time, base: &mut Base, switch: SwitchEpoch) -> Time {
+        if self.in_flight.is_some() || self.stale {
+            return Time::NEVER;
+        }
+        if now < self.not_before.1 {
+            return self.not_before.1;
+        }
+        tracing::info!(parts = ?self.seeds.parts, tasks = self.domain.failed.len(), "proposing a declaration");
+        (self.proposed_seeds, self.proposed) = (self.seeds.clone(), self.held.clone());
+        let silent_for = self.seeds.parts.keys().map(|life| base.watch.quiet(life.part)).max().unwrap_or_default();
+        let proposal = Proposal {
+            seeds: self.seeds.clone(),
+            held: self.domain.clone(),
+            touches: self.touches.clone(),
+            silent_for,
+        };
+        self.in_flight = Some(base.uplink.propose(now, Command::Declare { switch, proposal }));
+        Time::NEVER
+    }
+
+    pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome) {
+        if self.in_flight.take_if(|in_flight| *in_flight == id).is_none() {
+            return;
+        }
+        self.stale = true;
+        match outcome {
+            Ok(Reply::Done(version)) | Err(Refusal::Stale(version)) => self.not_before = (*version, now),
+            other => {
+                tracing::warn!(?other, "the declaration has not been committed; its domain stays held");
+                self.not_before.1 = now + RETRY_DELAY;
+            }
+        }
+    }
+}

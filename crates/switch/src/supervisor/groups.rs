@@ -1,0 +1,147 @@
+//! Handing mirror groups to pipelines, and carrying their requests to the controller.
+
+use super::Base;
+use crate::mail::{Assignment, Commit, Holder, Letter, Mail};
+use fatewire_wire::command::{Command, Outcome, Refusal};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::view::{Change, GroupRow, PartKind, Update, View};
+use fatewire_wire::{Epoch, GroupId, Io, Lane, MapId, PartId, PipelineId, RegionId, SwitchEpoch, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+struct Asked {
+    group: GroupId,
+    epoch: Epoch,
+    command: Command,
+}
+
+pub struct Groups {
+    reign: SwitchEpoch,
+    owners: BTreeMap<GroupId, PipelineId>,
+    /// Groups that their old pipeline has yet to give up. Two pipelines never serve one group at once.
+    moving: BTreeSet<GroupId>,
+    /// Groups of regions that can be tainted, whose blades have yet to say who wrote them before this reign.
+    pub unheard: BTreeMap<GroupId, RegionId>,
+    asked: BTreeMap<RequestId, Asked>,
+    /// Requests that found no majority, to be sent again.
+    again: Vec<Asked>,
+}
+
+fn assignment(view: &View, row: &GroupRow, wants_writers: bool) -> Assignment {
+    let holder = |part: PartId| {
+        let (life, row_of_part) = (view.life(part)?, &view.parts[&part]);
+        Some(Holder { life, boot: row_of_part.boot, endpoint: row_of_part.endpoint(Lane::Data(row.pipeline)) })
+    };
+    Assignment {
+        row: row.clone(),
+        version: view.version,
+        members: row.members.iter().filter_map(|member| holder(member.part)).collect(),
+        newcomer: row.newcomer.and_then(|newcomer| holder(newcomer.part).filter(|holder| holder.life == newcomer)),
+        inherited: MapId(view.last_id),
+        wants_writers,
+    }
+}
+
+impl Groups {
+    /// Assigns every group of the rack.
+    pub fn inherit(view: &View, reign: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
+        let taintable: BTreeSet<_> =
+            view.mappings.values().filter(|row| row.rule.taints).map(|row| row.region).collect();
+        let unheard = view.groups.iter().filter(|(_, row)| taintable.contains(&row.region));
+        let unheard = unheard.map(|(id, row)| (*id, row.region)).collect();
+        let (owners, moving, asked, again) = Default::default();
+        let mut groups = Self { reign, owners, moving, unheard, asked, again };
+        groups.assign(view, view.groups.keys().copied(), io);
+        groups
+    }
+
+    pub fn owner(&self, group: GroupId) -> Option<PipelineId> {
+        self.owners.get(&group).copied()
+    }
+
+    /// Brings the pipelines in line with these groups' rows. Returns how many groups are new.
+    fn assign(&mut self, view: &View, groups: impl Iterator<Item = GroupId>, io: &mut impl Io<Mail>) -> usize {
+        let (mut batches, mut new) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for id in groups {
+            let row = view.groups.get(&id);
+            if let Some(old) = self.owner(id).filter(|old| Some(*old) != row.map(|row| row.pipeline)) {
+                self.owners.remove(&id);
+                self.moving.insert(id);
+                io.post(Lane::Data(old), Mail(Letter::Release(id)));
+            }
+            match row {
+                Some(row) if !self.moving.contains(&id) => {
+                    new += usize::from(self.owners.insert(id, row.pipeline).is_none());
+                    batches
+                        .entry(row.pipeline)
+                        .or_default()
+                        .push((id, assignment(view, row, self.unheard.contains_key(&id))));
+                }
+                Some(_) => {}
+                None => _ = self.unheard.remove(&id),
+            }
+        }
+        for (pipeline, batch) in batches {
+            io.post(Lane::Data(pipeline), Mail(Letter::Assign(batch)));
+        }
+        new
+    }
+
+    pub fn update(&mut self, now: Time, base: &mut Base, update: &Update, io: &mut impl Io<Mail>) {
+        let view = base.uplink.view();
+        let (mut changed, mut disks) = (BTreeSet::new(), BTreeSet::new());
+        for change in &update.changes {
+            match change {
+                Change::Group(id, _) => _ = changed.insert(*id),
+                // A storage blade stays a member when it dies or returns, so no group's row says so.
+                Change::Part(part, row) if row.as_ref().is_none_or(|row| row.kind == PartKind::Storage) => {
+                    _ = disks.insert(*part)
+                }
+                _ => {}
+            }
+        }
+        if changed.iter().any(|id| self.owners.contains_key(id)) {
+            base.watch.sweep();
+        }
+        let groups = view.groups.iter().take_while(|_| !disks.is_empty());
+        changed
+            .extend(groups.filter(|(_, row)| row.copies().any(|copy| disks.contains(&copy.part))).map(|(id, _)| *id));
+        let new = self.assign(view, changed.into_iter(), io);
+        base.loader.charge(now, new);
+    }
+
+    pub fn released(&mut self, view: &View, group: GroupId, io: &mut impl Io<Mail>) {
+        self.moving.remove(&group);
+        self.assign(view, [group].into_iter(), io);
+    }
+
+    pub fn commit(&mut self, view: &View, group: GroupId, epoch: Epoch, commit: Commit) {
+        let (switch, Some(row)) = (self.reign, view.groups.get(&group)) else { return };
+        let command = match commit {
+            Commit::Whole { floor } => Command::Whole { switch, group, epoch, floor },
+            Commit::Settle { members, floor, lost_writes } => {
+                let exposed = lost_writes.into_iter().flat_map(|last| view.mappings.range(..=last));
+                let lost_writes = exposed.filter(|(_, it)| it.region == row.region).map(|(_, it)| it.task).collect();
+                Command::Settle { switch, group, epoch, members, floor, lost_writes }
+            }
+        };
+        self.again.push(Asked { group, epoch, command });
+    }
+
+    pub fn answered(&mut self, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
+        let Some(asked) = self.asked.remove(&id) else { return };
+        match (outcome, self.owner(asked.group)) {
+            (Err(Refusal::NoMajority(_) | Refusal::Busy(_)), _) => self.again.push(asked),
+            (Err(_), Some(owner)) => io.post(Lane::Data(owner), Mail(Letter::Refused(asked.group, asked.epoch))),
+            _ => {}
+        }
+    }
+
+    /// Proposes what groups have asked for, where their rows have not changed since.
+    pub fn propose(&mut self, now: Time, base: &mut Base) {
+        for asked in std::mem::take(&mut self.again) {
+            if base.uplink.view().groups.get(&asked.group).is_some_and(|row| row.epoch == asked.epoch) {
+                self.asked.insert(base.uplink.propose(now, asked.command.clone()), asked);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The active switch's lease, from the standby or from a controller majority.
+//!
+//! A lease counts from before it was asked for. None is used until every lease of an earlier reign must be over:
+//! this switch stopped granting when it heard of its promotion, and no majority grants once a majority has heard.
+
+use super::Base;
+use crate::Mail;
+use fatewire_wire::switch::ToSwitch;
+use fatewire_wire::time::outlast;
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
+use std::time::Duration;
+
+/// Renewals in one lease, so that a few may be late.
+const RENEWALS: u32 = 4;
+
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Lease {
+    reign: SwitchEpoch,
+    /// When earlier leases are over, once that is known.
+    starts_at: Option<Time>,
+    /// The latest request that has been granted.
+    granted: Option<Time>,
+    /// What the pipelines have been told.
+    published: Time,
+    renew_at: Time,
+    standby: Option<(Incarnation, LinkId)>,
+    dial_at: Time,
+    /// The standby has yet to grant this request.
+    owed: Option<Time>,
+    controller_granted_at: Option<Time>,
+}
+
+impl Lease {
+    pub fn new(now: Time, reign: SwitchEpoch) -> Self {
+        Self {
+            reign,
+            starts_at: None,
+            granted: None,
+            published: Time(0),
+            renew_at: now,
+            standby: None,
+            dial_at: now,
+            owed: None,
+            controller_granted_at: None,
+        }
+    }
+
+    /// When the last lease of an earlier reign ended, if it has.
+    pub fn started(&self, now: Time) -> Option<Time> {
+        self.starts_at.filter(|at| *at <= now)
+    }
+
+    /// Whether a controller majority has answered within the last few leases.
+    pub fn hears_controller(&self, now: Time, base: &Base) -> bool {
+        self.controller_granted_at.is_some_and(|at| now.since(at) < base.timing.switch_lease() * 4)
+    }
+
+    pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
+        if reign == self.reign {
+            (self.granted, self.controller_granted_at) = (self.granted.max(Some(asked)), Some(now));
+        }
+    }
+
+    /// Takes the event if it is on the link to the standby, and says whether it was.
+    pub fn handle(&mut self, now: Time, base: &mut Base, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
+        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        let Some((standby, _)) = self.standby.filter(|(_, open)| *open == link) else { return false };
+        match event {
+            Event::Frame(_, frame)
+                if let Ok(ToSwitch::Grant { switch, asked }) = decode(frame)
+                    && switch == self.reign =>
+            {
+                base.watch.heard(standby.part);
+                self.granted = self.granted.max(Some(asked));
+                self.owed.take_if(|owed| *owed <= asked);
+            }
+            _ => {
+                io.close(link);
+                base.watch.closed(standby.part, matches!(event, Event::Closed { refused: true, .. }));
+                (self.standby, self.dial_at, self.renew_at) = (None, now + REDIAL_DELAY, now);
+            }
+        }
+        true
+    }
+
+    fn find_standby(&mut self, now: Time, base: &Base, io: &mut impl Io<Mail>) {
+        let view = base.uplink.view();
+        if let Some((_, link)) = self.standby.take_if(|(life, _)| view.alive(*life).is_none()) {
+            io.close(link);
+        }
+        if self.standby.is_none() && self.dial_at <= now {
+            let other = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch);
+            self.standby = other.map(|(peer, row, _)| (peer.life, io.dial(&row.endpoint(Lane::Control))));
+        }
+    }
+
+    /// Renews and publishes the lease. The controller is asked only if the standby is slow, or if `probe` wants to
+    /// know that it is there; so a leader that is granting knows that the standby alone has lost touch.
+    pub fn tick(&mut self, now: Time, base: &mut Base, probe: bool, io: &mut impl Io<Mail>) -> Time {
+        let length = base.timing.switch_lease();
+        if self.starts_at.is_none() && base.uplink.majority_knows(self.reign) {
+            self.starts_at = Some(now + outlast(length));
+        }
+        if self.renew_at <= now {
+            self.renew_at = now + length / RENEWALS;
+            self.find_standby(now, base, io);
+            if probe || self.standby.is_none() || self.owed.is_some() {
+                base.uplink.ask_lease(now, self.reign, io);
+            }
+            if let Some((_, link)) = self.standby {
+                let hears_blades = base.watch.hears_blades(base.uplink.view());
+                io.say(link, &ToSwitch::Renew { switch: self.reign, asked: now, hears_blades });
+                self.owed = Some(now);
+            }
+        }
+        if let Some(until) =
+            self.started(now).and(self.granted).map(|asked| asked + length).filter(|it| *it > self.published)
+        {
+            base.tables.set_lease(until);
+            // A pipeline may have found the last lease over at any moment before the line above.
+            base.tables.changed();
+            self.published = until;
+        }
+        self.renew_at.min(self.starts_at.filter(|at| *at > now).unwrap_or(Time::NEVER))
+    }
+}

@@ -1,0 +1,198 @@
+//! A switch's control lane. A switch joins as a standby, may be promoted once, and ends when it is declared dead.
+
+mod case;
+mod groups;
+mod lease;
+mod loader;
+mod processors;
+mod reign;
+mod scrub;
+mod standby;
+mod suspects;
+mod watch;
+
+use crate::{Mail, Tables};
+use fatewire_uplink::{Heard, Uplink};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
+use fatewire_wire::view::{Change, Update};
+use fatewire_wire::{Event, Identity, Io, LinkId, Machine, Malformed, Time, Timing, decode};
+use loader::Loader;
+use reign::Reign;
+use standby::Standby;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use watch::Watch;
+
+/// What a switch has in either role.
+struct Base {
+    uplink: Uplink,
+    timing: Timing,
+    tables: Arc<Tables>,
+    loader: Loader,
+    watch: Watch,
+}
+
+enum Role {
+    Standby(Standby),
+    Active(Box<Reign>),
+}
+
+/// The machine on a switch's control lane.
+pub struct Supervisor {
+    base: Base,
+    role: Role,
+    /// Links that others have dialled.
+    visitors: BTreeMap<LinkId, Identity>,
+    exit: Option<Exit>,
+}
+
+impl Supervisor {
+    /// A switch that joins through `uplink`, and loads `tables` for its pipelines.
+    pub fn new(uplink: Uplink, timing: Timing, tables: Arc<Tables>) -> Self {
+        let base = Base { uplink, timing, loader: Loader::new(tables.clone()), tables, watch: Watch::default() };
+        Self { base, role: Role::Standby(Standby::default()), visitors: BTreeMap::new(), exit: None }
+    }
+
+    fn hear(&mut self, now: Time, io: &mut impl Io<Mail>) {
+        while let Some(heard) = self.base.uplink.poll().filter(|_| self.exit.is_none()) {
+            match (heard, &mut self.role) {
+                (Heard::Joined(me), _) => tracing::info!(epoch = %me.epoch, "joined"),
+                (Heard::Update(update), _) => self.update(now, &update, io),
+                (Heard::Fenced, _) => self.end(Exit::Fenced),
+                (Heard::Rejected(reason), _) => self.end(Exit::Failed(reason)),
+                (Heard::Outcome(id, _), Role::Standby(standby)) => standby.answered(now, id),
+                (Heard::Outcome(id, outcome), Role::Active(reign)) => reign.answered(now, id, &outcome, io),
+                (Heard::Lease(epoch, asked), Role::Active(reign)) => reign.granted_by_controller(now, epoch, asked),
+                (Heard::Lease(..), Role::Standby(_)) => {}
+            }
+        }
+    }
+
+    fn end(&mut self, exit: Exit) {
+        self.base.tables.set_lease(Time(0));
+        self.exit = Some(exit);
+    }
+
+    fn update(&mut self, now: Time, update: &Update, io: &mut impl Io<Mail>) {
+        let base = &mut self.base;
+        let (view, me) = (base.uplink.view(), base.uplink.me().expect("rows follow the join"));
+        let mine = view.reigning().map(|(active, _)| active).filter(|active| active.switch == me);
+        if matches!(self.role, Role::Active(_)) && mine.is_none() {
+            return self.end(Exit::Fenced);
+        }
+        if let Role::Active(reign) = &mut self.role {
+            reign.notify(view, update, io);
+        }
+        base.loader.apply(now, view, update);
+        if update.changes.iter().any(|change| matches!(change, Change::Part(..))) {
+            base.watch.follow(view, me, io);
+        }
+        match (&mut self.role, mine) {
+            (Role::Active(reign), _) => reign.update(now, base, update, io),
+            (Role::Standby(_), Some(active)) => {
+                self.role = Role::Active(Box::new(Reign::begin(now, base, active.epoch, io)))
+            }
+            (Role::Standby(_), None) => {}
+        }
+    }
+
+    fn visitor_frame(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        frame: &[u8],
+        io: &mut impl Io<Mail>,
+    ) -> Result<(), Malformed> {
+        let base = &mut self.base;
+        match (decode(frame)?, self.visitors.get(&link).ok_or(Malformed)?, &mut self.role) {
+            (ToSwitch::Ask(question), _, Role::Active(reign)) => reign.ask(now, base, link, question, io),
+            (ToSwitch::Ask(Question::Health), _, Role::Standby(_)) => io.say(link, &Answer::Health(base.health())),
+            (ToSwitch::Ask(_), _, Role::Standby(_)) => io.say(link, &Answer::NotActive),
+            (ToSwitch::Renew { switch, asked, hears_blades }, Identity::Part(name), Role::Standby(standby)) => {
+                if standby.renew(base, link, name, switch, hears_blades) {
+                    io.say(link, &ToSwitch::Grant { switch, asked });
+                }
+            }
+            (message, Identity::Part(name), Role::Active(reign)) => {
+                reign.processor_said(base, link, name, message, io)?
+            }
+            _ => return Err(Malformed),
+        }
+        Ok(())
+    }
+
+    fn visitor_left(&mut self, link: LinkId) {
+        self.visitors.remove(&link);
+        match &mut self.role {
+            Role::Standby(standby) => standby.closed(link),
+            Role::Active(reign) => reign.visitor_left(link),
+        }
+    }
+}
+
+impl Base {
+    /// What either role can say of itself.
+    fn health(&self) -> Health {
+        let (table_updates, table_backlog) = self.loader.progress();
+        Health { version: self.uplink.view().version, table_updates, table_backlog, ..Health::default() }
+    }
+}
+
+impl Machine for Supervisor {
+    type Mail = Mail;
+
+    fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
+        if self.exit.is_some() {
+            return;
+        }
+        let base = &mut self.base;
+        base.watch.advance(now);
+        if base.uplink.handle(now, &event, io) {
+            return self.hear(now, io);
+        }
+        if base.watch.handle(now, base.uplink.view(), &event, io) {
+            return;
+        }
+        if let Role::Active(reign) = &mut self.role
+            && reign.handle_standby(now, base, &event, io)
+        {
+            return;
+        }
+        match (event, &mut self.role) {
+            (Event::Accepted(link, who @ (Identity::Part(_) | Identity::Operator)), _) => {
+                _ = self.visitors.insert(link, who)
+            }
+            (Event::Accepted(link, _), _) => io.close(link),
+            (Event::Frame(link, frame), _) => {
+                if self.visitor_frame(now, link, frame, io).is_err() {
+                    io.close(link);
+                    self.visitor_left(link);
+                }
+            }
+            (Event::Closed { link, .. }, _) => self.visitor_left(link),
+            (Event::Mail(Mail(letter)), Role::Active(reign)) => reign.mail(base, letter, io),
+            // A port that dials too early wakes a standby's pipeline, which then reports that it has done nothing.
+            (Event::Mail(_), Role::Standby(_)) => {}
+        }
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        self.base.watch.advance(now);
+        self.hear(now, io);
+        if self.exit.is_some() {
+            return Time::NEVER;
+        }
+        let base = &mut self.base;
+        let role = match &mut self.role {
+            Role::Standby(standby) => standby.tick(now, base),
+            Role::Active(reign) => reign.tick(now, base, io),
+        };
+        let due = role.min(base.loader.tick(now, base.uplink.view())).min(base.uplink.tick(now, io));
+        base.watch.tick(now, base.uplink.view(), due, io)
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.exit.clone()
+    }
+}

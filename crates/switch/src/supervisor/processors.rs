@@ -1,0 +1,188 @@
+//! The active switch's links from processor blades: their leases, holds and notices.
+
+use crate::Mail;
+use fatewire_wire::switch::ToProcessor;
+use fatewire_wire::time::outlast;
+use fatewire_wire::view::{Change, Detect, PartKind, RegionState, TaskState, Update, View};
+use fatewire_wire::{Incarnation, Io, LinkId, PartId, TaskId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How long `run` tasks may go on without word from the switch. It ends well before silence counts as death.
+fn lease_length(detect: Detect, slack: Duration) -> Duration {
+    detect.silence / 2 + slack
+}
+
+#[derive(Default)]
+struct Processor {
+    link: Option<LinkId>,
+    /// It has told this reign what its tasks touched.
+    reported: bool,
+    /// It was alive before this reign, so an earlier switch may have granted it a lease and seen its touches.
+    inherited: bool,
+    /// No lease that this reign granted outlasts this.
+    leased_until: Time,
+    /// A heartbeat that has yet to be answered, by its own clock.
+    beat: Option<Time>,
+    held: Vec<TaskId>,
+    /// The hold that it has yet to confirm, and the end of the last lease that was sent before it.
+    unconfirmed: Option<(u64, Time)>,
+}
+
+#[derive(Default)]
+pub struct Processors {
+    processors: BTreeMap<Incarnation, Processor>,
+    /// The longest lease that an earlier reign may have granted.
+    inherited_lease: Duration,
+    /// When all of those are over, once that is known.
+    inherited_until: Option<Time>,
+    hold_serial: u64,
+}
+
+impl Processors {
+    pub fn inherit(view: &View, slack: Duration) -> Self {
+        let mut all = Self { inherited_lease: lease_length(Detect::default(), slack), ..Self::default() };
+        for (part, row) in view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor) {
+            all.processors
+                .extend(view.life(*part).map(|life| (life, Processor { inherited: true, ..Processor::default() })));
+            all.inherited_lease = all.inherited_lease.max(lease_length(row.detect, slack));
+        }
+        all
+    }
+
+    /// Earlier reigns granted nothing after `at`.
+    pub fn reign_started(&mut self, at: Time) {
+        self.inherited_until = Some(at + outlast(self.inherited_lease));
+    }
+
+    pub fn on_link(&self, link: LinkId) -> Option<Incarnation> {
+        self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(life, _)| *life)
+    }
+
+    /// Takes a processor's new link. Notices go first, then what is held, and only then any lease.
+    /// Returns the link that this one replaces.
+    pub fn report(&mut self, view: &View, life: Incarnation, link: LinkId, io: &mut impl Io<Mail>) -> Option<LinkId> {
+        let processor = self.processors.entry(life).or_default();
+        let failed = view.tasks.iter().filter(|(_, row)| row.processor == life.part);
+        let notices: Vec<_> = failed.filter_map(|(id, row)| Some((*id, failure(&row.state)?))).collect();
+        if !notices.is_empty() {
+            io.say(link, &ToProcessor::Notice(notices));
+        }
+        let serial = processor.unconfirmed.map_or(0, |(serial, _)| serial);
+        io.say(link, &ToProcessor::Hold { serial, tasks: processor.held.clone() });
+        processor.reported = true;
+        processor.link.replace(link).filter(|old| *old != link)
+    }
+
+    pub fn closed(&mut self, link: LinkId) {
+        self.processors.values_mut().for_each(|processor| _ = processor.link.take_if(|open| *open == link));
+    }
+
+    pub fn beat(&mut self, life: Incarnation, asked: Time) {
+        self.processors.entry(life).or_default().beat = Some(asked);
+    }
+
+    /// Answers the heartbeats that have come. Only a switch that holds its own lease may.
+    pub fn grant(&mut self, now: Time, view: &View, slack: Duration, io: &mut impl Io<Mail>) {
+        for (life, processor) in &mut self.processors {
+            let (Some(asked), Some(link)) = (processor.beat.take(), processor.link) else { continue };
+            let length = lease_length(view.parts[&life.part].detect, slack);
+            processor.leased_until = processor.leased_until.max(now + outlast(length));
+            io.say(link, &ToProcessor::Lease { asked, length });
+        }
+    }
+
+    pub fn confirmed(&mut self, life: Incarnation, serial: u64) {
+        if let Some(processor) = self.processors.get_mut(&life) {
+            processor.unconfirmed.take_if(|(awaited, _)| *awaited == serial);
+        }
+    }
+
+    /// When a processor's `run` tasks must be frozen, if it has had no lease that ends after `own`.
+    fn frozen_at(&self, processor: &Processor, own: Time) -> Time {
+        if processor.inherited { own.max(self.inherited_until.unwrap_or(Time::NEVER)) } else { own }
+    }
+
+    /// Whether it has hung up, and not come back within its lease.
+    pub fn has_left(&self, now: Time, life: Incarnation) -> bool {
+        let gone = self.processors.get(&life).filter(|processor| processor.reported && processor.link.is_none());
+        gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
+    }
+
+    /// Processors that know of touches which this switch does not.
+    pub fn unreported(&self) -> impl Iterator<Item = Incarnation> {
+        self.processors.iter().filter(|(_, it)| it.inherited && !it.reported).map(|(life, _)| *life)
+    }
+
+    /// Tells each processor whose share of `tasks` has changed.
+    pub fn hold(&mut self, view: &View, tasks: impl Iterator<Item = TaskId>, io: &mut impl Io<Mail>) {
+        let mut shares: BTreeMap<_, _> = self.processors.keys().map(|life| (*life, Vec::new())).collect();
+        for (life, task) in tasks.filter_map(|task| Some((view.life(view.tasks.get(&task)?.processor)?, task))) {
+            shares.entry(life).or_default().push(task);
+        }
+        for (life, tasks) in shares {
+            let processor = self.processors.entry(life).or_default();
+            if tasks == processor.held {
+                continue;
+            }
+            self.hold_serial += 1;
+            let grows = tasks.iter().any(|task| processor.held.binary_search(task).is_err());
+            let awaited = !tasks.is_empty() && (grows || processor.unconfirmed.is_some());
+            processor.unconfirmed = awaited.then_some((self.hold_serial, processor.leased_until));
+            processor.held.clone_from(&tasks);
+            if let Some(link) = processor.link {
+                io.say(link, &ToProcessor::Hold { serial: self.hold_serial, tasks });
+            }
+        }
+    }
+
+    /// When every held task is certain to be gated or frozen.
+    pub fn hold_binds_at(&self) -> Time {
+        let waits = self.processors.values().filter_map(|it| Some(self.frozen_at(it, it.unconfirmed?.1)));
+        waits.max().unwrap_or(Time(0))
+    }
+
+    /// Sends the notices of an update: one frame for each processor.
+    pub fn notify(&mut self, view: &View, update: &Update, io: &mut impl Io<Mail>) {
+        let mut notices = BTreeMap::<PartId, Vec<_>>::new();
+        let mut broken = BTreeSet::new();
+        for change in &update.changes {
+            match change {
+                Change::Task(id, Some(row)) if let Some(cause) = failure(&row.state) => {
+                    notices.entry(row.processor).or_default().push((*id, cause));
+                }
+                Change::Region(id, Some(row)) if row.state != RegionState::Sound => _ = broken.insert(*id),
+                _ => {}
+            }
+        }
+        for (part, notices) in notices {
+            self.say(view, part, &ToProcessor::Notice(notices), io);
+        }
+        let dead = self.processors.extract_if(.., |life, _| view.alive(*life).is_none());
+        dead.filter_map(|(_, processor)| processor.link).for_each(|link| io.say(link, &ToProcessor::Fenced));
+
+        let mut survivors = BTreeMap::<_, Vec<_>>::new();
+        for row in view.mappings.values().take_while(|_| !broken.is_empty()).filter(|row| broken.contains(&row.region))
+        {
+            survivors.entry((view.tasks[&row.task].processor, row.region)).or_default().push(row.task);
+        }
+        for ((part, region), tasks) in survivors {
+            if let RegionState::Tainted(text) | RegionState::Lost(text) = &view.regions[&region].state {
+                self.say(view, part, &ToProcessor::Advise { tasks, text: text.clone() }, io);
+            }
+        }
+    }
+
+    fn say(&self, view: &View, part: PartId, message: &ToProcessor, io: &mut impl Io<Mail>) {
+        if let Some(link) = view.life(part).and_then(|life| self.processors.get(&life)?.link) {
+            io.say(link, message);
+        }
+    }
+}
+
+fn failure(state: &TaskState) -> Option<String> {
+    match state {
+        TaskState::Failed(cause) => Some(cause.clone()),
+        TaskState::Running | TaskState::Condemned(_) => None,
+    }
+}

@@ -1,0 +1,247 @@
+//! The active switch, from its promotion on.
+//!
+//! A takeover opens every group at once, since raising the blades' epoch only fences the old switch sooner. Requests
+//! wait for the lease. Declarations also wait for the edges, which are rebuilt from their ends: processors say what
+//! each task touched, and blades say who wrote each region. Where both ends are gone, what was mapped was touched.
+
+use super::Base;
+use super::case::Case;
+use super::groups::Groups;
+use super::lease::Lease;
+use super::processors::Processors;
+use super::scrub::Scrubs;
+use super::suspects::Suspects;
+use crate::mail::{Letter, Mail, Report};
+use fatewire_wire::command::Outcome;
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch};
+use fatewire_wire::switch::{Answer, Health, Question, ToProcessor, ToSwitch};
+use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, TaskRow, TaskState, Update, View};
+use fatewire_wire::{Event, Incarnation, Io, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub struct Reign {
+    epoch: SwitchEpoch,
+    began: Time,
+    lease: Lease,
+    processors: Processors,
+    groups: Groups,
+    case: Case,
+    scrubs: Scrubs,
+    /// Tasks that the controller wants declared.
+    condemned: BTreeMap<TaskId, Cause>,
+    doubted: BTreeSet<Incarnation>,
+    reports: BTreeMap<PipelineId, Report>,
+}
+
+fn condemnation(row: &TaskRow) -> Option<Cause> {
+    match &row.state {
+        TaskState::Condemned(cause) => Some(cause.clone()),
+        TaskState::Running | TaskState::Failed(_) => None,
+    }
+}
+
+impl Reign {
+    pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
+        tracing::info!(reign = %epoch, "promoted");
+        let view = base.uplink.view();
+        base.tables.begin_reign(epoch);
+        base.watch.begin_reign(epoch, io);
+        Self {
+            epoch,
+            began: now,
+            lease: Lease::new(now, epoch),
+            processors: Processors::inherit(view, base.timing.slack()),
+            groups: Groups::inherit(view, epoch, io),
+            case: Case::default(),
+            scrubs: Scrubs::default(),
+            condemned: view.tasks.iter().filter_map(|(id, row)| Some((*id, condemnation(row)?))).collect(),
+            doubted: BTreeSet::new(),
+            reports: BTreeMap::new(),
+        }
+    }
+
+    /// Sends an update's notices. They come before all else that it calls for.
+    pub fn notify(&mut self, view: &View, update: &Update, io: &mut impl Io<Mail>) {
+        self.processors.notify(view, update, io);
+    }
+
+    pub fn update(&mut self, now: Time, base: &mut Base, update: &Update, io: &mut impl Io<Mail>) {
+        let before = self.condemned.len();
+        for change in &update.changes {
+            if let Change::Task(id, row) = change {
+                match row.as_ref().and_then(condemnation) {
+                    Some(cause) => self.condemned.insert(*id, cause),
+                    None => self.condemned.remove(id),
+                };
+            }
+        }
+        // Tasks that lost writes must be held before their volume serves again.
+        if self.condemned.len() > before {
+            self.hold(now, base, io);
+        }
+        self.groups.update(now, base, update, io);
+    }
+
+    pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
+        self.case.answered(now, id, outcome);
+        self.groups.answered(id, outcome, io);
+    }
+
+    pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
+        self.lease.granted_by_controller(now, reign, asked);
+    }
+
+    pub fn handle_standby(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        event: &Event<'_, Mail>,
+        io: &mut impl Io<Mail>,
+    ) -> bool {
+        self.lease.handle(now, base, event, io)
+    }
+
+    pub fn visitor_left(&mut self, link: LinkId) {
+        self.processors.closed(link);
+    }
+
+    pub fn processor_said(
+        &mut self,
+        base: &mut Base,
+        link: LinkId,
+        name: &str,
+        message: ToSwitch,
+        io: &mut impl Io<Mail>,
+    ) -> Result<(), Malformed> {
+        let view = base.uplink.view();
+        let life = match message {
+            ToSwitch::Report { processor, .. } => processor,
+            _ => self.processors.on_link(link).ok_or(Malformed)?,
+        };
+        let row = view.parts.get(&life.part).filter(|row| row.kind == PartKind::Processor && row.name == name);
+        row.filter(|row| row.epoch >= life.epoch).ok_or(Malformed)?;
+        if view.alive(life).is_none() {
+            io.say(link, &ToProcessor::Fenced);
+            return Err(Malformed);
+        }
+        match message {
+            ToSwitch::Report { switch, touches, .. } if switch == self.epoch => {
+                let processor_of = |touch: &Touch| Some(view.tasks[&view.mappings.get(&touch.mapping)?.task].processor);
+                touches.iter().filter(|it| processor_of(it) == Some(life.part)).for_each(|it| base.loader.restore(it));
+                self.case.invalidate();
+                self.processors.report(view, life, link, io).into_iter().for_each(|old| io.close(old));
+            }
+            ToSwitch::Beat(asked) => self.processors.beat(life, asked),
+            ToSwitch::Held(serial) => self.processors.confirmed(life, serial),
+            _ => return Err(Malformed),
+        }
+        base.watch.heard(life.part);
+        Ok(())
+    }
+
+    pub fn mail(&mut self, base: &mut Base, letter: Letter, io: &mut impl Io<Mail>) {
+        let view = base.uplink.view();
+        match letter {
+            Letter::Released(group) => self.groups.released(view, group, io),
+            Letter::Scrubbed(result) => self.scrubs.scrubbed(result),
+            Letter::Commit(group, epoch, commit) => self.groups.commit(view, group, epoch, commit),
+            Letter::Report(pipeline, report) => _ = self.reports.insert(pipeline, report),
+            Letter::Writers(group, writers) => {
+                writers.iter().for_each(|touch| base.loader.restore(touch));
+                self.groups.unheard.remove(&group);
+                self.case.invalidate();
+            }
+            other => unreachable!("a pipeline's mail came to the supervisor: {other:?}"),
+        }
+    }
+
+    pub fn ask(&mut self, now: Time, base: &Base, link: LinkId, question: Question, io: &mut impl Io<Mail>) {
+        let view = base.uplink.view();
+        let answer = match question {
+            Question::Health => Answer::Health(self.health(now, base)),
+            Question::WhatIf(seeds) => Answer::WhatIf(Domain::of(view, &seeds, |id, _| base.loader.edge(id))),
+            Question::Touches => {
+                let touches = view.mappings.keys().filter_map(|id| base.loader.touch(*id));
+                Answer::Touches(touches.filter(|touch| touch.edge != Edge::NONE).collect())
+            }
+            Question::Scrub => return self.scrubs.ask(link),
+        };
+        io.say(link, &answer);
+    }
+
+    fn health(&self, now: Time, base: &Base) -> Health {
+        let mut health = Health {
+            serving: base.tables.leased(now),
+            suspects: self.doubted.iter().map(|life| life.part).collect(),
+            held: self.case.held_tasks().collect(),
+            ..base.health()
+        };
+        let mut operations = BTreeMap::new();
+        for (pipeline, report) in &self.reports {
+            health.pipelines.resize(usize::from(pipeline.0), Default::default());
+            health.pipelines.push(report.counters);
+            health.stalled.extend_from_slice(&report.stalled);
+            health.rebuilding.extend_from_slice(&report.rebuilding);
+            report.blade_operations.iter().for_each(|(part, count)| *operations.entry(*part).or_default() += count);
+        }
+        Health { blade_operations: operations.into_iter().collect(), ..health }
+    }
+
+    /// Step one of a death: weighs the evidence, and holds the domain in the tables and at the processors.
+    fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
+        let mut unanswered = BTreeMap::<_, Duration>::new();
+        for (life, wait) in self.reports.values().flat_map(|report| &report.unanswered) {
+            unanswered.entry(*life).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+        }
+        let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
+        self.doubted = suspects.doubted;
+        let seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
+
+        let view = base.uplink.view();
+        let unreported: BTreeSet<_> = self.processors.unreported().map(|life| life.part).collect();
+        let unheard: BTreeSet<_> = self.groups.unheard.values().take_while(|_| !unreported.is_empty()).collect();
+        let unknowable =
+            |row: &MappingRow| unheard.contains(&row.region) && unreported.contains(&view.tasks[&row.task].processor);
+        if self.case.hold(now, view, &mut base.loader, seeds, unknowable) {
+            self.processors.hold(view, self.case.held_tasks(), io);
+        }
+    }
+
+    /// Whether each end of every edge from before this reign has spoken, is among the dead, or has had its time.
+    fn knows_edges(&self, now: Time, base: &Base) -> bool {
+        let (view, dead) = (base.uplink.view(), &self.case.seeds().parts);
+        let has_tasks = |life: &Incarnation| view.tasks.values().any(|task| task.processor == life.part);
+        let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
+        let patience = self.began + Detect::default().silence + base.timing.slack();
+        self.processors.unreported().all(|life| dead.contains_key(&life) || !has_tasks(&life))
+            && (patience <= now || !self.groups.unheard.keys().any(may_speak))
+    }
+
+    /// Step two: proposes the held domain, once the hold binds everywhere. Returns when to look again.
+    fn declare(&mut self, now: Time, base: &mut Base) -> Time {
+        // A proposal cannot be taken back, so a rack that is cut off does not stake one on a silence that may end.
+        let answerable = !self.case.rests_on_silence() || self.lease.hears_controller(now, base);
+        if *self.case.seeds() == Seeds::default() || !answerable || !self.knows_edges(now, base) {
+            return Time::NEVER;
+        }
+        let binds_at = self.processors.hold_binds_at().max(base.loader.holds_bind_at());
+        if binds_at <= now { self.case.propose(now, base, self.epoch) } else { binds_at }
+    }
+
+    pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
+        self.hold(now, base, io);
+        let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), io);
+        if let Some(at) = self.lease.started(now) {
+            self.processors.reign_started(at);
+            self.groups.propose(now, base);
+            due = due.min(self.declare(now, base));
+        }
+        if base.tables.leased(now) {
+            self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);
+        }
+        self.scrubs.tick(base.uplink.view(), &self.groups, io);
+        due
+    }
+}

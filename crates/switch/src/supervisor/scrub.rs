@@ -1,0 +1,52 @@
+//! Scrubbing a rack, a few groups at a time.
+
+use super::groups::Groups;
+use crate::mail::{Letter, Mail};
+use fatewire_wire::switch::{Answer, Scrubbed};
+use fatewire_wire::view::View;
+use fatewire_wire::{GroupId, Io, Lane, LinkId};
+use std::collections::BTreeSet;
+
+const GROUPS_AT_ONCE: usize = 8;
+
+#[derive(Default)]
+pub struct Scrubs {
+    /// Who waits for the scrub under way, and who asked after it had begun and so waits for the next.
+    askers: Vec<LinkId>,
+    next_askers: Vec<LinkId>,
+    waiting: Vec<GroupId>,
+    running: BTreeSet<GroupId>,
+    results: Vec<Scrubbed>,
+}
+
+impl Scrubs {
+    pub fn ask(&mut self, link: LinkId) {
+        self.next_askers.push(link);
+    }
+
+    pub fn scrubbed(&mut self, result: Scrubbed) {
+        self.running.remove(&result.group);
+        self.results.push(result);
+    }
+
+    pub fn tick(&mut self, view: &View, groups: &Groups, io: &mut impl Io<Mail>) {
+        while !(self.askers.is_empty() && self.next_askers.is_empty()) && self.running.len() < GROUPS_AT_ONCE {
+            match self.waiting.pop().map(|group| (group, groups.owner(group))) {
+                Some((group, Some(owner))) => {
+                    self.running.insert(group);
+                    io.post(Lane::Data(owner), Mail(Letter::Scrub(group)));
+                }
+                Some((group, None)) => self.results.push(Scrubbed { group, ..Scrubbed::default() }),
+                None if self.running.is_empty() => {
+                    // A group that was deleted meanwhile has nothing left to differ.
+                    self.results.retain(|result| view.groups.contains_key(&result.group));
+                    let answer = Answer::Scrub(std::mem::take(&mut self.results));
+                    self.askers.iter().for_each(|link| io.say(*link, &answer));
+                    self.askers = std::mem::take(&mut self.next_askers);
+                    self.waiting.extend(view.groups.keys().take_while(|_| !self.askers.is_empty()));
+                }
+                None => return,
+            }
+        }
+    }
+}

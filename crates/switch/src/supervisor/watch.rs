@@ -1,0 +1,198 @@
+//! Evidence about the rack's parts: how long each has been quiet, and heartbeats on blades' control lanes.
+//!
+//! Silence is measured on a clock that stops while this thread is stalled, so a busy or paused detector blames no one.
+
+use crate::Mail;
+use fatewire_wire::blade::{FromBlade, ToBlade};
+use fatewire_wire::view::{PartKind, PartRow, PartState, View};
+use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A turn that begins this much later than planned counts as a stall from there on.
+const LATENESS: Duration = Duration::from_millis(10);
+
+/// The longest sleep, so that silence is noticed about when it runs out.
+const SLEEP_MAX: Duration = Duration::from_millis(100);
+
+/// A blade that has just hung up is dialled again this soon, to tell a crash from a broken link.
+const REDIAL_SOON: Duration = Duration::from_millis(1);
+const QUICK_REDIALS: u32 = 4;
+
+/// Heartbeats that ask for the blade's groups after one may have left it. The second finds a copy that opened late.
+const SWEEPS: u8 = 2;
+
+/// What is known of one life of one part.
+pub struct Peer {
+    pub life: Incarnation,
+    /// On the detector's clock.
+    heard_at: Time,
+    /// Its link has closed since it last spoke.
+    pub hung_up: bool,
+    /// Nothing listens at its address.
+    pub refused: bool,
+    /// Why it says that it cannot go on.
+    pub failed: Option<String>,
+    /// It has spoken on the present link.
+    greeted: bool,
+    /// A blade's control link, when next to use or dial it, and the dials since it last spoke.
+    link: Option<LinkId>,
+    due: Time,
+    dials: u32,
+    sweeps: u8,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    /// The time for which this thread has been attentive.
+    clock: Time,
+    last_turn: Time,
+    planned: Time,
+    /// What links to blades claim. Zero on a standby.
+    reign: SwitchEpoch,
+    peers: BTreeMap<PartId, Peer>,
+}
+
+fn is_blade(row: &PartRow) -> bool {
+    matches!(row.kind, PartKind::Memory | PartKind::Storage)
+}
+
+/// Whether a copy of `group` has no place on `part`. A group that these rows have yet to hear of is left alone.
+fn is_stray(view: &View, part: PartId, group: GroupId) -> bool {
+    match view.groups.get(&group) {
+        Some(row) => row.copies().all(|copy| copy.part != part) && !row.former.contains(&part),
+        None => group.0 <= view.last_id,
+    }
+}
+
+impl Watch {
+    /// Moves the detector's clock on.
+    pub fn advance(&mut self, now: Time) {
+        self.clock = self.clock + now.min(self.planned + LATENESS).since(self.last_turn);
+        self.last_turn = now;
+    }
+
+    fn fresh(&self, life: Incarnation) -> Peer {
+        Peer {
+            life,
+            heard_at: self.clock,
+            hung_up: false,
+            refused: false,
+            failed: None,
+            greeted: false,
+            link: None,
+            due: Time(0),
+            dials: 0,
+            sweeps: SWEEPS,
+        }
+    }
+
+    /// Watches exactly the living parts, other than this switch and the controller.
+    pub fn follow(&mut self, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
+        let gone = self.peers.extract_if(.., |_, peer| view.alive(peer.life).is_none());
+        gone.filter_map(|(_, peer)| peer.link).for_each(|link| io.close(link));
+        for (part, _) in view.parts.iter().filter(|(part, row)| **part != me.part && row.kind != PartKind::Controller) {
+            if let Some(life) = view.life(*part).filter(|_| !self.peers.contains_key(part)) {
+                self.peers.insert(*part, self.fresh(life));
+            }
+        }
+    }
+
+    /// Starts every part's record afresh, and claims the blades for `reign`.
+    pub fn begin_reign(&mut self, reign: SwitchEpoch, io: &mut impl Io<Mail>) {
+        self.reign = reign;
+        for (part, old) in std::mem::take(&mut self.peers) {
+            old.link.into_iter().for_each(|link| io.close(link));
+            self.peers.insert(part, self.fresh(old.life));
+        }
+    }
+
+    /// The parts being watched, with their rows and how long each has been quiet.
+    pub fn peers<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a Peer, &'a PartRow, Duration)> {
+        self.peers.values().map(|peer| (peer, &view.parts[&peer.life.part], self.clock.since(peer.heard_at)))
+    }
+
+    pub fn quiet(&self, part: PartId) -> Duration {
+        self.peers.get(&part).map_or(Duration::ZERO, |peer| self.clock.since(peer.heard_at))
+    }
+
+    pub fn heard(&mut self, part: PartId) {
+        let Some(peer) = self.peers.get_mut(&part) else { return };
+        (peer.heard_at, peer.greeted, peer.dials) = (self.clock, true, 0);
+        (peer.hung_up, peer.refused) = (false, false);
+    }
+
+    /// Notes that a link which this switch dialled has ended.
+    pub fn closed(&mut self, part: PartId, refused: bool) {
+        let Some(peer) = self.peers.get_mut(&part) else { return };
+        peer.hung_up |= std::mem::take(&mut peer.greeted);
+        peer.refused = refused;
+    }
+
+    /// Whether at least half of the blades have answered lately, if only to refuse a link.
+    pub fn hears_blades(&self, view: &View) -> bool {
+        let blades = self.peers(view).filter(|(_, row, _)| is_blade(row) && row.state == PartState::Live);
+        blades
+            .map(|(peer, row, quiet)| if peer.refused || quiet < row.detect.silence / 2 { 1 } else { -1 })
+            .sum::<i32>()
+            >= 0
+    }
+
+    /// Has every blade asked which copies it holds, so that those with no place there are freed.
+    pub fn sweep(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.sweeps = SWEEPS);
+    }
+
+    /// Takes the event if it is on a link to a blade, and says whether it was.
+    pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
+        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)) else { return false };
+        match event {
+            Event::Frame(_, frame) if let Ok(message) = decode(frame) => {
+                match message {
+                    FromBlade::Failed(reason) => peer.failed = Some(reason),
+                    FromBlade::Groups(mut groups) => {
+                        groups.retain(|group| is_stray(view, part, *group));
+                        if !groups.is_empty() {
+                            io.say(link, &ToBlade::Drop { groups, version: view.version });
+                        }
+                    }
+                    _ => {}
+                }
+                self.heard(part);
+            }
+            _ => {
+                io.close(link);
+                let delay = if peer.dials < QUICK_REDIALS { REDIAL_SOON } else { view.parts[&part].detect.heartbeat };
+                (peer.link, peer.due) = (None, now + delay);
+                self.closed(part, matches!(event, Event::Closed { refused: true, .. }));
+            }
+        }
+        true
+    }
+
+    /// Sends the heartbeats that are due. Returns when the next turn must begin, which is no later than `due`.
+    pub fn tick(&mut self, now: Time, view: &View, due: Time, io: &mut impl Io<Mail>) -> Time {
+        self.planned = due.min(now + SLEEP_MAX).max(now);
+        for (part, peer) in &mut self.peers {
+            let row = &view.parts[part];
+            if !is_blade(row) {
+                continue;
+            }
+            if peer.due <= now {
+                let link = *peer.link.get_or_insert_with(|| {
+                    let link = io.dial(&row.endpoint(Lane::Control));
+                    io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });
+                    (peer.dials, peer.sweeps) = (peer.dials + 1, SWEEPS);
+                    link
+                });
+                let sweeps = self.reign.0 != 0 && peer.sweeps > 0;
+                peer.sweeps -= u8::from(sweeps);
+                io.say(link, &if sweeps { ToBlade::List } else { ToBlade::Ping });
+                peer.due = now + row.detect.heartbeat;
+            }
+            self.planned = self.planned.min(peer.due);
+        }
+        self.planned
+    }
+}
