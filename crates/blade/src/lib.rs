@@ -12,9 +12,17 @@ mod replica;
 mod server;
 pub mod store;
 
-pub use store::{Content, Edit, Pages, Store, StoreError};
 pub use blade::Blade;
 pub use keeper::Keeper;
 pub use memory::MemoryStore;
 pub use server::Server;
-pub use store::{Edit, Pages, Store, StoreError};
+pub use store::{Content, Edit, Pages, Store, StoreError};
+
+/// What the lanes of a blade post to each other.
+#[derive(Debug)]
+pub enum Mail {
+    /// To the control lane: the store has failed.
+    Failed(StoreError),
+    /// To a data lane: these copies had no place on the blade at this version.
+    Drop(Vec<fatewire_wire::GroupId>, fatewire_wire::Version),
+}

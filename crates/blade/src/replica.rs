@@ -151,7 +151,7 @@ impl<P: Pages> Replica<P> {
         let (mut export, mut written) = (Export::default(), BTreeSet::new());
         for (_, recent) in self.tail.iter().filter(|(at, _)| *at > seq) {
             match recent {
-                Recent::Wrote(page) => drop(written.insert(*page)),
+                Recent::Wrote(page) => _ = written.insert(*page),
                 Recent::Discarded(range) => export.shape.holes.push(range.clone()),
             }
         }

@@ -1,5 +1,6 @@
 //! A blade's data lane: it serves one pipeline's frames.
 
+use crate::Mail;
 use crate::blade::{Blade, SharedShelf, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
@@ -56,7 +57,7 @@ impl<S: Store> Server<S> {
         Ok(Some(visit))
     }
 
-    fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<StoreError>) -> Result<(), Fault> {
+    fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Fault> {
         let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
         let Some(reign) = *claimed else {
             *claimed = Some(self.blade.claim(frame)?);
@@ -87,7 +88,7 @@ impl<S: Store> Server<S> {
         link: LinkId,
         reign: SwitchEpoch,
         message: ToBlade<'_>,
-        io: &mut impl Io<StoreError>,
+        io: &mut impl Io<Mail>,
     ) -> Result<(), Fault> {
         let mut say = |message: FromBlade<'_>| {
             io.say(link, &message);
@@ -133,7 +134,7 @@ impl<S: Store> Server<S> {
     }
 
     /// One acknowledgement, and at most one sync, for all that a turn did to a group.
-    fn acknowledge(&mut self, io: &mut impl Io<StoreError>) -> Result<(), StoreError> {
+    fn acknowledge(&mut self, io: &mut impl Io<Mail>) -> Result<(), StoreError> {
         while let Some(((link, group), visit)) = self.visits.pop_first() {
             let mut shelf = lock(&visit.shelf);
             let owned = shelf.owner == Some((self.pipeline, link));
@@ -150,10 +151,10 @@ impl<S: Store> Server<S> {
     }
 
     /// Answers nothing more, since the store may now hold anything.
-    fn fail(&mut self, error: StoreError, io: &mut impl Io<StoreError>) {
+    fn fail(&mut self, error: StoreError, io: &mut impl Io<Mail>) {
         self.failed = true;
         self.visits.clear();
-        io.post(Lane::Control, error);
+        io.post(Lane::Control, Mail::Failed(error));
     }
 }
 
@@ -161,7 +162,7 @@ fn answer<P: crate::Pages>(
     copy: &mut Replica<P>,
     link: LinkId,
     fetch: &Fetch,
-    io: &mut impl Io<StoreError>,
+    io: &mut impl Io<Mail>,
 ) -> Result<(), Fault> {
     let mut send =
         |tag, body: &[u8]| io.send(link, Fetched { tag, group: fetch.group, ticket: fetch.ticket }.as_bytes(), body);
@@ -178,11 +179,11 @@ fn answer<P: crate::Pages>(
 }
 
 impl<S: Store> Machine for Server<S> {
-    type Mail = StoreError;
+    type Mail = Mail;
 
-    fn handle(&mut self, _: Time, event: Event<'_, StoreError>, io: &mut impl Io<StoreError>) {
+    fn handle(&mut self, _: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
         match event {
-            Event::Accepted(link, Identity::Part(_)) => drop(self.links.insert(link, None)),
+            Event::Accepted(link, Identity::Part(_)) => _ = self.links.insert(link, None),
             Event::Accepted(link, _) => io.close(link),
             Event::Frame(link, frame) if !self.failed => match self.frame(link, frame, io) {
                 Ok(()) => {}
@@ -193,12 +194,17 @@ impl<S: Store> Machine for Server<S> {
                 }
                 Err(Fault::Store(error)) => self.fail(error, io),
             },
-            Event::Closed { link, .. } => drop(self.links.remove(&link)),
+            Event::Closed { link, .. } => _ = self.links.remove(&link),
+            Event::Mail(Mail::Drop(groups, version)) => {
+                if let Err(error) = groups.into_iter().try_for_each(|group| self.blade.drop_copy(group, version)) {
+                    self.fail(error, io);
+                }
+            }
             Event::Frame(..) | Event::Mail(_) => {}
         }
     }
 
-    fn tick(&mut self, _: Time, io: &mut impl Io<StoreError>) -> Time {
+    fn tick(&mut self, _: Time, io: &mut impl Io<Mail>) -> Time {
         if let Err(error) = self.acknowledge(io) {
             self.fail(error, io);
         }

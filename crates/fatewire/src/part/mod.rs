@@ -1,10 +1,13 @@
 //! `fatewire part`: one part, in this process.
 
+mod fabric;
 pub mod lock;
 
 use crate::cli::{self, Global};
 use anyhow::{Context, bail};
+use fatewire_blade::MemoryStore;
 use fatewire_config::{Config, Part};
+use fatewire_disk::DiskStore;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
 use std::os::unix::fs::DirBuilderExt;
@@ -65,7 +68,8 @@ fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
 
         PartKind::Processor => Ok(fatewire_processor::run(config, &part.name)?),
 
-        PartKind::Switch => bail!("switches are not built yet"),
-        PartKind::Memory | PartKind::Storage => bail!("blades are not built yet"),
+        PartKind::Switch => fabric::switch(config, part),
+        PartKind::Memory => fabric::blade(config, part, MemoryStore),
+        PartKind::Storage => fabric::blade(config, part, DiskStore::open(&config.data_dir(part))?),
     }
 }

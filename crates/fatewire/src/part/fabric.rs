@@ -1,0 +1,35 @@
+//! Switches and blades are plain state machines. This gives them sockets and threads.
+
+use anyhow::Context;
+use fatewire_blade::{Blade, Keeper, Server, Store};
+use fatewire_config::{Config, Part};
+use fatewire_net::{Listener, Options};
+use fatewire_switch::{Pipeline, Supervisor, Tables};
+use fatewire_uplink::Uplink;
+use fatewire_wire::machine::Exit;
+use fatewire_wire::{Boot, PipelineId};
+
+/// What a part needs to listen and to join.
+fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
+    let listener = Listener::bind(part.bind).with_context(|| format!("cannot listen on {}", part.bind))?;
+    let join = config.join(part, listener.address());
+    let lane_cores = (0..config.pipelines).map(|lane| Some(config.lane_core(part.rack, PipelineId(lane)))).collect();
+    let boot = join.boot;
+    Ok((listener, Uplink::new(part.rack, config.controllers(), config.timing, join), boot, Options { lane_cores }))
+}
+
+pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+    let (listener, uplink, _, options) = prepare(config, part)?;
+    let (rack, tables) = (part.rack, Tables::new(config.tables));
+    let supervisor = Supervisor::new(uplink, config.timing, tables.clone());
+    let pipeline = move |id| Pipeline::new(rack, id, tables.clone());
+    Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), supervisor, pipeline, options))
+}
+
+pub fn blade(config: &Config, part: &Part, store: impl Store) -> anyhow::Result<Exit> {
+    let (listener, uplink, boot, options) = prepare(config, part)?;
+    let blade = Blade::new(store, boot);
+    let keeper = Keeper::new(blade.clone(), uplink);
+    let server = move |id| Server::new(blade.clone(), id);
+    Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
+}
