@@ -1,6 +1,6 @@
 //! What a declaration must put an end to: acknowledgements to its tasks, and answers from its regions.
 
-use crate::record::{Action, Clock, NEVER, Op, Outcome, Record, Span, Task};
+use crate::record::{Action, Clock, NEVER, Op, Outcome, Record, Span};
 use crate::{Limits, Promise, Tally};
 
 /// When each task was declared dead, if it was.
@@ -12,9 +12,9 @@ pub(crate) fn declarations(record: &Record) -> Vec<Span> {
     declared
 }
 
-/// Whether the task's processor was paused or cut off at some moment of `during`.
-fn deaf(record: &Record, task: &Task, during: Span) -> bool {
-    record.outages.iter().any(|outage| outage.processor == task.processor && outage.during.overlaps(during))
+/// Whether a processor, or with none the controller, was out of touch at some moment of `during`.
+fn out(record: &Record, processor: Option<&String>, during: Span) -> bool {
+    record.outages.iter().any(|outage| outage.processor.as_ref() == processor && outage.during.overlaps(during))
 }
 
 /// Checks that each failed task heard in time, and returns the longest wait of one that could hear.
@@ -25,7 +25,9 @@ pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, 
             continue;
         }
         let wait = task.noticed.saturating_sub(declared.end);
-        let excused = task.noticed != NEVER && deaf(record, task, Span { start: declared.start, end: task.noticed });
+        let waiting = Span { start: declared.start, end: task.noticed };
+        let excused =
+            task.noticed != NEVER && [Some(&task.processor), None].iter().any(|who| out(record, *who, waiting));
         tally.expect(Promise::PromptNotice, excused || wait <= limits.notice, || {
             format!("{} was declared dead at {}, and heard at {}", task.name, Clock(declared.end), Clock(task.noticed))
         });
@@ -42,7 +44,8 @@ pub(crate) fn check_answers(record: &Record, declared: &[Span], limits: Limits, 
     for death in &record.deaths {
         death.regions.iter().for_each(|region| broke[*region].push(death.declared));
     }
-    let deaf: Vec<_> = record.tasks.iter().zip(declared).map(|(task, at)| deaf(record, task, *at)).collect();
+    let deaf: Vec<_> =
+        record.tasks.iter().zip(declared).map(|(task, at)| out(record, Some(&task.processor), *at)).collect();
     for op in &record.ops {
         let declared = declared[op.task].end;
         if declared != NEVER && op.end > declared {

@@ -104,7 +104,8 @@ pub(crate) fn check(record: &Record, ops: &[&Op], tally: &mut Tally) {
     }
     for death in &record.deaths {
         let members = death.tasks.iter().copied().map(Member::Task);
-        let domain: BTreeSet<_> = members.chain(death.regions.iter().copied().map(Member::Region)).collect();
+        let mut domain: BTreeSet<_> = members.chain(death.regions.iter().copied().map(Member::Region)).collect();
+        domain.extend(oracle.lost_in_private(death).map(Member::Region));
         let complaint = oracle.compare(death, &domain).err();
         tally.expect(Promise::ExactDomain, complaint.is_none(), || {
             format!("at {}, with {:?} dead, {}", Clock(death.declared.end), death.parts, complaint.unwrap_or_default())
@@ -149,6 +150,14 @@ impl Oracle<'_> {
             .difference(&reached)
             .next()
             .map_or(Ok(()), |extra| Err(format!("{} went down for no reason", self.name(*extra))))
+    }
+
+    /// The private regions that were lost, which no declaration names.
+    fn lost_in_private(&self, death: &Death) -> impl Iterator<Item = RegionIndex> {
+        self.record.tasks.iter().enumerate().filter_map(|(index, task)| {
+            let needed = if death.tasks.contains(&index) { Support::Possible } else { Support::Certain };
+            task.private.filter(|region| death.copies.contains_key(region) && self.lost(death, *region) >= needed)
+        })
     }
 
     /// Each line of the domain's definition, applied to each task and region.

@@ -217,8 +217,8 @@ pub struct Death {
 /// A time in which a processor blade's tasks could not hear from the rack.
 #[derive(Clone, Debug)]
 pub struct Outage {
-    /// The processor blade.
-    pub processor: String,
+    /// The processor blade. None if the controller itself was in trouble, which may delay notices and nothing else.
+    pub processor: Option<String>,
     /// From the fault until it was back in touch.
     pub during: Span,
 }

@@ -122,6 +122,12 @@ impl Tally {
         Promise::ALL.into_iter().zip(&self.0)
     }
 
+    /// One line on the first promise that is broken, if any is.
+    pub fn first_complaint(&self) -> Option<String> {
+        self.findings()
+            .find_map(|(promise, it)| Some(format!("promise {}: {}", promise as usize, it.complaints.first()?)))
+    }
+
     /// The promises that a check found broken.
     pub fn broken(&self) -> Vec<Promise> {
         self.findings().filter(|(_, finding)| finding.violations > 0).map(|(promise, _)| promise).collect()
