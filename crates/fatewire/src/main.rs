@@ -7,6 +7,7 @@ mod completions;
 mod export;
 mod launch;
 mod part;
+mod run;
 mod units;
 
 use clap::Parser;
@@ -37,6 +38,7 @@ commands! {
     Start(launch::start::Args) => launch::start::run,
     Restart(launch::restart::Args) => launch::restart::run,
     Export(export::Args) => export::run,
+    Run(run::Args) => run::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,

@@ -7,4 +7,9 @@ pub mod packet;
 pub mod priority;
 pub mod shared;
 
+pub mod anchor;
 pub mod frames;
+pub mod ptrace;
+mod raw;
+pub mod tenant;
+pub mod uffd;

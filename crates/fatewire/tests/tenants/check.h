@@ -1,0 +1,49 @@
+/* What the self-checking tenants share. A wrong byte ends the process with status 99 and a line that starts "WRONG". */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, WORDS = PAGE / 8, MIB = 1 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
+
+#define WRONG(...) (dprintf(2, "WRONG: " __VA_ARGS__), dprintf(2, "\n"), _exit(99))
+#define MUST(condition) ((condition) ? (void)0 : WRONG("line %d: %s (%m)", __LINE__, #condition))
+
+static inline uint64_t mix(uint64_t x) {
+    x *= 0x9E3779B97F4A7C15u;
+    x = (x ^ x >> 32) * 0xD6E8FEB86659FD93u;
+    return x ^ x >> 32;
+}
+
+/* A page's contents follow from its tag. Tag 0 is zeros. */
+static inline void stamp(void *page, uint64_t tag) {
+    for (int i = 0; i < WORDS; i++) ((uint64_t *)page)[i] = tag * (2 * i + 1);
+}
+
+static inline void expect(const void *page, uint64_t tag, const char *when) {
+    for (int i = 0; i < WORDS; i++) {
+        uint64_t word = ((const volatile uint64_t *)page)[i];
+        if (word != tag * (2 * i + 1)) WRONG("%s: %p word %d is %lx in a page tagged %lx", when, page, i, word, tag);
+    }
+}
+
+static inline char *map(size_t bytes, int flags) {
+    char *memory = mmap(NULL, bytes, RW, ANON | flags, -1, 0);
+    MUST(memory != MAP_FAILED);
+    return memory;
+}
+
+static inline void reap(pid_t child) {
+    int status;
+    MUST(child > 0 && waitpid(child, &status, 0) == child);
+    if (status) WRONG("a child ended with wait status %#x", status);
+}

@@ -1,0 +1,33 @@
+//! Pages a program to this process's own heap, which shows the pager's cost apart from the rack's.
+//!
+//! Usage: `on_heap LOCAL_MIB DELAY_MICROSECONDS COMMAND...`
+
+use std::error::Error;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fatewire_pager::heap::Heap;
+use fatewire_pager::{Exit, News, OwnPrivilege, Tenant};
+
+fn main() -> Result<ExitCode, Box<dyn Error>> {
+    let mut arguments = std::env::args_os().skip(1);
+    let mut number = || arguments.next().and_then(|text| text.to_str()?.parse::<u64>().ok()).ok_or("expected a number");
+    let (local_mib, delay) = (number()?, Duration::from_micros(number()?));
+    let (command, heap) = (arguments.collect::<Vec<_>>(), Arc::new(Heap::new(u32::MAX, delay)));
+    let mut tenant = Tenant::start(&command, local_mib << 20, heap, Box::new(OwnPrivilege::new()?))?;
+    loop {
+        if let Some(failure) = tenant.failure() {
+            return Err(failure.to_string().into());
+        }
+        tenant.thaw();
+        match tenant.turn(None, Duration::MAX) {
+            News::None => {}
+            News::Ended(Exit::Code(code)) => {
+                fatewire_pager::lab::dump();
+                return Ok(code.into());
+            }
+            news => return Err(format!("{news:?}").into()),
+        }
+    }
+}

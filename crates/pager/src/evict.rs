@@ -1,0 +1,369 @@
+//! Reclaimers: the threads that keep a reserve of local memory free, off the path of any fault.
+
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::{Duration, Instant};
+
+use zerocopy::IntoBytes;
+
+use crate::abi::{action, outcome};
+use crate::clock::{self, Observation, Victim};
+use crate::crew::lock;
+use crate::pager::{Pager, ring};
+use crate::remote::{Link, NoRoom, Request};
+use crate::slots::{Digest, Slot, Stored};
+use crate::space::{Space, addresses};
+use crate::table::{CHUNK_PAGES, State};
+use crate::{Failure, PAGE_BYTES, ZEROS, count, tune};
+
+/// One turn of a clock's hand.
+pub const TURN: u64 = 1 << 32;
+/// The most chunks that the hand passes in search of one batch.
+const CHUNKS_PER_BATCH_MAX: usize = 32;
+/// Most forks are followed by an exec within this time, which ends the excess that they caused.
+const FORK_GRACE: Duration = Duration::from_millis(20);
+/// How long to pause when nothing can be evicted, or the region cannot grow yet.
+const PAUSE: Duration = Duration::from_micros(200);
+/// The region's first size, and the least that it grows by.
+pub const GROWTH_PAGES_MIN: u32 = 4096;
+/// A discard covers no more than this, and so never crosses from one extent into the next.
+const DISCARD_PAGES_MAX: u32 = 256;
+
+/// What is known of the region's limit.
+#[derive(Default)]
+pub struct Growth {
+    /// The last refusal, and when it came.
+    refusal: Option<(String, Instant)>,
+}
+
+pub fn run(pager: &Arc<Pager>) -> Failure {
+    let link = match pager.remote.link() {
+        Ok(link) => link,
+        Err(cause) => return Failure::Remote(cause),
+    };
+    let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES] };
+    loop {
+        if let Err(failure) = reclaimer.step() {
+            return failure;
+        }
+    }
+}
+
+/// Whether so many freed slots still take up the blades' memory that they should be discarded.
+pub fn has_stale_slots(pager: &Pager) -> bool {
+    let slots = lock(&pager.slots);
+    slots.stale() > GROWTH_PAGES_MIN.max(slots.used())
+}
+
+struct Reclaimer<'a> {
+    pager: &'a Arc<Pager>,
+    link: Box<dyn Link>,
+    /// The pages of the batch in hand.
+    data: Vec<u8>,
+}
+
+impl Reclaimer<'_> {
+    fn step(&mut self) -> Result<(), Failure> {
+        let (pager, budget) = (self.pager, &self.pager.budget);
+        if budget.excess() <= 0 {
+            if has_stale_slots(pager) {
+                return self.discard_stale_slots();
+            }
+            pager.report();
+            pager.reclaimers.rest(0);
+            return Ok(());
+        }
+        let just_forked = lock(&pager.last_fork).is_some_and(|fork| fork.elapsed() < FORK_GRACE);
+        // Every hand turns at the same rate, so a page is judged by the same time whichever process it is in.
+        let candidate = |space: &Space| {
+            let has_pages = space.under_clock.load(Relaxed) && space.local_pages.load(Relaxed) > 0;
+            has_pages.then(|| space.clock.load(Relaxed))
+        };
+        let space = pager.least_space(candidate).filter(|_| !just_forked || budget.free() < budget.reserve());
+        let Some(space) = space else {
+            std::thread::sleep(PAUSE);
+            return Ok(());
+        };
+        let victims = self.advance_hand(&space);
+        for batch in victims.chunks(budget.batch()) {
+            self.grow_ahead()?;
+            self.evict(&space, batch)?;
+        }
+        pager.report();
+        Ok(())
+    }
+
+    fn advance_hand(&self, space: &Space) -> Vec<Victim> {
+        let mut victims = Vec::new();
+        let mut words = [0_u64; CHUNK_PAGES as usize];
+        // A space that was left alone for a while does not make up for it.
+        space.clock.fetch_max(self.pager.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
+        for _ in 0..CHUNKS_PER_BATCH_MAX {
+            let mut hand = lock(&space.hand);
+            let mut table = space.table();
+            let Some(number) = table.next_chunk(*hand) else {
+                *hand = 0;
+                space.clock.fetch_add(1, Relaxed);
+                break;
+            };
+            *hand = number + 1;
+            let (local, due) = clock::approach(&mut table, number);
+            let chunk = number * CHUNK_PAGES..(number + 1) * CHUNK_PAGES;
+            let mappings: Vec<_> = table.mapped.overlapping(&chunk).cloned().collect();
+            drop((table, hand));
+            let all = space.local_pages.load(Relaxed).max(1).cast_unsigned();
+            space.clock.fetch_add(local as u64 * TURN / all, Relaxed);
+            if !due {
+                continue;
+            }
+            count!("scanned", local);
+            // Without a page map, as for a process that forbids inspection, every page looks unused.
+            let page_map = space.page_map.get();
+            if page_map.is_none_or(|map| map.read_exact_at(words.as_mut_bytes(), chunk.start * 8).is_err()) {
+                words.fill(0);
+            }
+            if clock::visit(&mut space.table(), number, &words.map(Observation), &mut victims) {
+                for mapping in mappings {
+                    let pages = mapping.start.max(chunk.start)..mapping.end.min(chunk.end);
+                    // A page that misses its mark only looks used for one more turn.
+                    let _ = space.uffd.watch(addresses(pages), self.pager.watch);
+                }
+            }
+            if victims.len() * 2 >= self.pager.budget.batch() {
+                break;
+            }
+        }
+        victims
+    }
+
+    /// Tries each way of taking a page, from the cheapest on. A page that none of them takes is pinned.
+    fn evict(&mut self, space: &Space, victims: &[Victim]) -> Result<(), Failure> {
+        let pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
+        let shared: Vec<u64> = victims.iter().filter(|victim| victim.shared).map(|victim| victim.page).collect();
+        self.unshare(space, &shared);
+        let first = self.take(space, action::MOVE, &pages)?;
+        // A page stays copy-on-write after the other side of a fork has gone, which the page map does not show.
+        self.unshare(space, &first.busy);
+        let second = self.take(space, action::MOVE, &first.busy)?;
+        let third = self.take(space, action::MOVE_EXECUTABLE, &first.refused)?;
+        self.unshare(space, &third.busy);
+        let mut pinned = [second.busy, self.take(space, action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
+        for run in third.refused.chunk_by(|a, b| a + 1 == *b) {
+            let mut runs = vec![run];
+            while let Some(run) = runs.pop() {
+                let refused = self.take(space, action::REMAP, run)?.refused;
+                // A run that crosses from one mapping into another is refused whole.
+                match run.split_at(run.len() / 2) {
+                    ([], _) => pinned.extend(refused),
+                    _ if refused.is_empty() => {}
+                    _ if run.iter().all(|page| space.table().get(*page).state() == State::Pinned) => {}
+                    (low, high) => runs.extend([low, high]),
+                }
+            }
+        }
+        let mut table = space.table();
+        for page in pinned {
+            if table.get(page).state() == State::Resident {
+                table.set(page, State::Pinned);
+            }
+        }
+        Ok(())
+    }
+
+    fn unshare(&mut self, space: &Space, pages: &[u64]) {
+        if !pages.is_empty()
+            && let Some(evictor) = &mut *lock(&space.evictor)
+        {
+            space.evictor_may_fault.store(true, SeqCst);
+            // If the evictor has gone, the next command finds that out.
+            let _ = evictor.order(action::UNSHARE, pages).and_then(|()| evictor.collect(0, &mut []));
+            space.evictor_may_fault.store(false, SeqCst);
+        }
+    }
+
+    /// Has the evictor take those of the pages that are still local, and stores them.
+    fn take(&mut self, space: &Space, action: u32, pages: &[u64]) -> Result<Left, Failure> {
+        if pages.is_empty() {
+            return Ok(Left::default());
+        }
+        let mut channel = lock(&space.evictor);
+        let Some(evictor) = &mut *channel else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
+        let remaps = if action == action::REMAP {
+            let Some(events) = space.caught_up() else { return Ok(Left::default()) };
+            events.remaps
+        } else {
+            0
+        };
+        let (pages, former) = claim(space, pages, action == action::REMAP);
+        if pages.is_empty() {
+            return Ok(Left::default());
+        }
+        space.evictor_may_fault.store(action == action::REMAP, SeqCst);
+        let began = Instant::now();
+        let outcomes = match evictor.order(action, &pages) {
+            Ok(()) => evictor.collect(pages.len(), &mut self.data).ok(),
+            Err(_) => {
+                *channel = None;
+                space.under_clock.store(false, SeqCst);
+                Some(vec![outcome::BUSY; pages.len()])
+            }
+        };
+        count!("take_us", began.elapsed().as_micros());
+        count!("takes", 1);
+        space.evictor_may_fault.store(false, SeqCst);
+        // Unlike a move, a remap would also take the pages of a file that had just been mapped at the same address.
+        let is_sound = |outcomes: &Vec<u8>| {
+            action != action::REMAP || !outcomes.contains(&outcome::TAKEN) || space.steady().remaps > remaps
+        };
+        let Some(outcomes) = outcomes.filter(is_sound) else {
+            *channel = None;
+            space.under_clock.store(false, SeqCst);
+            space.ruined.store(true, SeqCst);
+            ring(&self.pager.alarm);
+            return Ok(Left::default());
+        };
+        drop(channel);
+        self.settle(space, &pages, &former, &outcomes)
+    }
+
+    /// Records what became of each `Moving` page, and writes out those that have changed.
+    fn settle(&mut self, space: &Space, pages: &[u64], former: &[State], outcomes: &[u8]) -> Result<Left, Failure> {
+        let taken = outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count();
+        let contents = self.data.chunks_exact(PAGE_BYTES).take(taken);
+        let digest = |data: &[u8]| (data != &ZEROS[..PAGE_BYTES]).then(|| self.pager.key.digest(data));
+        let contents: Vec<(&[u8], Option<Digest>)> = contents.map(|data| (data, digest(data))).collect();
+        let mut contents = contents.into_iter();
+
+        let (mut left, mut writes) = (Left::default(), Vec::new());
+        let mut table = space.table();
+        let mut slots = lock(&self.pager.slots);
+        for ((&page, &former), &outcome) in pages.iter().zip(former).zip(outcomes) {
+            let content = if outcome == outcome::TAKEN { contents.next() } else { None };
+            match (outcome, content) {
+                _ if table.get(page).state() == State::Dropped => table.forget(page),
+                (_, Some((data, Some(digest)))) => {
+                    let Some(stored) = slots.store(table.set(page, State::Moving).slot.take(), digest) else {
+                        drop((slots, table));
+                        return Err(self.out_of_room());
+                    };
+                    let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
+                    table.set(page, State::Absent).slot = Some(slot);
+                    writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
+                }
+                (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),
+                _ => {
+                    table.set(page, former);
+                    if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
+                }
+            }
+        }
+        drop((slots, table));
+        count!("evicted", taken);
+        count!("written", writes.len());
+
+        let began = Instant::now();
+        for (slot, data) in &writes {
+            self.link.submit(slot.page().into(), slot.page(), Request::Write(data)).map_err(Failure::Remote)?;
+        }
+        let pager = self.pager;
+        self.await_answers(writes.len(), |page| lock(&pager.slots).written(Slot::at(page)))?;
+        count!("write_us", began.elapsed().as_micros());
+        Ok(left)
+    }
+
+    fn await_answers(&mut self, mut expected: usize, mut answered: impl FnMut(u32)) -> Result<(), Failure> {
+        let began = Instant::now();
+        while expected > 0 {
+            let mut count = |token: u64, _: &[u8]| {
+                expected -= 1;
+                answered(u32::try_from(token).expect("the token is a page of the region"));
+            };
+            self.link.poll(&mut count).map_err(Failure::Remote)?;
+            if expected > 0 && began.elapsed() > Duration::from_micros(tune!("WSPIN", 0)) {
+                self.link.wait(None, Duration::from_secs(1));
+            }
+        }
+        Ok(())
+    }
+
+    fn discard_stale_slots(&mut self) -> Result<(), Failure> {
+        let mut slots = lock(&self.pager.slots);
+        let ranges: Vec<_> = std::iter::from_fn(|| slots.take_stale(DISCARD_PAGES_MAX)).take(8).collect();
+        drop(slots);
+        for range in &ranges {
+            self.link.submit(0, range.start, Request::Discard(range.end - range.start)).map_err(Failure::Remote)?;
+        }
+        self.await_answers(ranges.len(), drop)?;
+        ranges.into_iter().for_each(|range| lock(&self.pager.slots).discarded(range));
+        Ok(())
+    }
+
+    /// Grows the region well before it is full. One thread asks, and the others wait only if they are out of room.
+    fn grow_ahead(&self) -> Result<(), Failure> {
+        const REFUSAL_STANDS: Duration = Duration::from_millis(100);
+        const RETRY: Duration = Duration::from_millis(50);
+        let pager = self.pager;
+        let spare = || {
+            let slots = lock(&pager.slots);
+            (slots.capacity() - slots.used(), slots.capacity())
+        };
+        let is_urgent = || spare().0 < GROWTH_PAGES_MIN / 4;
+        let is_due = || spare().0 < (spare().1 / 8).max(GROWTH_PAGES_MIN / 2);
+        if !is_due() {
+            return Ok(());
+        }
+        let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
+        let Some(mut growth) = turn else { return Ok(()) };
+        let (mut step, mut waited) = ((spare().1 / 2).max(GROWTH_PAGES_MIN), false);
+        while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
+            match pager.remote.grow(spare().1.saturating_add(step)) {
+                Ok(capacity) => lock(&pager.slots).grow_to(capacity),
+                Err(NoRoom::Refused(_)) if step > DISCARD_PAGES_MAX => step /= 2,
+                Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),
+                Err(NoRoom::Later(reason)) if is_urgent() => {
+                    pager.remote.set_waiting(&format!("its private region cannot grow: {reason}"));
+                    std::thread::sleep(RETRY);
+                    waited = true;
+                }
+                Err(NoRoom::Later(_)) => break,
+            }
+        }
+        if waited {
+            pager.remote.set_waiting("");
+        }
+        Ok(())
+    }
+
+    fn out_of_room(&self) -> Failure {
+        let refusal = lock(&self.pager.growth).refusal.take();
+        Failure::Quota(refusal.map_or_else(|| "its private region is full".into(), |(cause, _)| cause))
+    }
+}
+
+/// The pages that the evictor left in place.
+#[derive(Default)]
+struct Left {
+    busy: Vec<u64>,
+    refused: Vec<u64>,
+}
+
+/// Makes `Moving` those of the pages that may be evicted, and returns them with their former states.
+fn claim(space: &Space, pages: &[u64], one_run: bool) -> (Vec<u64>, Vec<State>) {
+    let mut table = space.table();
+    let (mut claimed, mut former) = (Vec::new(), Vec::new());
+    for &page in pages {
+        let entry = table.get(page);
+        let breaks_run = one_run && claimed.last().is_some_and(|last| last + 1 != page);
+        if table.eviction_paused || breaks_run {
+            break;
+        } else if entry.is_local() && table.is_kept(page) {
+            table.set(page, State::Pinned);
+        } else if entry.is_local() {
+            table.set(page, State::Moving);
+            claimed.push(page);
+            former.push(entry.state());
+        }
+    }
+    (claimed, former)
+}

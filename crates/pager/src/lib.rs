@@ -1,0 +1,116 @@
+//! Runs an unmodified program with most of its private anonymous memory on memory blades.
+//!
+//! The pager is the process that starts the program, and has three kinds of thread:
+//!
+//! - The *tracer* follows the program with ptrace, and stops it only for calls that make, move or copy memory.
+//! - *Servers* answer its faults through one userfaultfd for each address space.
+//! - *Reclaimers* choose cold pages, and store those that have changed. The kernel lets pages be taken only from
+//!   inside an address space, so each has an *evictor*: a process that shares it and runs the code in `stub/`.
+//!
+//! When the last reference to a userfaultfd goes, the kernel fills missing pages with zeros. So each is *anchored* in
+//! the memory that it governs, and outlives the pager. The program then waits at its next fault, and is killed.
+#![allow(clippy::cast_possible_truncation, reason = "until the knobs in lab.rs go")]
+
+#[allow(dead_code, reason = "some of it is for the stub")]
+#[path = "../stub/abi.rs"]
+mod abi;
+mod budget;
+mod clock;
+mod crew;
+mod evict;
+mod evictor;
+pub mod heap;
+pub mod lab;
+mod pager;
+mod rack;
+mod readahead;
+pub mod remote;
+mod serve;
+mod slots;
+mod space;
+mod supervise;
+mod table;
+mod tenant;
+mod trace;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use fatewire_sys::uffd::{Uffd, Watch};
+pub use supervise::{Ending, Job};
+pub use tenant::{Exit, LOCAL_BYTES_MIN, News, Tenant};
+
+const PAGE_BYTES: usize = 4096;
+static ZEROS: [u8; serve::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
+
+/// Why a tenant cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Failure {
+    #[error("`run` needs Linux 6.8 or later, which can move pages through userfaultfd")]
+    OldKernel,
+    #[error("`run` needs userfaultfd ({0}); use a kernel with CONFIG_USERFAULTFD, and allow the call in a container")]
+    NoUserfaultfd(io::Error),
+    #[error(
+        "`run` needs to trace its own child ({0}); allow ptrace, and do not start it under strace -f or another `run`"
+    )]
+    NoPtrace(io::Error),
+    #[error(
+        "`run` needs io_uring and four free descriptors in each new program ({0}); set the sysctl kernel.io_uring_disabled to 0, and allow it in a container"
+    )]
+    NoAnchor(io::Error),
+    #[error("`run` needs /dev/userfaultfd and CAP_SYS_PTRACE ({0}); start it or the cluster as root")]
+    NoPrivilege(String),
+    #[error("only 64-bit x86 programs can be paged")]
+    Not64Bit,
+    #[error("it has more than {0} processes; the hard limit on open files allows a quarter of its number")]
+    TooManyProcesses(u32),
+    #[error("the pager's code in a process got signal {0}; the program's own seccomp filter may forbid it")]
+    StubKilled(i32),
+    #[error("{0}")]
+    Quota(String),
+    #[error("{0}")]
+    Remote(String),
+    #[error("page {0} of its private region came back with other contents than were stored")]
+    WrongPage(u32),
+    #[error("the pager could not {0}: {1}")]
+    Step(&'static str, io::Error),
+}
+
+impl Failure {
+    fn step<E: Into<io::Error>>(step: &'static str) -> impl Fn(E) -> Self {
+        move |error| Self::Step(step, error.into())
+    }
+}
+
+/// The two steps that an ordinary user may not take.
+pub trait Privilege {
+    /// An open `/dev/userfaultfd`, from which a process can make a userfaultfd that also serves its system calls.
+    fn device(&mut self) -> Result<BorrowedFd<'_>, Failure>;
+
+    /// Calls [`Uffd::enable`].
+    fn enable(&mut self, uffd: &Uffd, watch: Watch) -> Result<(), Failure>;
+}
+
+/// The privilege that this process has itself.
+#[derive(Debug)]
+pub struct OwnPrivilege(File);
+
+impl OwnPrivilege {
+    /// Opens the device.
+    pub fn new() -> Result<Self, Failure> {
+        let device = File::options().read(true).write(true).open("/dev/userfaultfd");
+        device.map(Self).map_err(|error| Failure::NoPrivilege(error.to_string()))
+    }
+}
+
+impl Privilege for OwnPrivilege {
+    fn device(&mut self) -> Result<BorrowedFd<'_>, Failure> {
+        Ok(self.0.as_fd())
+    }
+
+    fn enable(&mut self, uffd: &Uffd, watch: Watch) -> Result<(), Failure> {
+        uffd.enable(watch).map_err(|error| Failure::NoPrivilege(error.to_string()))
+    }
+}

@@ -1,0 +1,194 @@
+//! What all of the pager's threads share.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
+
+use fatewire_sys::uffd::{Uffd, Watch};
+use rustix::event::{EventfdFlags, epoll, eventfd};
+
+use crate::budget::Budget;
+use crate::crew::{self, Crew, lock};
+use crate::remote::{Remote, Usage};
+use crate::slots::{DigestKey, Slots};
+use crate::space::{Origin, Space};
+use crate::table::Table;
+use crate::{Failure, evict, serve, tune};
+
+/// The most address spaces in one task, and so the most processes.
+const SPACES_MAX: u32 = 8192;
+/// Each address space takes a userfaultfd, an anchor, a channel and a page map.
+const DESCRIPTORS_PER_SPACE: u64 = 4;
+/// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
+pub const REQUESTS: u64 = u64::MAX;
+
+pub struct Pager {
+    pub remote: Arc<dyn Remote>,
+    pub watch: Watch,
+    pub budget: Budget,
+    pub slots: Mutex<Slots>,
+    /// Held by the thread that is growing the region.
+    pub growth: Mutex<evict::Growth>,
+    pub key: DigestKey,
+    pub places: u32,
+    /// By their places in their anchors.
+    spaces: RwLock<BTreeMap<u32, Arc<Space>>>,
+
+    /// Every space's userfaultfd.
+    pub faults: OwnedFd,
+    /// Held by the server that is reading faults.
+    pub listening: Mutex<()>,
+    /// Pages that the tracer needs, to be served as faults are.
+    pub requests: Mutex<Vec<(Arc<Space>, u64)>>,
+    pub request_bell: OwnedFd,
+    pub servers: Crew,
+    /// Servers that are polling with nothing else to do.
+    pub idle_servers: AtomicUsize,
+    pub reclaimers: Crew,
+    /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
+    pub clock: AtomicU64,
+    pub last_fork: Mutex<Option<std::time::Instant>>,
+
+    failure: OnceLock<Failure>,
+    /// Wakes the tracer.
+    pub alarm: OwnedFd,
+}
+
+impl Pager {
+    pub fn new(remote: Arc<dyn Remote>, cap: i64, watch: Watch, descriptors: u64) -> io::Result<Arc<Self>> {
+        let places = u32::try_from(descriptors / DESCRIPTORS_PER_SPACE).unwrap_or(u32::MAX).min(SPACES_MAX);
+        let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
+        let (faults, request_bell) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, bell()?);
+        epoll::add(&faults, &request_bell, epoll::EventData::new_u64(REQUESTS), epoll::EventFlags::IN)?;
+        // Each thread has buffers of its own, so a small task gets few.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let afford = |pages_each: i64| 1 + usize::try_from(cap / pages_each).unwrap_or(0);
+        Ok(Arc::new(Self {
+            remote,
+            watch,
+            budget: Budget::new(cap),
+            slots: Mutex::default(),
+            growth: Mutex::default(),
+            key: DigestKey::random(),
+            places,
+            spaces: RwLock::default(),
+            faults,
+            listening: Mutex::default(),
+            requests: Mutex::default(),
+            request_bell,
+            servers: Crew::new(afford(8 << 10).min(cores.div_ceil(3)).min(tune!("SERVERS", 8) as usize)),
+            idle_servers: 0.into(),
+            reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(tune!("RECLAIMERS", 6) as usize)),
+            clock: 0.into(),
+            last_fork: Mutex::default(),
+            failure: OnceLock::new(),
+            alarm: bell()?,
+        }))
+    }
+
+    /// Begins to serve an address space. From here on its userfaultfd stays open for as long as its memory exists.
+    pub fn add_space(self: &Arc<Self>, uffd: Uffd, origin: Arc<Origin>, table: Table) -> Result<Arc<Space>, Failure> {
+        let mut spaces = crew::write(&self.spaces);
+        let gap = (0..).zip(spaces.keys()).find(|(place, taken)| place != *taken).map(|(place, _)| place);
+        let place = gap.unwrap_or_else(|| spaces.last_key_value().map_or(0, |(last, _)| last + 1));
+        let space = Arc::new(Space::new(Arc::clone(self), place, uffd, origin, table));
+        if place >= self.places {
+            return Err(Failure::TooManyProcesses(self.places));
+        }
+        space.origin.anchor.set(place, Some(space.uffd.as_fd())).map_err(Failure::step("anchor a userfaultfd"))?;
+        epoll::add(&self.faults, &space.uffd, epoll::EventData::new_u64(place.into()), epoll::EventFlags::IN)
+            .map_err(Failure::step("watch a userfaultfd"))?;
+        spaces.insert(place, Arc::clone(&space));
+        drop(spaces);
+        self.recruit_server(1);
+        Ok(space)
+    }
+
+    /// Forgets an address space in which no thread will run again.
+    pub fn remove_space(&self, space: &Space) {
+        space.close();
+        let mut spaces = crew::write(&self.spaces);
+        spaces.remove(&space.place);
+        // Neither can fail for a space that was added, and a failure would only keep a descriptor open.
+        let _ = epoll::delete(&self.faults, &space.uffd);
+        let _ = space.origin.anchor.set(space.place, None);
+    }
+
+    pub fn space(&self, place: u32) -> Option<Arc<Space>> {
+        crew::read(&self.spaces).get(&place).cloned()
+    }
+
+    /// The space with the least key, among those that have one.
+    pub fn least_space<K: Ord>(&self, key: impl Fn(&Space) -> Option<K>) -> Option<Arc<Space>> {
+        let spaces = crew::read(&self.spaces);
+        let keyed = spaces.values().filter_map(|space| Some((key(space)?, space)));
+        keyed.min_by(|a, b| a.0.cmp(&b.0)).map(|(_, space)| Arc::clone(space))
+    }
+
+    /// Has a page brought in, as a fault on it would.
+    pub fn request(&self, space: &Arc<Space>, page: u64) {
+        lock(&self.requests).push((Arc::clone(space), page));
+        ring(&self.request_bell);
+    }
+
+    pub fn recruit_server(self: &Arc<Self>, enough: usize) {
+        self.recruit(|pager| &pager.servers, enough, "server", serve::run);
+    }
+
+    /// Puts as many threads to evicting as the shortage calls for.
+    pub fn make_room(self: &Arc<Self>) {
+        let excess = self.budget.excess();
+        if excess > 0 {
+            let enough = 1 + usize::try_from(excess * 8 / self.budget.reserve()).unwrap_or(0);
+            self.recruit_reclaimer(enough);
+        }
+    }
+
+    pub fn recruit_reclaimer(self: &Arc<Self>, enough: usize) {
+        self.recruit(|pager| &pager.reclaimers, enough, "reclaimer", evict::run);
+    }
+
+    fn recruit(self: &Arc<Self>, crew: fn(&Self) -> &Crew, enough: usize, name: &str, work: fn(&Arc<Self>) -> Failure) {
+        if crew(self).recruit(enough) {
+            let pager = Arc::clone(self);
+            let started = std::thread::Builder::new().name(name.into()).spawn(move || pager.fail(work(&pager)));
+            if let Err(error) = started
+                && !crew(self).dismiss()
+            {
+                self.fail(Failure::step("start a thread")(error));
+            }
+        }
+    }
+
+    /// Ends the task. The first cause is the one that is reported.
+    pub fn fail(&self, failure: Failure) {
+        let _ = self.failure.set(failure);
+        ring(&self.alarm);
+    }
+
+    pub fn failure(&self) -> Option<&Failure> {
+        self.failure.get()
+    }
+
+    pub fn report(&self) {
+        let pages = |count: i64| u64::try_from(count).unwrap_or(0);
+        let remote = lock(&self.slots).used().into();
+        self.remote.report(Usage { local: pages(self.budget.charged()), pinned: pages(self.budget.pinned()), remote });
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.clock.load(Relaxed)
+    }
+}
+
+pub fn ring(bell: &OwnedFd) {
+    // It fails only when the bell has been rung already.
+    let _ = rustix::io::write(bell, &1_u64.to_ne_bytes());
+}
+
+pub fn silence(bell: &OwnedFd) {
+    // It fails only when the bell is silent already.
+    let _ = rustix::io::read(bell, &mut [0; 8]);
+}

@@ -1,0 +1,65 @@
+//! What the pager needs of the memory that it evicts to.
+
+use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+/// A private, growable array of pages.
+pub trait Remote: Send + Sync {
+    /// Opens a link for the calling thread.
+    fn link(&self) -> Result<Box<dyn Link>, String>;
+
+    /// Asks for at least `pages` pages in all, and returns how many there are now. It may block.
+    fn grow(&self, pages: u32) -> Result<u32, NoRoom>;
+
+    /// Publishes where the tenant's memory is.
+    fn report(&self, usage: Usage);
+
+    /// Publishes why the tenant waits, or with an empty text that it no longer does.
+    fn set_waiting(&self, reason: &str);
+}
+
+/// Why a [`Remote`] did not grow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NoRoom {
+    /// A quota or the rack's capacity forbids it, as this text says.
+    Refused(String),
+    /// Nobody can decide at present, for this reason.
+    Later(String),
+}
+
+/// Where a tenant's pageable memory is, in pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Local, and counted against the cap.
+    pub local: u64,
+    /// Local beyond the cap, since the kernel will not give them up.
+    pub pinned: u64,
+    /// With a remote copy.
+    pub remote: u64,
+}
+
+/// An operation on one remote page.
+#[derive(Clone, Copy, Debug)]
+pub enum Request<'a> {
+    /// Its answer carries the page.
+    Read,
+    /// Replaces the page.
+    Write(&'a [u8]),
+    /// Frees the memory behind this many pages.
+    Discard(u32),
+}
+
+/// One thread's way to a [`Remote`]. Requests in flight together may take effect in any order.
+pub trait Link {
+    /// How many more requests may be in flight.
+    fn room(&mut self) -> usize;
+
+    /// Queues a request, for which there must be room.
+    fn submit(&mut self, token: u64, page: u32, request: Request<'_>) -> Result<(), String>;
+
+    /// Sends what is queued and hands over the answers that have come, without blocking. An error is final.
+    fn poll(&mut self, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String>;
+
+    /// Sleeps until [`Link::poll`] may have work, `also` is readable, or `limit` has passed.
+    fn wait(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration);
+}

@@ -1,0 +1,375 @@
+//! Servers: the threads that answer faults.
+//!
+//! One listens at a time, and whoever hears a fault sees it through on its own link, so that a fault crosses between
+//! no threads. A server that is busy when the next fault comes recruits another.
+
+use std::collections::VecDeque;
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::{Duration, Instant};
+
+use fatewire_sys::uffd::FillError;
+use foldhash::HashMap;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
+
+use crate::abi::PAGE;
+use crate::clock::Recency;
+use crate::crew::lock;
+use crate::pager::{Pager, REQUESTS, silence};
+use crate::readahead;
+use crate::remote::{Link, Request};
+use crate::slots::Slot;
+use crate::space::{Space, addresses};
+use crate::table::State;
+use crate::{Failure, PAGE_BYTES, ZEROS, count, evict, tune};
+
+/// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
+pub const RUN_PAGES_MAX: usize = 32;
+/// The most reads that one server has in flight, which bounds its buffers.
+const READS_MAX: usize = 256;
+/// How often a sleeping server looks again at faults that had to wait.
+const RETRY: Duration = Duration::from_micros(500);
+
+pub fn run(pager: &Arc<Pager>) -> Failure {
+    let mut server = Server {
+        pager,
+        link: None,
+        faults: VecDeque::new(),
+        fetching: HashMap::default(),
+        next_run: 0,
+        reads: 0,
+        ready: VecDeque::new(),
+        idle: false,
+    };
+    let mut worked = Instant::now();
+    loop {
+        match server.step() {
+            Err(failure) => return failure,
+            Ok(true) => worked = Instant::now(),
+            Ok(false) if worked.elapsed() < Duration::from_micros(tune!("SPIN", 1000)) => std::thread::yield_now(),
+            Ok(false) => {
+                if server.sleep() {
+                    worked = Instant::now();
+                }
+            }
+        }
+    }
+}
+
+/// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
+struct Run {
+    space: Arc<Space>,
+    first: u64,
+    /// Each page's slot, of which the run holds a reference.
+    slots: Vec<Option<Slot>>,
+    /// Empty for zeros.
+    data: Vec<u8>,
+    unanswered: usize,
+    guessed: bool,
+}
+
+struct Server<'a> {
+    pager: &'a Arc<Pager>,
+    /// Opened at the first remote fault, which many tasks never have.
+    link: Option<Box<dyn Link>>,
+    /// At most one for each of the tenant's threads, but for those that a signal has made fault again.
+    faults: VecDeque<(Arc<Space>, u64)>,
+    fetching: HashMap<u64, Run>,
+    next_run: u64,
+    reads: usize,
+    ready: VecDeque<Run>,
+    /// Whether this server is counted in [`Pager::idle_servers`].
+    idle: bool,
+}
+
+impl Server<'_> {
+    /// Does what can be done now, and says whether there was anything.
+    fn step(&mut self) -> Result<bool, Failure> {
+        let busy = !self.fetching.is_empty() || !self.ready.is_empty();
+        self.set_idle(!busy);
+        let mut worked = false;
+        if !busy || self.pager.idle_servers.load(Relaxed) == 0 {
+            let waiting = self.faults.len();
+            worked |= self.listen()?;
+            let heard = self.faults.len() - waiting;
+            if heard > 0 {
+                self.set_idle(false);
+            }
+            if heard + usize::from(busy) > 1 && self.pager.idle_servers.load(Relaxed) == 0 {
+                self.pager.recruit_server(usize::MAX);
+            }
+        }
+        for _ in 0..self.faults.len() {
+            let Some((space, page)) = self.faults.pop_front() else { break };
+            if self.serve(&space, page)? {
+                worked = true;
+            } else {
+                self.faults.push_back((space, page));
+            }
+        }
+        worked |= self.collect()?;
+        if let Some(run) = self.ready.pop_front() {
+            let unfinished = self.fill(run);
+            worked |= unfinished.is_none();
+            self.ready.extend(unfinished);
+        }
+        Ok(worked)
+    }
+
+    fn set_idle(&mut self, idle: bool) {
+        match (std::mem::replace(&mut self.idle, idle), idle) {
+            (false, true) => drop(self.pager.idle_servers.fetch_add(1, Relaxed)),
+            (true, false) => drop(self.pager.idle_servers.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
+    }
+
+    /// Sleeps until there may be work. Returns whether it was recruited, and so should poll for a while.
+    fn sleep(&mut self) -> bool {
+        let pager = self.pager;
+        self.set_idle(false);
+        let retrying = !self.faults.is_empty() || !self.ready.is_empty();
+        match &mut self.link {
+            Some(link) if self.reads > 0 => {
+                link.wait(Some(pager.faults.as_fd()), if retrying { RETRY } else { Duration::from_secs(1) });
+            }
+            _ => {
+                if !retrying && pager.servers.rest(1) {
+                    return true;
+                }
+                pager.report();
+                if evict::has_stale_slots(pager) {
+                    pager.recruit_reclaimer(1);
+                }
+                let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
+                let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
+            }
+        }
+        false
+    }
+
+    fn listen(&mut self) -> Result<bool, Failure> {
+        let pager = self.pager;
+        let Ok(_listening) = pager.listening.try_lock() else { return Ok(false) };
+        // With others waiting for work, one space's faults are this server's share.
+        let mut events = [MaybeUninit::uninit(); 8];
+        let share = if pager.idle_servers.load(Relaxed) > 1 { 1 } else { events.len() };
+        let Ok((events, _)) = epoll::wait(&pager.faults, &mut events[..share], Some(&Timespec::default())) else {
+            return Ok(false);
+        };
+        let mut pages = Vec::new();
+        for key in events.iter().map(|event| event.data.u64()) {
+            if key == REQUESTS {
+                silence(&pager.request_bell);
+                self.faults.append(&mut std::mem::take(&mut *lock(&pager.requests)).into());
+            } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
+                space.receive(&mut pages)?;
+                self.faults.extend(pages.drain(..).map(|page| (Arc::clone(&space), page)));
+                pager.make_room();
+            }
+        }
+        Ok(!events.is_empty())
+    }
+
+    /// Sets about a fault. Returns false if it has to wait.
+    fn serve(&mut self, space: &Arc<Space>, page: u64) -> Result<bool, Failure> {
+        let pager = self.pager;
+        let events = space.steady();
+        if events.closed {
+            return Ok(true);
+        }
+        let mut table = space.table();
+        let entry = table.get(page);
+        let link_room =
+            READS_MAX.min(self.link.as_mut().map_or(READS_MAX, |link| link.room() + self.reads)) - self.reads;
+        let free = usize::try_from(pager.budget.free()).unwrap_or(0);
+        match entry.state() {
+            State::Moving | State::Dropped => return Ok(false),
+            State::Absent if table.may_be_in_limbo(page) => return Ok(false),
+            State::Absent => {
+                let must_not_wait = table.eviction_paused || space.evictor_may_fault.load(SeqCst);
+                let is_unreadable = |slot| link_room == 0 || !lock(&pager.slots).is_readable(slot);
+                if (free == 0 && !must_not_wait) || entry.slot.is_some_and(is_unreadable) {
+                    drop((table, events));
+                    if free == 0 {
+                        count!("waits_room", 1)
+                    } else {
+                        count!("waits_write", 1)
+                    }
+                    pager.make_room();
+                    return Ok(false);
+                }
+            }
+            State::Fetching => count!("faults_fetching", 1),
+            // That fill may have come before the fault, and then it wakes nobody.
+            State::Filling => return Ok(false),
+            // Either this is an old fault, or the kernel has since dropped the page as the tenant asked.
+            state @ (State::Resident | State::Pinned) => {
+                count!("faults_resident", 1);
+                table.set(page, State::Filling);
+                drop(table);
+                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
+                space.table().set(page, state);
+                if result.is_err() {
+                    space.uffd.wake(addresses(page..page + 1));
+                }
+                return Ok(true);
+            }
+        }
+        if entry.state() == State::Fetching {
+        } else if entry.slot.is_some() {
+            count!("faults_remote", 1)
+        } else {
+            count!("faults_zero", 1)
+        }
+
+        // Until a forked child has been seen to, its table may name pages that the fork wiped.
+        let is_born = space.page_map.get().is_some();
+        let most = if is_born { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
+        let plan = readahead::plan(&mut table, page, most);
+        let mut runs: Vec<Run> = Vec::new();
+        let mut slots = lock(&pager.slots);
+        for other in plan.pages {
+            let slot = table.get(other).slot;
+            if slot.is_some_and(|slot| link_room == 0 || !slots.is_readable(slot)) {
+                continue;
+            }
+            slot.inspect(|slot| slots.share(*slot));
+            let guessed = plan.guessed && other != page;
+            if guessed {
+                count!("guessed", 1)
+            } else if slot.is_some() {
+                count!("fetched", 1)
+            } else {
+                count!("zeroed", 1)
+            }
+            let entry = table.set(other, State::Fetching);
+            (entry.trail, entry.recency) = (plan.trail, if guessed { Recency::Guessed } else { Recency::Fresh });
+            let continues = |run: &&mut Run| {
+                let alike = run.slots[0].is_some() == slot.is_some() && run.guessed == guessed;
+                alike && run.first + run.slots.len() as u64 == other && run.slots.len() < RUN_PAGES_MAX
+            };
+            match runs.last_mut().filter(continues) {
+                Some(run) => run.slots.push(slot),
+                None => {
+                    let (space, slots) = (Arc::clone(space), vec![slot]);
+                    runs.push(Run { space, first: other, slots, data: Vec::new(), unanswered: 0, guessed });
+                }
+            }
+        }
+        drop((slots, table, events));
+        for run in runs {
+            self.start(run)?;
+        }
+        pager.make_room();
+        Ok(true)
+    }
+
+    fn start(&mut self, mut run: Run) -> Result<(), Failure> {
+        if run.slots[0].is_none() {
+            self.ready.push_back(run);
+            return Ok(());
+        }
+        let link = match &mut self.link {
+            Some(link) => link,
+            none => none.insert(self.pager.remote.link().map_err(Failure::Remote)?),
+        };
+        for (token, slot) in (self.next_run * RUN_PAGES_MAX as u64..).zip(run.slots.iter().flatten()) {
+            link.submit(token, slot.page(), Request::Read).map_err(Failure::Remote)?;
+        }
+        run.unanswered = run.slots.len();
+        run.data = vec![0; run.slots.len() * PAGE_BYTES];
+        self.reads += run.slots.len();
+        self.fetching.insert(self.next_run, run);
+        self.next_run += 1;
+        Ok(())
+    }
+
+    /// Takes the pages that have come, and checks each against what was stored.
+    fn collect(&mut self) -> Result<bool, Failure> {
+        let Some(link) = self.link.as_mut().filter(|_| self.reads > 0) else { return Ok(false) };
+        let (pager, expected, mut wrong) = (self.pager, self.reads, None);
+        let mut answer = |token: u64, data: &[u8]| {
+            let (number, index) = (token / RUN_PAGES_MAX as u64, (token % RUN_PAGES_MAX as u64) as usize);
+            let run = self.fetching.get_mut(&number).expect("each read is answered once");
+            let slot = run.slots[index].expect("only remote pages are read");
+            if data.len() != PAGE_BYTES || pager.key.digest(data) != lock(&pager.slots).digest(slot) {
+                wrong = Some(slot);
+                return;
+            }
+            run.data[index * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(data);
+            run.unanswered -= 1;
+            self.reads -= 1;
+            if run.unanswered == 0 {
+                self.ready.extend(self.fetching.remove(&number));
+            }
+        };
+        link.poll(&mut answer).map_err(Failure::Remote)?;
+        wrong.map_or(Ok(self.reads < expected), |slot| Err(Failure::WrongPage(slot.page())))
+    }
+
+    /// Fills those pages of a run that still want its contents. Returns the run if some of that has to wait.
+    fn fill(&self, run: Run) -> Option<Run> {
+        let space = &run.space;
+        let events = space.steady();
+        let mut table = space.table();
+        let mut claimed = Vec::with_capacity(run.slots.len());
+        for (page, slot) in (run.first..).zip(&run.slots) {
+            let entry = table.get(page);
+            if entry.state() == State::Fetching && entry.slot == *slot {
+                table.set(page, State::Filling);
+                claimed.push(page);
+            }
+        }
+        drop(table);
+
+        let data = if run.data.is_empty() { &ZEROS[..] } else { &run.data };
+        let mut states = Vec::with_capacity(claimed.len());
+        for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
+            let offset = usize::try_from(pages[0] - run.first).unwrap_or(0) * PAGE_BYTES;
+            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], &mut states);
+        }
+        let pages = run.first..run.first + run.slots.len() as u64;
+        if run.guessed {
+            // A page that misses its mark only counts as a good guess.
+            let _ = space.uffd.watch(addresses(pages.clone()), self.pager.watch);
+        }
+
+        let mut table = space.table();
+        for (page, state) in claimed.iter().zip(&states) {
+            table.set(*page, *state);
+        }
+        let unfinished = states.contains(&State::Fetching);
+        if !unfinished {
+            table.released.extend(run.slots.iter().flatten());
+        }
+        drop((table, events));
+        if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len() && !unfinished {
+            space.uffd.wake(addresses(pages));
+        }
+        unfinished.then_some(run)
+    }
+}
+
+/// Fills adjacent pages, and appends each one's new state.
+fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], states: &mut Vec<State>) {
+    let mut span = data.len();
+    while !data.is_empty() {
+        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span]) {
+            Ok(bytes) => (bytes, State::Resident),
+            Err(FillError::Later) => (data.len(), State::Fetching),
+            // The table does not know where `mprotect` and the like have split a mapping.
+            Err(FillError::Unmapped) if span > PAGE_BYTES => {
+                span = span / PAGE_BYTES / 2 * PAGE_BYTES;
+                continue;
+            }
+            // A page that is present is about to be discarded, and evicting it first would keep it alive.
+            Err(FillError::Present | FillError::Unmapped | FillError::Gone) => (PAGE_BYTES, State::Absent),
+        };
+        states.extend(std::iter::repeat_n(state, bytes / PAGE_BYTES));
+        (page, data) = (page + (bytes / PAGE_BYTES) as u64, &data[bytes..]);
+        span = if state == State::Absent { PAGE_BYTES.min(data.len()) } else { data.len() };
+    }
+}

@@ -1,0 +1,157 @@
+//! Which pages of the private region are in use, by how many address spaces, and with what contents.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+
+use rangemap::RangeSet;
+use xxhash_rust::xxh3::xxh3_128_with_secret;
+
+/// A page of the private region. Its contents do not change while more than one reference to it exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot(NonZeroU32);
+
+impl Slot {
+    pub fn at(page: u32) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(page))
+    }
+
+    pub fn page(self) -> u32 {
+        self.0.get() - 1
+    }
+}
+
+/// 96 bits of a keyed hash of a page. Equal digests are taken to mean equal contents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Digest([u8; 12]);
+
+/// The key of the digests, which the tenant and its clients cannot know.
+pub struct DigestKey([u8; 1024]);
+
+impl DigestKey {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn digest(&self, page: &[u8]) -> Digest {
+        let hash = xxh3_128_with_secret(page, &self.0).to_le_bytes();
+        Digest(std::array::from_fn(|index| hash[index]))
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    digest: Digest,
+    references: u32,
+}
+
+/// What [`Slots::store`] decided.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Stored {
+    /// The page's former slot holds these contents already.
+    Unchanged(Slot),
+    /// The contents must be written here, and [`Slots::written`] called.
+    Write(Slot),
+}
+
+/// The allocator of slots.
+#[derive(Default)]
+pub struct Slots {
+    /// One for each slot that has ever been used.
+    records: Vec<Record>,
+    /// Free slots that still take up a blade's memory. They are reused first.
+    stale: RangeSet<u32>,
+    stale_count: u32,
+    /// Free slots that take up none.
+    empty: RangeSet<u32>,
+    writing: BTreeSet<Slot>,
+    capacity: u32,
+    used: u32,
+}
+
+impl Slots {
+    pub fn capacity(&self) -> u32 {
+        self.capacity
+    }
+
+    pub fn used(&self) -> u32 {
+        self.used
+    }
+
+    pub fn stale(&self) -> u32 {
+        self.stale_count
+    }
+
+    pub fn grow_to(&mut self, capacity: u32) {
+        if capacity > self.capacity {
+            self.empty.insert(self.capacity..capacity);
+            self.capacity = capacity;
+        }
+    }
+
+    /// Finds a home for an evicted page, and takes over its reference to `former`. `None` if the region is full.
+    pub fn store(&mut self, former: Option<Slot>, digest: Digest) -> Option<Stored> {
+        if let Some(slot) = former {
+            if self.digest(slot) == digest {
+                return Some(Stored::Unchanged(slot));
+            }
+            self.release(slot);
+        }
+        // Going back to the same slot keeps neighbouring pages in one extent.
+        let own = former.map(Slot::page).filter(|page| self.stale.contains(page));
+        let page = own.or_else(|| self.stale.first().or(self.empty.first()).map(|free| free.start))?;
+        self.stale_count -= u32::from(self.stale.contains(&page));
+        self.stale.remove(page..page + 1);
+        self.empty.remove(page..page + 1);
+        if self.records.len() <= page as usize {
+            self.records.resize(page as usize + 1, Record::default());
+        }
+        // The write has a reference of its own, so that no later write to this slot can overtake it.
+        self.records[page as usize] = Record { digest, references: 2 };
+        self.used += 1;
+        self.writing.insert(Slot::at(page));
+        Some(Stored::Write(Slot::at(page)))
+    }
+
+    pub fn written(&mut self, slot: Slot) {
+        self.writing.remove(&slot);
+        self.release(slot);
+    }
+
+    /// Whether a read of the slot is sure to see its contents.
+    pub fn is_readable(&self, slot: Slot) -> bool {
+        !self.writing.contains(&slot)
+    }
+
+    pub fn digest(&self, slot: Slot) -> Digest {
+        self.records[slot.page() as usize].digest
+    }
+
+    pub fn share(&mut self, slot: Slot) {
+        self.records[slot.page() as usize].references += 1;
+    }
+
+    pub fn release(&mut self, slot: Slot) {
+        let record = &mut self.records[slot.page() as usize];
+        record.references = record.references.checked_sub(1).expect("a slot is released once for each reference");
+        if record.references == 0 {
+            self.stale.insert(slot.page()..slot.page() + 1);
+            self.stale_count += 1;
+            self.used -= 1;
+        }
+    }
+
+    /// Takes up to `most` adjacent stale slots out of use, until [`Slots::discarded`]. They never cross a multiple of `most`.
+    pub fn take_stale(&mut self, most: u32) -> Option<std::ops::Range<u32>> {
+        let last = self.stale.last()?;
+        let range = last.start.max((last.end - 1) / most * most)..last.end;
+        self.stale.remove(range.clone());
+        self.stale_count -= range.end - range.start;
+        self.used += range.end - range.start;
+        Some(range)
+    }
+
+    pub fn discarded(&mut self, range: std::ops::Range<u32>) {
+        self.used -= range.end - range.start;
+        self.empty.insert(range);
+    }
+}

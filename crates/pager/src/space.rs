@@ -1,0 +1,209 @@
+//! One address space of the tenant: its userfaultfd, its table, and the events that keep the two in step.
+
+use std::fs::{self, File};
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::time::Instant;
+
+use fatewire_sys::anchor::Anchor;
+use fatewire_sys::ptrace::Tracee;
+use fatewire_sys::uffd::{Message, Uffd};
+
+use crate::Failure;
+use crate::abi::{PAGE, area};
+use crate::crew::{self, lock};
+use crate::evictor::Evictor;
+use crate::pager::Pager;
+use crate::table::{Census, Table};
+
+/// What the stub set up at an exec, and every fork of that address space inherits.
+pub struct Origin {
+    /// The address of the stub's area.
+    pub stub: u64,
+    pub anchor: Anchor,
+}
+
+pub struct Space {
+    pager: Arc<Pager>,
+    /// Its place in the anchor, which another space gets after it.
+    pub place: u32,
+    pub uffd: Uffd,
+    pub origin: Arc<Origin>,
+    /// Reading an event lets the tenant go on with the change that it reports. So events are read and applied under
+    /// this lock, and a page is looked up and filled under a share of it.
+    events: RwLock<Events>,
+    table: Mutex<Table>,
+    /// A copy of the table's count, for those who only glance.
+    pub local_pages: AtomicI64,
+    pub page_map: OnceLock<File>,
+    pub evictor: Mutex<Option<Evictor>>,
+    /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
+    pub under_clock: AtomicBool,
+    /// Whether the evictor's command may itself fault, so that waiting for room would be waiting for itself.
+    pub evictor_may_fault: AtomicBool,
+    /// Whether the evictor was lost along with pages, so that nothing here may run again.
+    pub ruined: AtomicBool,
+    /// The next chunk for the clock's hand.
+    pub hand: Mutex<u64>,
+    /// How far the hand has come, in the units of [`Pager::clock`].
+    pub clock: AtomicU64,
+}
+
+#[derive(Default)]
+pub struct Events {
+    /// The thread that is forking, if other threads could be changing the mappings meanwhile.
+    pub forker: Option<Tracee>,
+    /// The copy that the fork under way has made.
+    pub newborn: Option<Arc<Space>>,
+    /// How many times pages have been remapped.
+    pub remaps: u64,
+    pub closed: bool,
+}
+
+impl Space {
+    pub fn new(pager: Arc<Pager>, place: u32, uffd: Uffd, origin: Arc<Origin>, table: Table) -> Self {
+        let census = table.census();
+        pager.budget.tolerate(census.charged);
+        pager.budget.record(Census::default(), census);
+        Self {
+            place,
+            uffd,
+            origin,
+            events: RwLock::default(),
+            table: Mutex::new(table),
+            local_pages: (census.charged + census.pinned).into(),
+            page_map: OnceLock::new(),
+            evictor: Mutex::default(),
+            under_clock: false.into(),
+            evictor_may_fault: false.into(),
+            ruined: false.into(),
+            hand: Mutex::default(),
+            clock: pager.clock().into(),
+            pager,
+        }
+    }
+
+    pub fn table(&self) -> TableGuard<'_> {
+        let table = lock(&self.table);
+        TableGuard { space: self, before: table.census(), table }
+    }
+
+    /// Holds back events, and so every change to the mappings that the table has not seen.
+    pub fn steady(&self) -> RwLockReadGuard<'_, Events> {
+        crew::read(&self.events)
+    }
+
+    /// Holds back events and fills.
+    pub fn exclusive(&self) -> RwLockWriteGuard<'_, Events> {
+        crew::write(&self.events)
+    }
+
+    /// The same, once the table has seen every change made so far. `None` until then.
+    pub fn caught_up(&self) -> Option<RwLockWriteGuard<'_, Events>> {
+        (!self.uffd.is_changing(self.sentinel())).then(|| self.exclusive())
+    }
+
+    pub fn sentinel(&self) -> Range<u64> {
+        self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
+    }
+
+    /// Applies the events that are waiting, and appends the pages that threads wait for.
+    pub fn receive(&self, faults: &mut Vec<u64>) -> Result<(), Failure> {
+        let mut events = self.exclusive();
+        if events.closed || events.forker.is_some_and(|forker| !waits_for_pager(forker)) {
+            return Ok(());
+        }
+        let mut messages = Vec::new();
+        self.uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
+        // The child was copied before any discard that is read with it, and keeps nothing reachable of an unmapping.
+        messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
+        for message in messages {
+            match message {
+                Message::Fault(address) => faults.push(address / PAGE),
+                Message::Remove(addresses) => self.table().discard(pages(addresses)),
+                Message::Unmap(addresses) => self.table().unmap(pages(addresses)),
+                // Events from different threads come in any order, so the tracer follows `mremap` itself.
+                Message::Remap => events.remaps += 1,
+                Message::Fork(uffd) => {
+                    events.forker = None;
+                    events.newborn = Some(self.fork(uffd)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn fork(&self, uffd: Uffd) -> Result<Arc<Space>, Failure> {
+        let table = self.table();
+        let child = table.fork();
+        let mut slots = lock(&self.pager.slots);
+        child.slots().for_each(|slot| slots.share(slot));
+        drop((slots, table));
+        *lock(&self.pager.last_fork) = Some(Instant::now());
+        self.pager.add_space(uffd, Arc::clone(&self.origin), child)
+    }
+
+    /// Gives back all that the space holds, and lets its evictor exit.
+    pub fn close(&self) {
+        self.exclusive().closed = true;
+        self.under_clock.store(false, SeqCst);
+        self.table().clear();
+    }
+}
+
+/// Whether a forking thread has come to wait on the userfaultfd.
+///
+/// It reports the fork some time after the copy is made. A discard that another thread began in between must not be
+/// read first, or the child would lose pages that it has a right to.
+fn waits_for_pager(thread: Tracee) -> bool {
+    let read = |file| fs::read_to_string(format!("/proc/{}/{file}", thread.0)).unwrap_or_default();
+    match read("wchan").as_str() {
+        // It is running, or else this kernel does not name its functions.
+        "0" => !read("stat").rsplit_once(')').is_some_and(|(_, fields)| fields.starts_with(" R")),
+        function => function.is_empty() || function.contains("userfault"),
+    }
+}
+
+pub fn pages(addresses: Range<u64>) -> Range<u64> {
+    addresses.start / PAGE..addresses.end.div_ceil(PAGE)
+}
+
+pub fn addresses(pages: Range<u64>) -> Range<u64> {
+    pages.start * PAGE..pages.end * PAGE
+}
+
+/// A locked table, whose changes reach the task's budget and slots when it is unlocked.
+pub struct TableGuard<'a> {
+    space: &'a Space,
+    table: MutexGuard<'a, Table>,
+    before: Census,
+}
+
+impl Deref for TableGuard<'_> {
+    type Target = Table;
+
+    fn deref(&self) -> &Table {
+        &self.table
+    }
+}
+
+impl DerefMut for TableGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Table {
+        &mut self.table
+    }
+}
+
+impl Drop for TableGuard<'_> {
+    fn drop(&mut self) {
+        let (pager, after) = (&self.space.pager, self.table.census());
+        if after != self.before {
+            pager.budget.record(self.before, after);
+            self.space.local_pages.store(after.charged + after.pinned, Relaxed);
+        }
+        if !self.table.released.is_empty() {
+            let mut slots = lock(&pager.slots);
+            std::mem::take(&mut self.table.released).into_iter().for_each(|slot| slots.release(slot));
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Holds a tenant to its task's fate: frozen while it is held or has no lease, and ended when it fails.
+
+use std::ffi::OsString;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use fatewire_client::pipelined::now;
+use fatewire_client::{Cause, Event, Events, Task};
+use fatewire_port::gate::{Gauge, State};
+
+use crate::abi::PAGE;
+use crate::evict::GROWTH_PAGES_MIN;
+use crate::rack::PrivateRegion;
+use crate::{Exit, Failure, News, OwnPrivilege, Tenant};
+
+/// A wait that lasts this long is explained.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a tenant has between the SIGTERM and the SIGKILL of `fatewire stop`. The processor allows a little more.
+const STOP_GRACE: Duration = Duration::from_secs(8);
+/// How long to wait for the task's notice after a page was refused, since the notice has the better cause.
+const NOTICE_WAIT: Duration = Duration::from_secs(2);
+
+/// What to run.
+#[derive(Debug)]
+pub struct Job<'a> {
+    /// The program and its arguments.
+    pub command: &'a [OsString],
+    /// The most of its private anonymous memory that may be local.
+    pub local_bytes: u64,
+}
+
+/// How a job ended.
+#[derive(Debug)]
+pub enum Ending {
+    /// By itself, or at a signal from outside the rack.
+    Exit(Exit),
+    /// The task failed for this reason, and its processes were ended.
+    Fate(String),
+}
+
+impl Job<'_> {
+    /// The private region with which the task must be opened.
+    pub const PRIVATE_BYTES: u64 = GROWTH_PAGES_MIN as u64 * PAGE;
+
+    /// Runs the job as `task` until its last process has gone, and ends the task. `say` takes lines for the user.
+    ///
+    /// An error means that the program never began. See [`Tenant::start`] for what this takes over.
+    pub fn run(&self, task: &Task, say: &dyn Fn(&str)) -> Result<Ending, Failure> {
+        let result = self.start(task, say).and_then(Supervisor::follow);
+        let status = match &result {
+            Ok(Ending::Fate(_)) => return result,
+            Ok(Ending::Exit(Exit::Signal { number, forwarded: false })) => {
+                task.crash(Cause::Crashed(format!("its program was killed by signal {number}")));
+                return result;
+            }
+            Ok(Ending::Exit(exit)) => exit.status(),
+            Err(_) => 125,
+        };
+        match task.close(status.into()) {
+            // It was in a domain, whatever its program made of its last moments.
+            Err(fatewire_client::Error::Failed(cause)) if result.is_ok() => Ok(Ending::Fate(cause)),
+            // The processor records the end when it can.
+            _ => result,
+        }
+    }
+
+    fn start<'a>(&self, task: &'a Task, say: &'a dyn Fn(&str)) -> Result<Supervisor<'a>, Failure> {
+        let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
+        let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
+        let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
+        let tenant = Tenant::start(self.command, self.local_bytes, remote, Box::new(OwnPrivilege::new()?))?;
+        task.gate().gauge(Gauge::Pid).store(tenant.pid().cast_unsigned().into(), Relaxed);
+        Ok(Supervisor { task, say, events, tenant, fate: None, kill_at: None, stopping: false, wait: None })
+    }
+}
+
+struct Supervisor<'a> {
+    task: &'a Task,
+    say: &'a dyn Fn(&str),
+    events: Events,
+    tenant: Tenant,
+    /// The cause in the task's notice.
+    fate: Option<String>,
+    /// When a signal's grace runs out.
+    kill_at: Option<Instant>,
+    /// Whether `fatewire stop` has asked for the end, so that a death by signal is no crash.
+    stopping: bool,
+    /// Since when the tenant has been waiting, and the reason that was last printed.
+    wait: Option<(Instant, Option<String>)>,
+}
+
+impl Supervisor<'_> {
+    fn follow(mut self) -> Result<Ending, Failure> {
+        let mut exit = loop {
+            while let Some(event) = self.events.try_next() {
+                self.obey(event);
+            }
+            let limit = self.enforce();
+            match self.tenant.turn(Some(self.events.as_fd()), limit) {
+                News::None => {}
+                News::LostEvictor(pid) => (self.say)(&format!("process {pid} was killed, since its evictor was")),
+                News::Ended(exit) => break exit,
+            }
+        };
+        crate::lab::dump();
+        if let (None, Some(failure)) = (&self.fate, self.tenant.failure()) {
+            if !self.tenant.has_started() {
+                return Err(Failure::Remote(failure.to_string()));
+            }
+            return Ok(Ending::Fate(self.fail()));
+        }
+        if let Exit::Signal { forwarded, .. } = &mut exit {
+            *forwarded |= self.stopping;
+        }
+        Ok(self.fate.map_or(Ending::Exit(exit), Ending::Fate))
+    }
+
+    fn obey(&mut self, event: Event) {
+        match event {
+            Event::Held(number) => {
+                self.tenant.freeze();
+                self.task.frozen(number);
+            }
+            Event::Released => {}
+            Event::Advice(advice) => (self.say)(&advice),
+            Event::Stop => {
+                self.stopping = true;
+                self.signal(libc::SIGTERM, STOP_GRACE);
+            }
+            Event::Ended => {
+                self.stopping = true;
+                self.tenant.signal(libc::SIGKILL);
+            }
+            Event::Failed(cause) => {
+                let mitigation = self.task.admission().mitigation;
+                self.signal(mitigation.signal, mitigation.grace);
+                self.task.signalled();
+                self.fate = Some(cause);
+            }
+        }
+    }
+
+    fn signal(&mut self, signal: i32, grace: Duration) {
+        self.tenant.signal(signal);
+        let due = Instant::now() + grace;
+        self.kill_at = Some(self.kill_at.map_or(due, |sooner| sooner.min(due)));
+    }
+
+    /// Freezes, thaws or kills the tenant as things stand, and returns how long that stays right.
+    fn enforce(&mut self) -> Duration {
+        if self.tenant.failure().is_some() || self.kill_at.is_some_and(|due| due <= Instant::now()) {
+            self.tenant.signal(libc::SIGKILL);
+            return PATIENCE;
+        }
+        let grace = self.kill_at.map_or(PATIENCE, |due| due.saturating_duration_since(Instant::now()));
+        let gate = self.task.gate();
+        // The clock comes first, so that a pause between the two cannot make an old lease look good.
+        let time = now();
+        let lease = gate.lease().since(time);
+        let frozen_because = match gate.state() {
+            _ if self.fate.is_some() => None,
+            State::Open if lease.is_zero() => Some("its processor blade has lost touch with the switch"),
+            State::Open => None,
+            State::Held(_) | State::Failed | State::Ended => Some("the rack is deciding on its fate"),
+        };
+        match frozen_because {
+            Some(_) => self.tenant.freeze(),
+            None => self.tenant.thaw(),
+        }
+        self.explain(gate.waiting().or(frozen_because.map(String::from)), frozen_because.is_some());
+        if lease.is_zero() { grace } else { grace.min(lease) }.min(PATIENCE)
+    }
+
+    /// Says once why the tenant waits, and once that it no longer does. A port has been patient already.
+    fn explain(&mut self, reason: Option<String>, patiently: bool) {
+        let Some(reason) = reason else {
+            if let Some((_, Some(_))) = self.wait.take() {
+                (self.say)(&format!("task {} goes on", self.task.name()));
+            }
+            return;
+        };
+        let (since, said) = self.wait.get_or_insert((Instant::now(), None));
+        if (!patiently || since.elapsed() >= PATIENCE) && said.as_ref() != Some(&reason) {
+            (self.say)(&format!("task {} is waiting: {reason}", self.task.name()));
+            *said = Some(reason);
+        }
+    }
+
+    /// Fails the task after the pager has ended its tenant, and returns the cause.
+    fn fail(&mut self) -> String {
+        let Some(failure) = self.tenant.failure() else { return String::new() };
+        let text = failure.to_string();
+        if let Failure::Remote(_) = failure {
+            let began = Instant::now();
+            while let Some(event) = self.events.next(Some(NOTICE_WAIT.saturating_sub(began.elapsed()))) {
+                match event {
+                    Event::Held(number) => self.task.frozen(number),
+                    Event::Failed(cause) => {
+                        self.task.signalled();
+                        return cause;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let is_quota = matches!(failure, Failure::Quota(_));
+        self.task.crash(if is_quota { Cause::Quota(text.clone()) } else { Cause::Crashed(text.clone()) });
+        text
+    }
+}

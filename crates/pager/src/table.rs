@@ -1,0 +1,269 @@
+//! Where each page of one address space is. Pages are named by number, not by address.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use crate::clock::{ChunkHistory, Recency};
+use crate::readahead::{Accuracy, Trail};
+use crate::slots::Slot;
+
+/// Pages in a chunk, which is what one page table of the kernel's covers.
+pub const CHUNK_PAGES: u64 = 512;
+
+/// A page's place in its life. Only the thread that moved it to `Filling` or `Moving` may fill it or take it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum State {
+    /// Not local. Its slot has its contents, or it has no slot and reads as zeros.
+    #[default]
+    Absent,
+    /// A server has promised to fill it, or else to wake its waiters.
+    Fetching,
+    /// A server is filling it now, and no event can be read meanwhile.
+    Filling,
+    /// Local, unless the kernel has dropped it at the tenant's wish. Its slot has what it held when it was fetched.
+    Resident,
+    /// Local, and the last attempt to evict it failed.
+    Pinned,
+    /// The evictor has been told to take it.
+    Moving,
+    /// The tenant discarded it while it was `Moving`. Nothing may fill it until the evictor has answered.
+    Dropped,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Entry {
+    pub slot: Option<Slot>,
+    state: State,
+    pub recency: Recency,
+    pub trail: Trail,
+}
+
+impl Entry {
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self.state, State::Resident | State::Pinned)
+    }
+
+    fn is_blank(&self) -> bool {
+        self.state == State::Absent && self.slot.is_none()
+    }
+
+    /// What a copy of the page tables leaves of this entry. A fetch under way serves only the original.
+    fn copied(mut self) -> Self {
+        if self.state == State::Fetching {
+            self.state = State::Absent;
+        }
+        self
+    }
+}
+
+#[derive(Clone)]
+pub struct Chunk {
+    pub entries: [Entry; CHUNK_PAGES as usize],
+    pub history: ChunkHistory,
+}
+
+/// How many pages are in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    /// All that take local memory and count against the cap.
+    pub charged: i64,
+    pub pinned: i64,
+    /// Those for which the evictor has yet to answer.
+    pub moving: i64,
+}
+
+impl Census {
+    fn count(&mut self, state: State, change: i64) {
+        match state {
+            State::Absent => {}
+            State::Pinned => self.pinned += change,
+            State::Fetching | State::Filling | State::Resident => self.charged += change,
+            State::Moving | State::Dropped => {
+                self.charged += change;
+                self.moving += change;
+            }
+        }
+    }
+}
+
+/// Entries in the middle of an `mremap`, when their address is not known. They stay in the census.
+#[derive(Debug)]
+pub struct Limbo {
+    entries: Vec<(u64, Entry)>,
+}
+
+#[derive(Default)]
+pub struct Table {
+    chunks: BTreeMap<u64, Box<Chunk>>,
+    /// The pages that are registered with the userfaultfd.
+    pub mapped: RangeSet<u64>,
+    /// Pages that the kernel will use at a moment when it cannot wait for them, each with a count of reasons.
+    kept: BTreeMap<u64, u32>,
+    limbo: Option<Limbo>,
+    census: Census,
+    /// Slots that have lost a reference, for the owner of the table to release.
+    pub released: Vec<Slot>,
+    /// Counts faults, as the time in [`Trail`]s.
+    pub faults: u16,
+    pub accuracy: Accuracy,
+    /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
+    pub eviction_paused: bool,
+}
+
+impl Table {
+    pub fn census(&self) -> Census {
+        self.census
+    }
+
+    pub fn get(&self, page: u64) -> Entry {
+        self.chunk(page / CHUNK_PAGES).map_or_else(Entry::default, |chunk| chunk.entries[index(page)])
+    }
+
+    /// Changes a page's state, and returns its entry for further changes.
+    pub fn set(&mut self, page: u64, state: State) -> &mut Entry {
+        let blank = || Box::new(Chunk { entries: [Entry::default(); _], history: ChunkHistory::default() });
+        let entry = &mut self.chunks.entry(page / CHUNK_PAGES).or_insert_with(blank).entries[index(page)];
+        self.census.count(entry.state, -1);
+        self.census.count(state, 1);
+        entry.state = state;
+        entry
+    }
+
+    /// Makes a page read as zeros.
+    pub fn forget(&mut self, page: u64) {
+        let slot = self.set(page, State::Absent).slot.take();
+        self.released.extend(slot);
+    }
+
+    pub fn chunk(&self, number: u64) -> Option<&Chunk> {
+        self.chunks.get(&number).map(Box::as_ref)
+    }
+
+    pub fn chunk_mut(&mut self, number: u64) -> Option<&mut Chunk> {
+        self.chunks.get_mut(&number).map(Box::as_mut)
+    }
+
+    /// The first chunk from this number on.
+    pub fn next_chunk(&self, from: u64) -> Option<u64> {
+        self.chunks.range(from..).next().map(|(number, _)| *number)
+    }
+
+    /// Makes these pages read as zeros.
+    pub fn discard(&mut self, pages: Range<u64>) {
+        for (page, entry) in self.remove(pages) {
+            self.census.count(entry.state, -1);
+            self.released.extend(entry.slot);
+            if matches!(entry.state, State::Moving | State::Dropped) {
+                self.set(page, State::Dropped);
+            }
+        }
+    }
+
+    pub fn unmap(&mut self, pages: Range<u64>) {
+        if !pages.is_empty() {
+            self.mapped.remove(pages.clone());
+            self.discard(pages);
+        }
+    }
+
+    pub fn map(&mut self, pages: Range<u64>) {
+        if !pages.is_empty() {
+            self.discard(pages.clone());
+            self.mapped.insert(pages);
+        }
+    }
+
+    /// Sets aside the pages that an `mremap` may move. No page may be `Moving`.
+    pub fn begin_remap(&mut self, pages: Range<u64>) {
+        assert_eq!(self.census.moving, 0, "pages cannot be remapped while they are being evicted");
+        self.mapped.remove(pages.clone());
+        let mut entries = self.remove(pages.clone());
+        for (page, entry) in &mut entries {
+            self.census.count(entry.state, -1);
+            (*page, *entry) = (*page - pages.start, entry.copied());
+            self.census.count(entry.state, 1);
+        }
+        self.limbo = Some(Limbo { entries });
+    }
+
+    /// Puts those pages at the start of `pages`, and discards any that do not fit.
+    pub fn finish_remap(&mut self, pages: Range<u64>) {
+        self.map(pages.clone());
+        for (offset, entry) in self.limbo.take().into_iter().flat_map(|limbo| limbo.entries) {
+            self.census.count(entry.state, -1);
+            if offset < pages.end - pages.start {
+                *self.set(pages.start + offset, entry.state) = entry;
+            } else {
+                self.released.extend(entry.slot);
+            }
+        }
+    }
+
+    /// Whether a fault on this page might be for remote contents that an `mremap` is moving.
+    pub fn may_be_in_limbo(&self, page: u64) -> bool {
+        let is_remote = |(_, entry): &(u64, Entry)| entry.state == State::Absent && entry.slot.is_some();
+        self.limbo.as_ref().is_some_and(|limbo| !self.mapped.contains(&page) && limbo.entries.iter().any(is_remote))
+    }
+
+    /// The table of a forked child. The caller must add a reference to each of its [`Table::slots`].
+    pub fn fork(&self) -> Self {
+        assert!(self.census.moving == 0 && self.limbo.is_none(), "a fork waits for evictions and remaps");
+        let mut child = Self { chunks: self.chunks.clone(), mapped: self.mapped.clone(), ..Self::default() };
+        for entry in child.chunks.values_mut().flat_map(|chunk| &mut chunk.entries) {
+            *entry = entry.copied();
+            child.census.count(entry.state, 1);
+        }
+        child
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.chunks.values().flat_map(|chunk| &chunk.entries).filter_map(|entry| entry.slot)
+    }
+
+    /// Discards everything, when the address space has gone.
+    pub fn clear(&mut self) {
+        self.finish_remap(0..0);
+        self.unmap(0..u64::MAX);
+    }
+
+    /// Stops a page from being chosen for eviction, until a matching [`Table::let_go`].
+    pub fn keep(&mut self, page: u64) {
+        *self.kept.entry(page).or_default() += 1;
+    }
+
+    pub fn let_go(&mut self, page: u64) {
+        if let Some(count) = self.kept.remove(&page).filter(|count| *count > 1) {
+            self.kept.insert(page, count - 1);
+        }
+    }
+
+    pub fn is_kept(&self, page: u64) -> bool {
+        self.kept.contains_key(&page)
+    }
+
+    /// Takes out the entries that say anything, leaving the census to the caller, and frees chunks that empties.
+    fn remove(&mut self, pages: Range<u64>) -> Vec<(u64, Entry)> {
+        let mut removed = Vec::new();
+        let numbers = pages.start / CHUNK_PAGES..pages.end.div_ceil(CHUNK_PAGES);
+        let emptied = self.chunks.extract_if(numbers, |number, chunk| {
+            let first = number * CHUNK_PAGES;
+            for page in pages.start.max(first)..pages.end.min(first + CHUNK_PAGES) {
+                let entry = std::mem::take(&mut chunk.entries[index(page)]);
+                removed.extend((!entry.is_blank()).then_some((page, entry)));
+            }
+            chunk.entries.iter().all(Entry::is_blank)
+        });
+        emptied.for_each(drop);
+        removed
+    }
+}
+
+fn index(page: u64) -> usize {
+    (page % CHUNK_PAGES) as usize
+}

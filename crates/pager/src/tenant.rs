@@ -1,0 +1,269 @@
+//! A running tenant, and this process as its stand-in towards whoever started it.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
+use fatewire_sys::tenant::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
+use fatewire_sys::uffd::Watch;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::abi::PAGE;
+use crate::pager::{Pager, silence};
+use crate::remote::Remote;
+use crate::trace::{Tracer, filter};
+use crate::{Failure, Privilege};
+
+/// The least local memory. One instruction can need several pages at once, in each of many threads.
+pub const LOCAL_BYTES_MIN: u64 = 1 << 20;
+/// How long the tracer polls after a stop. Stops come in bursts, and waking a sleeping core costs more than a stop.
+const SPIN: Duration = Duration::from_micros(300);
+/// The longest that the tracer goes without letting its caller look at the task's fate.
+const TURN: Duration = Duration::from_micros(200);
+/// Two copies of a signal from one sender within this time are one signal to the whole process group.
+const SAME_SIGNAL: Duration = Duration::from_millis(50);
+
+/// How the first process ended.
+#[derive(Debug)]
+pub enum Exit {
+    /// It exited with this code.
+    Code(u8),
+    /// A signal killed it.
+    Signal {
+        /// Its number.
+        number: i32,
+        /// Whether this process was sent it too, so that it came from the caller and not from a crash.
+        forwarded: bool,
+    },
+    /// The command could not be executed.
+    NotExecuted(io::Error),
+}
+
+impl Exit {
+    /// The status that a shell would give it.
+    pub fn status(&self) -> u8 {
+        match self {
+            Self::Code(code) => *code,
+            Self::Signal { number, .. } => 128 | number.to_le_bytes()[0],
+            Self::NotExecuted(error) if error.kind() == io::ErrorKind::NotFound => 127,
+            Self::NotExecuted(_) => 126,
+        }
+    }
+}
+
+/// What [`Tenant::turn`] has to report.
+#[derive(Debug)]
+pub enum News {
+    /// Nothing.
+    None,
+    /// This process was killed, because its evictor had been.
+    LostEvictor(i32),
+    /// The last process has gone.
+    Ended(Exit),
+}
+
+/// A process tree whose private anonymous memory is paged. It is killed when the thread that started it ends.
+pub struct Tenant {
+    pager: Arc<Pager>,
+    tracer: Tracer,
+    signals: Signals,
+    first: Child,
+    exit: Option<Stop>,
+    /// The signals that this process has been sent, a bit for each.
+    forwarded: u128,
+    /// The last signal that reached the first process, and when.
+    delivered: Option<(i32, u32, Instant)>,
+    /// Whether the first process is stopped by job control, and whether this one has been asked to stop as well.
+    stopped: Option<i32>,
+    stop_asked: bool,
+    active: Instant,
+}
+
+impl Tenant {
+    /// Starts `command`, frozen, with at most `local_bytes` of its memory local.
+    ///
+    /// Call it while this process has no other thread that takes signals. The tenant takes over the process's
+    /// descriptors, but for standard error, and is sent the signals that the process gets from now on.
+    pub fn start(
+        command: &[OsString],
+        local_bytes: u64,
+        remote: Arc<dyn Remote>,
+        privilege: Box<dyn Privilege>,
+    ) -> Result<Self, Failure> {
+        let watch = Watch::supported().map_err(Failure::NoUserfaultfd)?.ok_or(Failure::OldKernel)?;
+        let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
+        let first = Child::spawn(command, &filter::program(), &signals).map_err(Failure::NoPtrace)?;
+        release_inherited_descriptors().map_err(Failure::step("give up inherited descriptors"))?;
+        let descriptors = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
+            .map_err(Failure::step("raise the limit on open files"))?;
+        let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
+        let pager = Pager::new(remote, cap, watch, descriptors.unwrap_or(u64::MAX)).map_err(Failure::step("start"))?;
+        let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread);
+        tracer.freeze();
+        Ok(Self {
+            pager,
+            tracer,
+            signals,
+            first,
+            exit: None,
+            forwarded: 0,
+            delivered: None,
+            stopped: None,
+            stop_asked: false,
+            active: Instant::now(),
+        })
+    }
+
+    /// The id of the first process.
+    pub fn pid(&self) -> i32 {
+        self.first.thread.0
+    }
+
+    /// Whether the command has begun to run.
+    pub fn has_started(&self) -> bool {
+        self.tracer.started
+    }
+
+    /// Why the tenant cannot go on, if it cannot. The caller must then kill it.
+    pub fn failure(&self) -> Option<&Failure> {
+        self.pager.failure()
+    }
+
+    /// Makes sure that no thread runs any more of its own code until [`Tenant::thaw`]. The tenant cannot tell.
+    pub fn freeze(&mut self) {
+        self.tracer.freeze();
+    }
+
+    /// Lets the threads run.
+    pub fn thaw(&mut self) {
+        self.tracer.thaw();
+    }
+
+    /// Sends a signal to every process.
+    pub fn signal(&mut self, signal: i32) {
+        self.tracer.signal_all(signal);
+    }
+
+    /// Follows the tenant for a moment. If it needs nothing, sleeps until it does, `also` is readable or `limit` passes.
+    pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> News {
+        let began = Instant::now();
+        let waiting = loop {
+            if !self.take_stops() {
+                return News::Ended(self.conclude());
+            }
+            let waiting = self.tracer.retry();
+            if self.active.elapsed() > SPIN || began.elapsed() > TURN {
+                break waiting;
+            }
+            std::thread::yield_now();
+        };
+        let limit = match self.active.elapsed() {
+            quiet if quiet <= SPIN => Duration::ZERO,
+            quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
+            _ => limit,
+        };
+        let fds = [Some(self.pager.alarm.as_fd()), Some(self.signals.as_fd()), also];
+        let mut fds: Vec<_> = fds.into_iter().flatten().map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
+        let [alarm, signals] = [0, 1].map(|index| !fds[index].revents().is_empty());
+
+        while signals && let Some(received) = self.signals.take() {
+            self.forward(received);
+        }
+        self.follow_job_control();
+        if alarm {
+            silence(&self.pager.alarm);
+            return self.tracer.kill_ruined().map_or(News::None, |thread| News::LostEvictor(thread.0));
+        }
+        News::None
+    }
+
+    /// Hands the tracer the stops that have come, for up to a turn. Returns whether any thread is left.
+    fn take_stops(&mut self) -> bool {
+        let began = Instant::now();
+        loop {
+            match ptrace::next_stop() {
+                Wait::NoneLeft => return false,
+                Wait::Running => return true,
+                Wait::Stopped(thread, stop) => {
+                    if thread == self.first.thread && self.exit.is_none() {
+                        self.note_first(thread, stop);
+                    }
+                    self.tracer.handle(thread, stop);
+                    self.active = Instant::now();
+                    if self.active - began > TURN {
+                        return true;
+                    }
+                }
+            }
+        }
+    }
+
+    fn note_first(&mut self, thread: Tracee, stop: Stop) {
+        match stop {
+            Stop::Exited(_) | Stop::Killed(_) => self.exit = Some(stop),
+            Stop::Signal(signal) => self.delivered = thread.signal_sender().ok().map(|by| (signal, by, Instant::now())),
+            Stop::GroupStop(signal) => self.stopped = Some(signal),
+            _ => self.stopped = None,
+        }
+    }
+
+    /// Passes a signal on, unless the tenant has had its own copy as a member of the same process group.
+    fn forward(&mut self, Received { signal, sender }: Received) {
+        if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
+            return;
+        }
+        self.forwarded |= 1 << signal;
+        match signal {
+            libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => self.stop_asked = true,
+            libc::SIGCONT => (self.stop_asked, self.stopped) = (false, None),
+            _ => {}
+        }
+        // A terminal signals the whole group, except that it tells only a session's leader of a hangup.
+        let leads_session = || rustix::process::getsid(None) == Ok(rustix::process::getpid());
+        if sender.is_none() && !(signal == libc::SIGALRM || (signal == libc::SIGHUP && leads_session())) {
+            return;
+        }
+        self.take_stops();
+        let is_same = |(other, by, when): (i32, u32, Instant)| {
+            other == signal && Some(by) == sender && when.elapsed() < SAME_SIGNAL
+        };
+        if self.exit.is_some() {
+            self.tracer.signal_all(signal);
+        } else if !self.delivered.take().is_some_and(is_same) {
+            let _ = self.first.thread.signal_process(signal);
+        }
+    }
+
+    /// Stops when the tenant does, so that a shell sees the job stop. Whatever has not stopped is frozen meanwhile,
+    /// since nobody would be watching its lease.
+    fn follow_job_control(&mut self) {
+        if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
+            (self.stop_asked, self.stopped) = (false, None);
+            self.tracer.freeze();
+            act_on_signal(signal);
+        }
+    }
+
+    fn conclude(&mut self) -> Exit {
+        // The terminal's signal to this process may still be unread.
+        while let Some(received) = self.signals.take() {
+            self.forwarded |= 1 << received.signal;
+        }
+        match (self.first.start_failure(), self.exit) {
+            (Some(StartFailure::Exec(error)), _) => Exit::NotExecuted(error),
+            (Some(StartFailure::Filter(error)), _) => {
+                self.pager.fail(Failure::step("install a seccomp filter")(error));
+                Exit::Code(1)
+            }
+            (None, Some(Stop::Killed(number))) => Exit::Signal { number, forwarded: self.forwarded >> number & 1 == 1 },
+            (None, Some(Stop::Exited(code))) => Exit::Code(code),
+            (None, _) => unreachable!("the first process is this one's child"),
+        }
+    }
+}

@@ -1,0 +1,394 @@
+//! The calls that make, move or copy memory. In each address space they run one at a time.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+
+use super::filter::MADV_GUARD_INSTALL;
+use super::{Handled, Hitch, Phase, Thread, Tracer, proc, to};
+use crate::abi::PAGE;
+use crate::count;
+use crate::space::{Space, addresses, pages};
+use crate::table::State;
+
+/// The most robust mutexes that are brought in for an exiting thread, which is the kernel's own limit.
+const ROBUST_LIST_MAX: usize = 2048;
+
+/// A call between its entry and its exit.
+#[derive(Clone)]
+pub enum Call {
+    /// An `mmap`, with the flags that the tenant gave.
+    Map {
+        flags: u64,
+    },
+    Break,
+    Remap {
+        source: Range<u64>,
+    },
+    /// A `madvise`, with the advice that the tenant gave.
+    Advise {
+        advice: u64,
+    },
+    Fork,
+    /// A `clone3` that shares the address space, with the new thread's exit word.
+    Clone {
+        exit_word: u64,
+    },
+}
+
+fn has(bits: u64, flag: i32) -> bool {
+    bits & u64::from(flag.cast_unsigned()) != 0
+}
+
+fn span(address: u64, bytes: u64) -> Range<u64> {
+    pages(address..address.saturating_add(bytes))
+}
+
+impl Tracer {
+    pub(super) fn enter_call(&mut self, id: Tracee) -> Handled {
+        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
+        if image.owner.is_some_and(|owner| owner != id) {
+            return Err(Hitch::Wait);
+        }
+        let space = Arc::clone(&image.space);
+        let mut registers = id.registers()?;
+        let given = (registers.rdi, registers.rdx, registers.r10);
+        let call = match registers.orig_rax.cast_signed() {
+            libc::SYS_mmap => enter_mmap(id, &mut registers),
+            libc::SYS_brk => Some(Call::Break),
+            libc::SYS_mremap => self.enter_mremap(id, &space, span(registers.rdi, registers.rsi))?,
+            libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers),
+            libc::SYS_fork => Some(self.enter_fork(id, &space)?),
+            libc::SYS_clone => {
+                // A thread that escaped the tracer would have its memory calls refused.
+                registers.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
+                if has(registers.rdi, libc::CLONE_VM) { None } else { Some(self.enter_fork(id, &space)?) }
+            }
+            libc::SYS_clone3 => self.enter_clone3(id, &space, registers.rdi)?,
+            libc::SYS_mlockall => {
+                image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
+                None
+            }
+            libc::SYS_set_tid_address => {
+                self.set_exit_word(id, registers.rdi);
+                None
+            }
+            libc::SYS_exit => self.prepare_exit(id, &space).map(|()| None)?,
+            _ => None,
+        };
+        count!("calls", 1);
+        if (registers.rdi, registers.rdx, registers.r10) != given {
+            id.set_registers(&registers)?;
+        }
+        let Some(call) = call else {
+            self.release(id);
+            return self.resume(id, Resume::Run(0));
+        };
+        if !matches!(call, Call::Clone { .. }) {
+            self.own(id);
+        }
+        self.thread(id).phase = Phase::Calling(call);
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    fn enter_mremap(&mut self, id: Tracee, space: &Space, source: Range<u64>) -> Result<Option<Call>, Hitch> {
+        self.pause_eviction(id, space)?;
+        let _events = space.caught_up().ok_or(Hitch::Wait)?;
+        let mut table = space.table();
+        if !table.mapped.contains(&source.start) || source.is_empty() {
+            return Ok(None);
+        }
+        // The kernel refuses a source that leaves its mapping, unless the call shrinks it.
+        let end = table.mapped.get(&source.start).map_or(source.end, |mapping| mapping.end.min(source.end));
+        table.begin_remap(source.start..end);
+        Ok(Some(Call::Remap { source: source.start..end }))
+    }
+
+    fn enter_madvise(&mut self, id: Tracee, space: &Space, registers: &mut Registers) -> Option<Call> {
+        let advice = registers.rdx;
+        match i32::try_from(advice & u64::from(u32::MAX)).ok()? {
+            // Its event is that of a discard, yet the pages may stay and be written again. Discarding them at once
+            // is one thing that it allows, and doing nothing is the other.
+            libc::MADV_FREE => {
+                let (range, table) = (span(registers.rdi, registers.rsi), space.table());
+                if range.is_empty() || !table.mapped.overlaps(&range) {
+                    return None;
+                }
+                let is_all_ours = table.mapped.gaps(&range).next().is_none();
+                registers.rdx = if is_all_ours { libc::MADV_DONTNEED } else { libc::MADV_COLD }.cast_unsigned().into();
+                Some(Call::Advise { advice })
+            }
+            MADV_GUARD_INSTALL => Some(Call::Advise { advice }),
+            _ => {
+                self.image(id)?.hides_from_forks = true;
+                None
+            }
+        }
+    }
+
+    fn enter_clone3(&mut self, id: Tracee, space: &Arc<Space>, arguments: u64) -> Result<Option<Call>, Hitch> {
+        let flags = self.read_kept(id, space, arguments)?;
+        let exit_word = self.read_kept(id, space, arguments.saturating_add(16))?;
+        let call = match (flags, exit_word) {
+            (Some(flags), _) if !has(flags, libc::CLONE_VM) => Some(self.enter_fork(id, space)?),
+            (Some(flags), Some(word)) if has(flags, libc::CLONE_CHILD_CLEARTID) => {
+                Some(Call::Clone { exit_word: word })
+            }
+            _ => None,
+        };
+        self.keep_only_exit_word(id);
+        Ok(call)
+    }
+
+    fn enter_fork(&mut self, id: Tracee, space: &Space) -> Result<Call, Hitch> {
+        self.pause_eviction(id, space)?;
+        if self.image(id).is_some_and(|image| image.users > 1) {
+            space.exclusive().forker = Some(id);
+        }
+        Ok(Call::Fork)
+    }
+
+    /// An exiting thread cannot wait for a page, and the kernel would skip waking its joiner and its mutexes' waiters.
+    fn prepare_exit(&mut self, id: Tracee, space: &Arc<Space>) -> Handled {
+        let exit_word = self.thread(id).exit_word;
+        self.read_kept(id, space, exit_word)?;
+        let head = id.robust_list().unwrap_or(0);
+        let Some(lock_offset) = self.read_kept(id, space, head.saturating_add(8))? else { return Ok(()) };
+        let mut link = head;
+        for _ in 0..ROBUST_LIST_MAX {
+            match self.read_kept(id, space, link)?.map(|next| next & !1) {
+                Some(next) if next != head => link = next,
+                _ => break,
+            }
+            self.read_kept(id, space, link.wrapping_add(lock_offset) & !7)?;
+        }
+        Ok(())
+    }
+
+    /// Reads a word of the tenant's without blocking, and keeps its page local. `None` if it cannot be read.
+    fn read_kept(&mut self, id: Tracee, space: &Arc<Space>, address: u64) -> Result<Option<u64>, Hitch> {
+        for page in span(address, 8) {
+            let mut table = space.table();
+            let kept = &mut self.thread(id).kept;
+            if !kept.contains(&page) {
+                kept.push(page);
+                table.keep(page);
+            }
+            let entry = table.get(page);
+            match entry.state() {
+                State::Resident | State::Pinned => {}
+                State::Absent if entry.slot.is_some() => {
+                    self.pager.request(space, page);
+                    return Err(Hitch::Wait);
+                }
+                State::Absent if table.mapped.contains(&page) && !is_present(space, page) => return Ok(Some(0)),
+                State::Absent => {}
+                _ => return Err(Hitch::Wait),
+            }
+        }
+        Ok(id.read_word(address).ok())
+    }
+
+    /// With glibc, the page of the exit word also has the list of robust mutexes, which a SIGKILL must find there.
+    fn set_exit_word(&mut self, id: Tracee, address: u64) {
+        self.thread(id).exit_word = address;
+        self.keep_only_exit_word(id);
+    }
+
+    fn keep_only_exit_word(&mut self, id: Tracee) {
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
+        let (mut table, thread) = (space.table(), self.thread(id));
+        table.keep(thread.exit_word / PAGE);
+        std::mem::replace(&mut thread.kept, vec![thread.exit_word / PAGE])
+            .into_iter()
+            .for_each(|page| table.let_go(page));
+    }
+
+    pub(super) fn exit_call(&mut self, id: Tracee) -> Handled {
+        let Phase::Calling(call) = &self.thread(id).phase else { return self.resume(id, Resume::Run(0)) };
+        let call = call.clone();
+        let watch = self.pager.watch;
+        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
+        let space = Arc::clone(&image.space);
+        let mut registers = id.registers()?;
+        let given = (registers.rdx, registers.r10);
+        let result = (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax);
+
+        // An unmapping by another thread may have made room for this call, and its event must not be applied later.
+        let events = space.caught_up().ok_or(Hitch::Wait)?;
+        let mut new = 0..0;
+        match (call, result) {
+            (Call::Map { flags }, _) => {
+                registers.r10 = flags;
+                image.locks_new_mappings |= has(flags, libc::MAP_LOCKED);
+                new = result.map_or(0..0, |address| span(address, registers.rsi));
+            }
+            (Call::Break, Some(end)) => {
+                new = std::mem::replace(&mut image.heap_end, end).div_ceil(PAGE)..end.div_ceil(PAGE);
+            }
+            (Call::Remap { source }, Some(address)) => {
+                let mut table = space.table();
+                table.finish_remap(span(address, registers.rdx));
+                if has(registers.r10, libc::MREMAP_DONTUNMAP) {
+                    table.map(source);
+                }
+            }
+            (Call::Remap { source }, None) => space.table().finish_remap(source),
+            (Call::Advise { advice }, _) => {
+                if result.is_some() && registers.rdx == advice {
+                    space.table().discard(span(registers.rdi, registers.rsi));
+                }
+                registers.rdx = advice;
+            }
+            (Call::Break | Call::Fork | Call::Clone { .. }, _) => {}
+        }
+        // Registration fails if another thread has replaced the mapping already, or for a kind that cannot be paged.
+        if !new.is_empty() && space.uffd.register(addresses(new.clone()), watch).is_ok() {
+            space.table().map(new.clone());
+            if image.locks_new_mappings {
+                let filled = new.take_while(|page| is_present(&space, *page));
+                filled.for_each(|page| _ = space.table().set(page, State::Pinned));
+            }
+        }
+        drop(events);
+        if (registers.rdx, registers.r10) != given {
+            id.set_registers(&registers)?;
+        }
+        self.release(id);
+        self.go_on(id, false)
+    }
+
+    /// The thread has made another.
+    pub(super) fn claim_child(&mut self, id: Tracee) -> Handled {
+        let child = id.other()?;
+        let registers = id.registers()?;
+        let (mut place, mut forked) = (self.thread(id).image, false);
+        let exit_word = match self.thread(id).phase {
+            Phase::Calling(Call::Clone { exit_word }) => exit_word,
+            Phase::Calling(Call::Fork) => {
+                (place, forked) = (self.adopt_newborn(id), true);
+                self.thread(id).exit_word
+            }
+            _ if registers.orig_rax.cast_signed() == libc::SYS_clone
+                && has(registers.rdi, libc::CLONE_CHILD_CLEARTID) =>
+            {
+                registers.r10
+            }
+            _ => 0,
+        };
+        let phase = Phase::Newborn { forked };
+        // It may have been killed and collected already.
+        let exists = child.exists();
+        self.threads.insert(child, Thread::new(child, phase));
+        place.inspect(|place| self.join_image(child, *place));
+        self.set_exit_word(child, exit_word);
+        if !exists {
+            self.dispatch(child, Stop::Killed(libc::SIGKILL))?;
+        }
+        self.release(id);
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Makes an image of the address space that this thread's fork has copied.
+    fn adopt_newborn(&mut self, id: Tracee) -> Option<u32> {
+        let parent = self.image(id)?;
+        let (heap_end, hides_from_forks) = (parent.heap_end, parent.hides_from_forks);
+        let space = parent.space.exclusive().newborn.take()?;
+        let image = self.add_image(space, heap_end);
+        image.hides_from_forks = hides_from_forks;
+        Some(image.space.place)
+    }
+
+    /// Deals with a new thread's first stop.
+    pub(super) fn admit(&mut self, id: Tracee, stop: Stop, forked: bool) -> Handled {
+        let group_stopped = matches!(stop, Stop::GroupStop(_));
+        self.thread(id).phase = Phase::Running;
+        let Some(image) = self.image(id).filter(|_| forked) else {
+            return self.resume(id, if group_stopped { Resume::Listen } else { Resume::Run(0) });
+        };
+        if image.hides_from_forks {
+            let mappings = proc::inherited_mappings(id).map_err(to("read a child's mappings"))?;
+            let (_events, mut table) = (image.space.exclusive(), image.space.table());
+            let mut covered = 0;
+            for (range, wiped) in mappings.into_iter().map(|(range, wiped)| (pages(range), wiped)) {
+                table.unmap(covered..range.start);
+                covered = range.end;
+                if wiped {
+                    table.discard(range);
+                }
+            }
+        }
+        open_page_map(id, &image.space);
+        self.go_on(id, group_stopped)
+    }
+
+    /// Waits until no page of the space is being evicted, and lets none be until [`Tracer::release`].
+    fn pause_eviction(&mut self, id: Tracee, space: &Space) -> Handled {
+        self.own(id);
+        let mut table = space.table();
+        table.eviction_paused = true;
+        if table.census().moving == 0 { Ok(()) } else { Err(Hitch::Wait) }
+    }
+
+    pub(super) fn own(&mut self, id: Tracee) {
+        if let Some(image) = self.image(id) {
+            image.owner = Some(id);
+        }
+    }
+
+    /// Ends the thread's call, and lets the space's other threads make theirs.
+    pub(super) fn release(&mut self, id: Tracee) {
+        let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
+        let Some(image) = self.image(id).filter(|image| image.owner == Some(id)) else { return };
+        image.owner = None;
+        image.space.table().eviction_paused = false;
+        if let Phase::Calling(Call::Fork) = was {
+            let mut events = image.space.exclusive();
+            events.forker = None;
+            // A fork can still fail after its copy has been reported.
+            let stillborn = events.newborn.take();
+            drop(events);
+            stillborn.inspect(|space| self.pager.remove_space(space));
+        }
+    }
+
+    /// The thread has been killed, perhaps in the middle of a call.
+    pub(super) fn abandon_call(&mut self, id: Tracee) {
+        let Some(thread) = self.threads.get(&id) else { return };
+        // Where its pages went is not known, which matters if another process shares them.
+        if let Phase::Calling(Call::Remap { .. }) = thread.phase
+            && let Some(image) = self.image(id)
+        {
+            image.space.ruined.store(true, SeqCst);
+            crate::pager::ring(&self.pager.alarm);
+            return;
+        }
+        self.release(id);
+    }
+}
+
+fn enter_mmap(id: Tracee, registers: &mut Registers) -> Option<Call> {
+    let flags = registers.r10;
+    if !has(flags, libc::MAP_ANONYMOUS) && !proc::is_zero_device(id, registers.r8) {
+        return None;
+    }
+    // It would be filled before it could be registered, however large it is.
+    registers.r10 &= !u64::from(libc::MAP_POPULATE.cast_unsigned());
+    Some(Call::Map { flags })
+}
+
+pub(super) fn open_page_map(id: Tracee, space: &Space) {
+    if let Ok(file) = File::open(format!("/proc/{}/pagemap", id.0)) {
+        let _ = space.page_map.set(file);
+    }
+}
+
+fn is_present(space: &Space, page: u64) -> bool {
+    let mut word = [0; 8];
+    let read = space.page_map.get().is_some_and(|map| map.read_exact_at(&mut word, page * 8).is_ok());
+    read && u64::from_ne_bytes(word) >> 63 == 1
+}

@@ -1,0 +1,96 @@
+//! The seccomp filter, which picks the few calls that the tracer must see.
+
+use fatewire_sys::tenant::Instruction;
+
+use crate::abi::{TRAP_CALL, UNTRACED};
+
+pub const MADV_GUARD_INSTALL: i32 = 102;
+const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
+const X32_CALLS: u32 = 0x4000_0000;
+
+// Offsets in `seccomp_data`.
+const NUMBER: u32 = 0;
+const ARCHITECTURE: u32 = 4;
+const fn argument(index: u32) -> u32 {
+    16 + 8 * index
+}
+
+/// A condition on the 32 bits at an offset: these of them equal this value, or do not.
+#[derive(Clone, Copy)]
+enum Test {
+    Is(u32, i32, i32),
+    IsNot(u32, i32, i32),
+}
+
+/// A call stops if it passes all the tests of any of its rows.
+const TRACED: &[(i64, &[Test])] = {
+    use Test::{Is, IsNot};
+    use libc::*;
+    const KIND: i32 = MAP_TYPE | MAP_DENYWRITE | MAP_HUGETLB;
+    &[
+        // Only the dynamic linker sets MAP_DENYWRITE, and only on files. Another file might be /dev/zero.
+        (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
+        (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE), IsNot(argument(2), -1, PROT_READ)]),
+        (SYS_brk, &[IsNot(argument(0), -1, 0)]),
+        (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
+        (SYS_mremap, &[]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_FREE)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_WIPEONFORK)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTFORK)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_GUARD_INSTALL)]),
+        (SYS_mlockall, &[]),
+        (SYS_fork, &[]),
+        (SYS_clone, &[IsNot(argument(0), CLONE_VM | CLONE_UNTRACED, CLONE_VM)]),
+        (SYS_clone3, &[]),
+        (SYS_set_tid_address, &[]),
+        (SYS_exit, &[]),
+        (TRAP_CALL as i64, &[]),
+    ]
+};
+
+const LOAD: u16 = 0x20;
+const AND: u16 = 0x54;
+const IF_EQUAL: u16 = 0x15;
+const IF_AT_LEAST: u16 = 0x35;
+const RETURN: u16 = 0x06;
+
+fn step(code: u16, k: u32) -> Instruction {
+    branch(code, k, 0, 0)
+}
+
+fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instruction {
+    let near = |skip| u8::try_from(skip).expect("a row is a few instructions long");
+    Instruction { code, k, jt: near(skip_if_so), jf: near(skip_if_not) }
+}
+
+/// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
+pub fn program() -> Vec<Instruction> {
+    let unknown = step(RETURN, libc::SECCOMP_RET_ERRNO | libc::ENOSYS.cast_unsigned());
+    let mut program = vec![
+        // The 32-bit calls have other numbers, and would get past the rows.
+        step(LOAD, ARCHITECTURE),
+        branch(IF_EQUAL, ARCHITECTURE_X86_64, 1, 0),
+        unknown,
+        step(LOAD, NUMBER),
+        branch(IF_AT_LEAST, X32_CALLS, 0, 1),
+        unknown,
+    ];
+    let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
+    for (number, tests) in TRACED {
+        let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
+        let number = u32::try_from(*number).expect("call numbers are small");
+        program.extend([step(LOAD, NUMBER), branch(IF_EQUAL, number, 0, left(0))]);
+        for (index, test) in tests.iter().chain([&not_the_stubs]).enumerate() {
+            let (Test::Is(offset, bits, value) | Test::IsNot(offset, bits, value)) = *test;
+            let (so, not) = if matches!(test, Test::Is(..)) { (0, left(index + 1)) } else { (left(index + 1), 0) };
+            program.extend([
+                step(LOAD, offset),
+                step(AND, bits.cast_unsigned()),
+                branch(IF_EQUAL, value.cast_unsigned(), so, not),
+            ]);
+        }
+        program.push(step(RETURN, libc::SECCOMP_RET_TRACE));
+    }
+    program.push(step(RETURN, libc::SECCOMP_RET_ALLOW));
+    program
+}

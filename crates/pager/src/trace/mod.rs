@@ -1,0 +1,276 @@
+//! The tracer: follows the tenant's threads, and tells the tables what userfaultfd events cannot.
+//!
+//! It never blocks. A stop that cannot be dealt with yet is put on a list and tried again, so the tenant can be
+//! frozen or killed at any moment.
+
+mod calls;
+pub mod filter;
+mod inject;
+mod proc;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Resume, Stop, Tracee};
+use foldhash::HashMap;
+
+use crate::pager::Pager;
+use crate::space::Space;
+use crate::{Failure, Privilege};
+
+/// A new thread whose parent has not reported it by now has lost its parent to a SIGKILL. It never ran.
+const ORPHAN_WAIT: Duration = Duration::from_secs(10);
+
+pub struct Tracer {
+    pager: Arc<Pager>,
+    privilege: Box<dyn Privilege>,
+    threads: HashMap<Tracee, Thread>,
+    /// By their spaces' places.
+    images: HashMap<u32, Image>,
+    /// Stops to try again, at most one for each thread.
+    waiting: VecDeque<(Tracee, Stop)>,
+    /// The mapped pages of the spaces that have no evictor.
+    unevictable: u64,
+    frozen: bool,
+    dying: bool,
+    /// Whether the first process has begun its command.
+    pub started: bool,
+}
+
+struct Thread {
+    leads_process: bool,
+    /// `None` before the first exec, and from each exec until the stub has attached.
+    image: Option<u32>,
+    phase: Phase,
+    /// How it goes on once the tenant is thawed.
+    parked: Option<Resume>,
+    /// The word that the kernel clears when the thread exits, or zero.
+    exit_word: u64,
+    /// The pages kept local on its behalf.
+    kept: Vec<u64>,
+}
+
+enum Phase {
+    /// It has stopped before its parent reported it.
+    Unclaimed(Instant),
+    /// Its parent has reported it, and its first stop is still to be dealt with.
+    Newborn {
+        forked: bool,
+    },
+    /// It is the stub's launcher of an evictor.
+    Launcher,
+    Running,
+    /// It is inside a call whose result matters.
+    Calling(calls::Call),
+    /// It is running the stub.
+    Borrowed(Box<inject::Loan>),
+}
+
+/// What the tracer knows of an address space.
+struct Image {
+    space: Arc<Space>,
+    users: usize,
+    /// The one thread that is inside a traced call or the stub.
+    owner: Option<Tracee>,
+    /// The program break.
+    heap_end: u64,
+    /// Its share of [`Tracer::unevictable`].
+    unevictable: u64,
+    /// Whether a fork may leave out some of its memory.
+    hides_from_forks: bool,
+    /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
+    locks_new_mappings: bool,
+}
+
+/// Why a stop was not dealt with.
+enum Hitch {
+    Wait,
+    /// A step failed, which matters only if the thread has not been killed meanwhile.
+    Step(&'static str, io::Error),
+    Fatal(Failure),
+}
+
+type Handled = Result<(), Hitch>;
+
+fn to<E: Into<io::Error>>(step: &'static str) -> impl Fn(E) -> Hitch {
+    move |error| Hitch::Step(step, error.into())
+}
+
+impl From<io::Error> for Hitch {
+    fn from(error: io::Error) -> Self {
+        Self::Step("trace a thread", error)
+    }
+}
+
+impl Thread {
+    fn new(id: Tracee, phase: Phase) -> Self {
+        Self { leads_process: id.leads_process(), image: None, phase, parked: None, exit_word: 0, kept: Vec::new() }
+    }
+}
+
+impl Tracer {
+    pub fn new(pager: Arc<Pager>, privilege: Box<dyn Privilege>, first: Tracee) -> Self {
+        Self {
+            pager,
+            privilege,
+            threads: [(first, Thread::new(first, Phase::Running))].into_iter().collect(),
+            images: HashMap::default(),
+            waiting: VecDeque::new(),
+            unevictable: 0,
+            frozen: false,
+            dying: false,
+            started: false,
+        }
+    }
+
+    /// Deals with a stop, now or later.
+    pub fn handle(&mut self, id: Tracee, stop: Stop) {
+        // A thread reports again only if it was killed, or its id was taken over by an exec.
+        self.waiting.retain(|(waiter, _)| *waiter != id);
+        self.attempt(id, stop);
+    }
+
+    /// Tries the waiting stops again, and says whether any is left.
+    pub fn retry(&mut self) -> bool {
+        for _ in 0..self.waiting.len() {
+            let Some((id, stop)) = self.waiting.pop_front() else { break };
+            self.attempt(id, stop);
+        }
+        !self.frozen && !self.waiting.is_empty()
+    }
+
+    /// Makes sure that no thread runs any more of its own code until [`Tracer::thaw`].
+    pub fn freeze(&mut self) {
+        if !std::mem::replace(&mut self.frozen, true) {
+            // An interrupt fails only for a thread that has gone.
+            self.threads.keys().for_each(|id| drop(id.interrupt()));
+        }
+    }
+
+    pub fn thaw(&mut self) {
+        if std::mem::replace(&mut self.frozen, false) {
+            for (id, thread) in &mut self.threads {
+                thread.parked.take().inspect(|how| drop(id.resume(*how)));
+            }
+        }
+    }
+
+    /// Sends a signal to every process. After SIGKILL, any that is being born is killed too.
+    pub fn signal_all(&mut self, signal: i32) {
+        self.dying |= signal == libc::SIGKILL;
+        let processes = self.threads.iter().filter(|(_, thread)| thread.leads_process);
+        processes.for_each(|(id, _)| drop(id.signal_process(signal)));
+    }
+
+    /// Kills the processes whose evictor was lost with pages in hand, and returns one of them.
+    pub fn kill_ruined(&mut self) -> Option<Tracee> {
+        let is_ruined = |place: u32| self.images[&place].space.ruined.load(SeqCst);
+        let ruined = self.threads.iter().filter(|(_, thread)| thread.image.is_some_and(is_ruined));
+        // A process that is being killed already, along with its evictor, needs no explanation.
+        let living: Vec<Tracee> = ruined.map(|(id, _)| *id).filter(|id| !proc::is_dying(*id)).collect();
+        living.iter().for_each(|id| drop(id.signal_process(libc::SIGKILL)));
+        living.into_iter().min_by_key(|id| id.0)
+    }
+
+    fn attempt(&mut self, id: Tracee, stop: Stop) {
+        match self.dispatch(id, stop) {
+            Ok(()) => {}
+            Err(Hitch::Wait) => self.waiting.push_back((id, stop)),
+            Err(Hitch::Step(..)) if id.registers().is_err() => {}
+            Err(Hitch::Step(step, error)) => self.pager.fail(Failure::step(step)(error)),
+            Err(Hitch::Fatal(failure)) => self.pager.fail(failure),
+        }
+    }
+
+    fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
+        if let Stop::Exited(_) | Stop::Killed(_) = stop {
+            self.leave_image(id);
+            self.threads.remove(&id);
+            return Ok(());
+        }
+        let alone = self.threads.len() <= 1;
+        let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(Instant::now())));
+        if self.dying {
+            return Ok(id.signal_process(libc::SIGKILL)?);
+        }
+        match (&thread.phase, stop) {
+            (Phase::Unclaimed(since), _)
+                if since.elapsed() > ORPHAN_WAIT || (alone && since.elapsed() > ORPHAN_WAIT / 100) =>
+            {
+                Ok(id.signal_process(libc::SIGKILL)?)
+            }
+            (Phase::Unclaimed(_), _) => Err(Hitch::Wait),
+            (_, Stop::Exec) => self.begin_image(id),
+            (Phase::Launcher, _) => self.follow_launcher(id, stop),
+            (Phase::Borrowed(_), _) => self.follow_stub(id, stop),
+            (&Phase::Newborn { forked }, _) => self.admit(id, stop, forked),
+            (_, Stop::CallEntry) => self.enter_call(id),
+            (_, Stop::CallExit) => self.exit_call(id),
+            (_, Stop::Spawned) => self.claim_child(id),
+            (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),
+            (_, Stop::Signal(signal)) => self.resume_interrupted(id, signal),
+            _ => self.resume_interrupted(id, 0),
+        }
+    }
+
+    fn resume(&mut self, id: Tracee, how: Resume) -> Handled {
+        if self.frozen {
+            self.thread(id).parked = Some(how);
+            return Ok(());
+        }
+        Ok(id.resume(how)?)
+    }
+
+    /// Tracing makes a freeze, and even an ignored signal, interrupt calls such as `epoll_wait`. Those start again
+    /// unless a handler runs, so that the tenant sees `EINTR` only when it would have anyway.
+    fn resume_interrupted(&mut self, id: Tracee, signal: i32) -> Handled {
+        const RESTART_UNLESS_HANDLED: i64 = -514;
+        let mut registers = id.registers()?;
+        let call = registers.orig_rax.cast_signed();
+        if registers.rax.cast_signed() == i64::from(-libc::EINTR) && call >= 0 && call != libc::SYS_close {
+            registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
+            id.set_registers(&registers)?;
+        }
+        self.resume(id, Resume::Run(signal))
+    }
+
+    fn thread(&mut self, id: Tracee) -> &mut Thread {
+        self.threads.get_mut(&id).expect("a thread is known before its stop is dealt with")
+    }
+
+    fn image(&mut self, id: Tracee) -> Option<&mut Image> {
+        self.images.get_mut(&self.threads.get(&id)?.image?)
+    }
+
+    fn add_image(&mut self, space: Arc<Space>, heap_end: u64) -> &mut Image {
+        let (owner, hides_from_forks, locks_new_mappings) = (None, false, false);
+        let image = Image { space, users: 0, owner, heap_end, unevictable: 0, hides_from_forks, locks_new_mappings };
+        self.images.entry(image.space.place).insert_entry(image).into_mut()
+    }
+
+    fn join_image(&mut self, id: Tracee, place: u32) {
+        self.thread(id).image = Some(place);
+        if let Some(image) = self.image(id) {
+            image.users += 1;
+        }
+    }
+
+    /// The thread has ended or begun another program.
+    fn leave_image(&mut self, id: Tracee) {
+        self.abandon_call(id);
+        let Some(thread) = self.threads.get_mut(&id) else { return };
+        let kept = std::mem::take(&mut thread.kept);
+        let Some(image) = thread.image.take().and_then(|place| self.images.get_mut(&place)) else { return };
+        kept.into_iter().for_each(|page| image.space.table().let_go(page));
+        image.users -= 1;
+        if image.users == 0 {
+            let space = Arc::clone(&image.space);
+            self.unevictable -= image.unevictable;
+            self.images.remove(&space.place);
+            self.pager.remove_space(&space);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What the pager and the stub agree on. Both compile this file.
+
+/// Bytes in a page.
+pub const PAGE: u64 = 4096;
+/// The most pages that one [`Command`] names.
+pub const BATCH_PAGES: usize = 128;
+
+/// Offsets within the area that the pager maps into each address space.
+pub mod area {
+    use super::{BATCH_PAGES, PAGE};
+
+    /// The end of the code, which comes first.
+    pub const CODE_END: u64 = 2 * PAGE;
+    /// The top of the stack of a tenant's thread while it runs the stub.
+    pub const BORROWED_STACK: u64 = CODE_END + PAGE / 2;
+    /// The top of the stack of the short-lived process that starts the evictor.
+    pub const LAUNCHER_STACK: u64 = CODE_END + PAGE;
+    /// The top of the evictor's stack.
+    pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + 2 * PAGE;
+    /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
+    pub const SENTINEL: u64 = EVICTOR_STACK;
+    /// Where evicted pages wait to be sent to the pager.
+    pub const STAGING: u64 = SENTINEL + PAGE;
+    /// The size of the area.
+    pub const BYTES: u64 = STAGING + BATCH_PAGES as u64 * PAGE;
+}
+
+/// A system call number that no kernel has. The filter reports it, so the stub uses it to address the tracer.
+pub const TRAP_CALL: u32 = 0xFA7E;
+/// As a call's sixth argument, makes the filter pass the call without a stop.
+pub const UNTRACED: u32 = 0xFA7E_57AB;
+
+/// What a borrowed thread is to do: the stub's first argument. The second is the address of the area.
+pub mod job {
+    /// Make this address space's userfaultfd and map the anchor.
+    pub const ATTACH: u64 = 0;
+    /// Start this address space's evictor.
+    pub const START_EVICTOR: u64 = 1;
+}
+
+/// Why the stub traps: the call's first argument.
+pub mod trap {
+    /// The second argument is a socket for the pager to take. While attaching, the third is the anchor.
+    pub const CHANNEL: u64 = 0;
+    /// The job is over. The second argument is zero or an error number.
+    pub const DONE: u64 = 1;
+}
+
+/// How the evictor treats the pages of a [`Command`].
+pub mod action {
+    /// Take them from readable and writable mappings.
+    pub const MOVE: u32 = 0;
+    /// Take them from mappings that are executable as well.
+    pub const MOVE_EXECUTABLE: u32 = 1;
+    /// Take them, one run only, from a mapping that cannot be written.
+    pub const REMAP: u32 = 2;
+    /// Leave them in place, but stop sharing them with the other side of a fork.
+    pub const UNSHARE: u32 = 3;
+}
+
+/// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, then the pages that it took.
+pub mod outcome {
+    /// It was taken.
+    pub const TAKEN: u8 = 0;
+    /// It was not there.
+    pub const ABSENT: u8 = 1;
+    /// It is pinned for I/O, or shared since a fork.
+    pub const BUSY: u8 = 2;
+    /// Its mapping is locked, or has other permissions than the action suits.
+    pub const REFUSED: u8 = 3;
+}
+
+/// An order to the evictor: a first word with the action in its low half and the number of pages in its high
+/// half, then the address of each page.
+pub type Command = [u64; 1 + BATCH_PAGES];

@@ -1,0 +1,240 @@
+//! The evictor: a process that shares the tenant's memory and nothing else, and hands pages to the pager.
+
+use core::mem::MaybeUninit;
+
+use crate::abi::{BATCH_PAGES, Command, PAGE, action, area, outcome};
+use crate::kernel::{self, EXECUTABLE, READABLE, Result, WRITABLE, call};
+
+const STAGING_BYTES: u64 = area::BYTES - area::STAGING;
+/// The launcher has closed everything else, so these numbers are certain.
+const CHANNEL: u64 = 0;
+const UFFD: u64 = 1;
+
+const UFFDIO_API: u64 = 0xC018_AA3F;
+const UFFDIO_REGISTER: u64 = 0xC020_AA00;
+const UFFDIO_MOVE: u64 = 0xC028_AA05;
+const ADVISE_DONTNEED: u64 = 4;
+const ADVISE_WIPEONFORK: u64 = 18;
+const ADVISE_COLD: u64 = 20;
+const ADVISE_POPULATE_WRITE: u64 = 23;
+
+/// Starts the evictor through a launcher that exits at once, so that it is not the tenant's child.
+pub fn start(base: u64) -> Result<()> {
+    const SUSPEND_PARENT: u64 = 0x4000;
+    const ANY_CHILD: u64 = 0x4000_0000;
+    let mut status = 0_u32;
+    // SAFETY: the stack is the launcher's alone, and the wait stores one integer.
+    unsafe {
+        let launcher = kernel::spawn(SUSPEND_PARENT, base + area::LAUNCHER_STACK, launch, base)?;
+        call(kernel::WAIT4, [launcher, &raw mut status as u64, ANY_CHILD, 0, 0])?;
+    }
+    match status {
+        0 => Ok(()),
+        1..256 => Err(kernel::EINTR),
+        _ => Err((status >> 8).into()),
+    }
+}
+
+extern "C" fn launch(base: u64) -> ! {
+    kernel::exit(prepare(base).err().unwrap_or(0))
+}
+
+fn prepare(base: u64) -> Result<()> {
+    const SET_NAME: u64 = 15;
+    const USER_MODE_ONLY: u64 = 1;
+    const FEATURE_MOVE: u64 = 1 << 16;
+    // SAFETY: each pointer is to a value of the size that its call expects, and the stack is the evictor's alone.
+    unsafe {
+        call(kernel::CLOSE_RANGE, [0, u32::MAX.into(), 0, 0, 0])?;
+        kernel::channel_to_pager(0)?;
+        call(kernel::SETSID, [0; 5])?;
+        call(kernel::PRCTL, [SET_NAME, c"fatewire-evict".as_ptr() as u64, 0, 0, 0])?;
+        // The staging area has a userfaultfd of its own, so emptying it is not reported to the pager.
+        call(kernel::USERFAULTFD, [USER_MODE_ONLY, 0, 0, 0, 0])?;
+        let mut api = [0xAA, FEATURE_MOVE, 0_u64];
+        call(kernel::IOCTL, [UFFD, UFFDIO_API, &raw mut api as u64, 0, 0])?;
+        renew_staging(base + area::STAGING)?;
+        kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::STAGING).map(drop)
+    }
+}
+
+/// Allows only the calls that eviction needs. The tenant can rewrite this code, and may later drop privileges that
+/// the evictor keeps.
+fn confine() -> Result<()> {
+    const NO_NEW_PRIVILEGES: u64 = 38;
+    const SET_FILTER: u64 = 1;
+    const ALLOW_SPECULATION: u64 = 4;
+    const fn allow(number: u64, skip: u64) -> u64 {
+        number << 32 | skip << 16 | 0x15
+    }
+    // The inherited filter already refuses the calls of other architectures.
+    static FILTER: [u64; 12] = [
+        0x20,
+        allow(kernel::READ, 9),
+        allow(kernel::WRITE, 8),
+        allow(kernel::IOCTL, 7),
+        allow(kernel::MADVISE, 6),
+        allow(kernel::MMAP, 5),
+        allow(kernel::MPROTECT, 4),
+        allow(kernel::MREMAP, 3),
+        allow(kernel::MUNLOCK, 2),
+        allow(kernel::EXIT, 1),
+        0x8000_0000 << 32 | 0x06,
+        0x7FFF_0000 << 32 | 0x06,
+    ];
+    let program = [FILTER.len() as u64, &raw const FILTER as u64];
+    // SAFETY: `program` is laid out as `sock_fprog`, and each word of `FILTER` as `sock_filter`.
+    unsafe {
+        call(kernel::PRCTL, [NO_NEW_PRIVILEGES, 1, 0, 0, 0])?;
+        call(kernel::SECCOMP, [SET_FILTER, ALLOW_SPECULATION, &raw const program as u64, 0, 0]).map(drop)
+    }
+}
+
+/// Obeys commands until the pager closes the channel.
+extern "C" fn serve(staging: u64) -> ! {
+    if confine().is_ok() {
+        while obey(staging).is_ok() {}
+    }
+    kernel::exit(0)
+}
+
+fn obey(staging: u64) -> Result<()> {
+    let mut command = MaybeUninit::<Command>::uninit();
+    transfer(kernel::READ, command.as_mut_ptr() as u64, size_of::<Command>() as u64)?;
+    // SAFETY: the transfer filled it.
+    let [header, pages @ ..] = unsafe { command.assume_init_ref() };
+    let (action, pages) = (*header as u32, pages.get(..(header >> 32) as usize).unwrap_or(&[]));
+    let mut outcomes = [outcome::REFUSED; BATCH_PAGES];
+
+    // The tenant's `mlockall` may have locked and filled the staging area since the last command.
+    empty_staging(staging)?;
+    match action {
+        action::MOVE => take(pages, staging, &mut outcomes),
+        action::MOVE_EXECUTABLE => {
+            if protect_staging(staging, READABLE | WRITABLE | EXECUTABLE).is_ok() {
+                take(pages, staging, &mut outcomes);
+                protect_staging(staging, READABLE | WRITABLE)?;
+            }
+        }
+        action::REMAP => remap(pages, staging, &mut outcomes)?,
+        action::UNSHARE => for_each_run(pages, |first, count| {
+            let _ = advise(first, count as u64 * PAGE, ADVISE_POPULATE_WRITE);
+        }),
+        _ => {}
+    }
+
+    transfer(kernel::WRITE, &raw const outcomes as u64, BATCH_PAGES as u64)?;
+    let mut at = staging;
+    for run in outcomes.chunk_by(|a, b| a == b) {
+        let bytes = run.len() as u64 * PAGE;
+        if run.first() == Some(&outcome::TAKEN) {
+            transfer(kernel::WRITE, at, bytes)?;
+        }
+        at += bytes;
+    }
+    if action == action::REMAP { renew_staging(staging) } else { empty_staging(staging) }
+}
+
+fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
+    for run in pages.chunk_by(|a, b| a + PAGE == *b) {
+        if let Some(first) = run.first() {
+            visit(*first, run.len());
+        }
+    }
+}
+
+/// Moves each page to its own place in the staging area. The kernel refuses a page that a device may be writing.
+fn take(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) {
+    const DONT_WAKE: u64 = 1;
+    const ATTEMPTS: u32 = 8;
+    let mut index = 0;
+    for_each_run(pages, |mut source, mut left| {
+        let (mut span, mut attempts) = (left, 0);
+        while left > 0 {
+            let mut request = [staging + index as u64 * PAGE, source, span as u64 * PAGE, DONT_WAKE, 0];
+            // SAFETY: `request` is laid out as `uffdio_move`, and the pager holds back any thread that wants these pages.
+            let result = unsafe { call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) };
+            let (count, outcome) = match result {
+                _ if request[4].cast_signed() > 0 => ((request[4] / PAGE) as usize, outcome::TAKEN),
+                Err(kernel::EAGAIN) if attempts < ATTEMPTS => {
+                    attempts += 1;
+                    continue;
+                }
+                Err(kernel::EBUSY | kernel::EAGAIN) => (1, outcome::BUSY),
+                // The run may cross from one mapping into another.
+                _ if span > 1 => {
+                    span /= 2;
+                    continue;
+                }
+                Err(kernel::ENOENT) => (1, outcome::ABSENT),
+                _ => (1, outcome::REFUSED),
+            };
+            outcomes.iter_mut().skip(index).take(count).for_each(|place| set(place, outcome));
+            (index, source, left) = (index + count, source + count as u64 * PAGE, left - count);
+            (span, attempts) = (if outcome == outcome::REFUSED { 1 } else { left }, 0);
+        }
+    });
+}
+
+/// Moves the page tables of one run, which works whatever its permissions and leaves its mapping in place, empty.
+fn remap(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+    const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
+    let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
+    // The advice fails on a locked mapping, whose pages must stay.
+    let moved = advise(source, bytes, ADVISE_COLD)
+        // SAFETY: the target is the stub's own, and the pager holds back any thread that wants these pages.
+        .and_then(|()| unsafe { call(kernel::MREMAP, [source, bytes, bytes, TO_ADDRESS_LEAVING_SOURCE, staging]) });
+    if moved.is_ok() {
+        protect_staging(staging, READABLE)?;
+        outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome::TAKEN));
+    }
+    Ok(())
+}
+
+/// A plain store in a loop would become a call to `memset`, which the stub lacks.
+fn set(place: &mut u8, outcome: u8) {
+    // SAFETY: a reference is valid for a write.
+    unsafe { core::ptr::write_volatile(place, outcome) }
+}
+
+fn renew_staging(staging: u64) -> Result<()> {
+    const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
+    const MISSING: u64 = 1;
+    let mut register = [staging, STAGING_BYTES, MISSING, 0];
+    // SAFETY: the addresses are the stub's own, and `register` is laid out as `uffdio_register`.
+    unsafe {
+        kernel::map(staging, STAGING_BYTES, READABLE | WRITABLE, PRIVATE_ANONYMOUS_FIXED, u64::MAX)?;
+        call(kernel::IOCTL, [UFFD, UFFDIO_REGISTER, &raw mut register as u64, 0, 0])?;
+    }
+    advise(staging, STAGING_BYTES, ADVISE_WIPEONFORK)
+}
+
+fn empty_staging(staging: u64) -> Result<()> {
+    advise(staging, STAGING_BYTES, ADVISE_DONTNEED).or_else(|_| {
+        // SAFETY: the addresses are the stub's own.
+        unsafe { call(kernel::MUNLOCK, [staging, STAGING_BYTES, 0, 0, 0]) }?;
+        advise(staging, STAGING_BYTES, ADVISE_DONTNEED)
+    })
+}
+
+fn protect_staging(staging: u64, protection: u64) -> Result<()> {
+    // SAFETY: the addresses are the stub's own.
+    unsafe { call(kernel::MPROTECT, [staging, STAGING_BYTES, protection, 0, 0]) }.map(drop)
+}
+
+fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {
+    // SAFETY: the only advice here that changes contents is given for the staging area.
+    unsafe { call(kernel::MADVISE, [address, bytes, advice, 0, 0]) }.map(drop)
+}
+
+/// Reads or writes all of a buffer on the channel.
+fn transfer(direction: u64, mut address: u64, mut bytes: u64) -> Result<()> {
+    while bytes > 0 {
+        // SAFETY: every caller passes a buffer of its own.
+        match unsafe { call(direction, [CHANNEL, address, bytes, 0, 0]) }? {
+            0 => return Err(kernel::ENOENT),
+            done => (address, bytes) = (address + done, bytes - done),
+        }
+    }
+    Ok(())
+}

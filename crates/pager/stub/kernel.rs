@@ -1,0 +1,120 @@
+//! System calls without a C library, for x86-64.
+
+use core::arch::asm;
+
+use crate::abi::{TRAP_CALL, UNTRACED};
+
+pub const READ: u64 = 0;
+pub const WRITE: u64 = 1;
+pub const CLOSE: u64 = 3;
+pub const MMAP: u64 = 9;
+pub const MPROTECT: u64 = 10;
+pub const IOCTL: u64 = 16;
+pub const MREMAP: u64 = 25;
+pub const MADVISE: u64 = 28;
+pub const SENDMSG: u64 = 46;
+pub const RECVMSG: u64 = 47;
+pub const SOCKETPAIR: u64 = 53;
+pub const CLONE: u64 = 56;
+pub const EXIT: u64 = 60;
+pub const WAIT4: u64 = 61;
+pub const SETSID: u64 = 112;
+pub const MUNLOCK: u64 = 150;
+pub const PRCTL: u64 = 157;
+pub const SECCOMP: u64 = 317;
+pub const USERFAULTFD: u64 = 323;
+pub const IO_URING_SETUP: u64 = 425;
+pub const CLOSE_RANGE: u64 = 436;
+
+pub const ENOENT: u64 = 2;
+pub const EINTR: u64 = 4;
+pub const EAGAIN: u64 = 11;
+pub const EBUSY: u64 = 16;
+pub const EMFILE: u64 = 24;
+
+pub const READABLE: u64 = 1;
+pub const WRITABLE: u64 = 2;
+pub const EXECUTABLE: u64 = 4;
+
+/// A call's result, or its error number.
+pub type Result<T = u64> = core::result::Result<T, u64>;
+
+/// Makes a call that the tracer does not see.
+///
+/// # Safety
+/// The arguments must be valid for the call.
+pub unsafe fn call(number: u64, [a, b, c, d, e]: [u64; 5]) -> Result {
+    // The sixth argument of `mmap` is its offset. The filter passes it by a flag.
+    let sixth = if number == MMAP { 0 } else { u64::from(UNTRACED) };
+    let result: u64;
+    // SAFETY: the caller vouches for the arguments, and the instruction changes only the registers named.
+    unsafe {
+        asm!("syscall", inlateout("rax") number => result, in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d,
+            in("r8") e, in("r9") sixth, lateout("rcx") _, lateout("r11") _, options(nostack));
+    }
+    decode(result)
+}
+
+/// Maps memory. The kernel ignores `MAP_DENYWRITE`, and the filter passes whatever carries it.
+///
+/// # Safety
+/// With `MAP_FIXED`, the addresses must be the stub's own.
+pub unsafe fn map(address: u64, bytes: u64, protection: u64, flags: u64, fd: u64) -> Result {
+    const DENYWRITE: u64 = 0x800;
+    // SAFETY: the caller vouches for the addresses.
+    unsafe { call(MMAP, [address, bytes, protection, flags | DENYWRITE, fd]) }
+}
+
+/// Stops for the tracer.
+pub fn trap(reason: u64, value: u64, more: u64) {
+    // SAFETY: no kernel has this call, so it does nothing.
+    unsafe {
+        asm!("syscall", inlateout("rax") u64::from(TRAP_CALL) => _, in("rdi") reason, in("rsi") value,
+            in("rdx") more, in("r9") 0, lateout("rcx") _, lateout("r11") _, options(nostack));
+    }
+}
+
+/// Starts a process in this address space, which runs `entry(argument)`.
+///
+/// # Safety
+/// `stack` must be the top of a stack that nothing else uses.
+pub unsafe fn spawn(flags: u64, stack: u64, entry: extern "C" fn(u64) -> !, argument: u64) -> Result {
+    const SHARE_MEMORY: u64 = 0x100;
+    let result: u64;
+    // SAFETY: the child leaves for `entry` on its own stack, and never returns here.
+    unsafe {
+        asm!("syscall", "test rax, rax", "jnz 2f", "mov rdi, r13", "call r12", "2:",
+            inlateout("rax") CLONE => result, in("rdi") flags | SHARE_MEMORY, in("rsi") stack,
+            in("r9") u64::from(UNTRACED), in("r12") entry, in("r13") argument,
+            lateout("rcx") _, lateout("r11") _, options(nostack));
+    }
+    decode(result)
+}
+
+pub fn close(fd: u64) {
+    // SAFETY: the call takes no pointers.
+    let _ = unsafe { call(CLOSE, [fd, 0, 0, 0, 0]) };
+}
+
+pub fn exit(code: u64) -> ! {
+    loop {
+        // SAFETY: the call takes no pointers.
+        let _ = unsafe { call(EXIT, [code, 0, 0, 0, 0]) };
+    }
+}
+
+/// Makes a stream whose other end the pager takes, along with the descriptor `also` if it expects one.
+pub fn channel_to_pager(also: u64) -> Result {
+    const UNIX: u64 = 1;
+    const STREAM: u64 = 1;
+    let mut ends = [0_u32; 2];
+    // SAFETY: the call stores two descriptors.
+    unsafe { call(SOCKETPAIR, [UNIX, STREAM, 0, &raw mut ends as u64, 0]) }?;
+    trap(crate::abi::trap::CHANNEL, ends[1].into(), also);
+    close(ends[1].into());
+    Ok(ends[0].into())
+}
+
+fn decode(result: u64) -> Result {
+    if result.wrapping_neg().wrapping_sub(1) < 4095 { Err(result.wrapping_neg()) } else { Ok(result) }
+}

@@ -1,0 +1,223 @@
+//! Tracing another process's threads on x86-64. Every call must come from the thread that began the tracing.
+
+use std::io;
+use std::mem::MaybeUninit;
+
+use crate::raw::check;
+
+/// A stopped thread's registers.
+pub type Registers = libc::user_regs_struct;
+
+/// A traced thread, by its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tracee(pub i32);
+
+/// Why a traced thread needs attention. It is stopped, unless it has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// It has exited with this code.
+    Exited(u8),
+    /// It was killed by this signal.
+    Killed(i32),
+    /// It is about to make a call that the seccomp filter selects.
+    CallEntry,
+    /// It is about to return from a call, as [`Resume::UntilCallExit`] asked.
+    CallExit,
+    /// It has started a new program.
+    Exec,
+    /// It has made a thread or a process.
+    Spawned,
+    /// It is new, or was interrupted, or a group stop has ended.
+    Paused,
+    /// Its process is stopped by job control, with this signal.
+    GroupStop(i32),
+    /// It is about to receive this signal.
+    Signal(i32),
+}
+
+/// How a stopped thread goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resume {
+    /// It runs, after receiving this signal unless that is zero.
+    Run(i32),
+    /// It runs, and stops again when its current call returns.
+    UntilCallExit,
+    /// It stays in its group stop until that ends.
+    Listen,
+}
+
+/// What [`next_stop`] found.
+#[derive(Clone, Copy, Debug)]
+pub enum Wait {
+    /// This thread needs attention.
+    Stopped(Tracee, Stop),
+    /// None does at present.
+    Running,
+    /// No traced thread is left.
+    NoneLeft,
+}
+
+/// Collects one stop without blocking.
+pub fn next_stop() -> Wait {
+    let mut status = 0;
+    // SAFETY: `status` is a valid place for the result.
+    let thread = match unsafe { libc::waitpid(-1, &raw mut status, libc::__WALL | libc::__WNOTHREAD | libc::WNOHANG) } {
+        -1 => return Wait::NoneLeft,
+        0 => return Wait::Running,
+        id => Tracee(id),
+    };
+    let stop = match (status >> 16, libc::WSTOPSIG(status)) {
+        _ if libc::WIFEXITED(status) => Stop::Exited(libc::WEXITSTATUS(status).to_le_bytes()[0]),
+        _ if libc::WIFSIGNALED(status) => Stop::Killed(libc::WTERMSIG(status)),
+        (libc::PTRACE_EVENT_SECCOMP, _) => Stop::CallEntry,
+        (libc::PTRACE_EVENT_EXEC, _) => Stop::Exec,
+        (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => Stop::Paused,
+        (libc::PTRACE_EVENT_STOP, signal) => Stop::GroupStop(signal),
+        (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::CallExit,
+        (0, signal) => Stop::Signal(signal),
+        _ => Stop::Spawned,
+    };
+    Wait::Stopped(thread, stop)
+}
+
+impl Tracee {
+    /// Traces this thread and all that descend from it. They are killed when the calling thread ends.
+    pub fn seize(self) -> io::Result<()> {
+        let options = libc::PTRACE_O_EXITKILL
+            | libc::PTRACE_O_TRACECLONE
+            | libc::PTRACE_O_TRACEEXEC
+            | libc::PTRACE_O_TRACEFORK
+            | libc::PTRACE_O_TRACESECCOMP
+            | libc::PTRACE_O_TRACESYSGOOD
+            | libc::PTRACE_O_TRACEVFORK;
+        self.command(libc::PTRACE_SEIZE, 0, options.cast_unsigned().into())
+    }
+
+    /// Lets a stopped thread go on.
+    pub fn resume(self, how: Resume) -> io::Result<()> {
+        match how {
+            Resume::Run(signal) => self.command(libc::PTRACE_CONT, 0, signal.cast_unsigned().into()),
+            Resume::UntilCallExit => self.command(libc::PTRACE_SYSCALL, 0, 0),
+            Resume::Listen => self.command(libc::PTRACE_LISTEN, 0, 0),
+        }
+    }
+
+    /// Makes the thread stop before it runs any more of its own code.
+    pub fn interrupt(self) -> io::Result<()> {
+        self.command(libc::PTRACE_INTERRUPT, 0, 0)
+    }
+
+    /// Lets a stopped thread go on untraced.
+    pub fn detach(self) -> io::Result<()> {
+        self.command(libc::PTRACE_DETACH, 0, 0)
+    }
+
+    /// Reads the registers.
+    pub fn registers(self) -> io::Result<Registers> {
+        // SAFETY: this request fills a `user_regs_struct`.
+        unsafe { self.fetch(libc::PTRACE_GETREGS, 0) }
+    }
+
+    /// Writes the registers.
+    pub fn set_registers(self, registers: &Registers) -> io::Result<()> {
+        self.command(libc::PTRACE_SETREGS, 0, std::ptr::from_ref(registers) as u64)
+    }
+
+    /// The other thread in a [`Stop::Spawned`] (the new one) or a [`Stop::Exec`] (this one's former id).
+    pub fn other(self) -> io::Result<Self> {
+        // SAFETY: this request fills an unsigned long.
+        let id: u64 = unsafe { self.fetch(libc::PTRACE_GETEVENTMSG, 0) }?;
+        i32::try_from(id).map(Self).map_err(io::Error::other)
+    }
+
+    /// The process that sent the signal of a [`Stop::Signal`].
+    pub fn signal_sender(self) -> io::Result<u32> {
+        // SAFETY: this request fills a `siginfo_t`, which is 32 such words.
+        let info: [u32; 32] = unsafe { self.fetch(libc::PTRACE_GETSIGINFO, 0) }?;
+        Ok(info[4])
+    }
+
+    /// Replaces the mask of blocked signals, and returns the former one.
+    pub fn swap_signal_mask(self, mask: u64) -> io::Result<u64> {
+        // SAFETY: this request fills a signal set of the size given.
+        let former = unsafe { self.fetch(libc::PTRACE_GETSIGMASK, 8) }?;
+        self.command(libc::PTRACE_SETSIGMASK, 8, &raw const mask as u64)?;
+        Ok(former)
+    }
+
+    /// Replaces an aligned word of memory, even of code, and returns the former one.
+    pub fn swap_word(self, address: u64, word: u64) -> io::Result<u64> {
+        // SAFETY: as a raw call, this request stores the word that it reads.
+        let former = unsafe { self.fetch(libc::PTRACE_PEEKTEXT, address) }?;
+        self.command(libc::PTRACE_POKETEXT, address, word)?;
+        Ok(former)
+    }
+
+    /// Reads a word of memory as the thread would, which waits for a page that has to be fetched.
+    pub fn read_word(self, address: u64) -> io::Result<u64> {
+        let mut word = 0_u64;
+        let local = libc::iovec { iov_base: (&raw mut word).cast(), iov_len: 8 };
+        let remote = libc::iovec { iov_base: address as *mut _, iov_len: 8 };
+        // SAFETY: the local vector covers exactly `word`.
+        check(unsafe { libc::process_vm_readv(self.0, &raw const local, 1, &raw const remote, 1, 0) } as i64)?;
+        Ok(word)
+    }
+
+    /// Writes to memory that the thread could write to.
+    pub fn write(self, address: u64, bytes: &[u8]) -> io::Result<()> {
+        let local = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        // SAFETY: the local vector covers exactly `bytes`, and is only read.
+        let written = unsafe { libc::process_vm_writev(self.0, &raw const local, 1, &raw const remote, 1, 0) };
+        if check(written as i64)?.cast_unsigned() == bytes.len() as u64 {
+            Ok(())
+        } else {
+            Err(io::ErrorKind::WriteZero.into())
+        }
+    }
+
+    /// The address of the thread's list of robust futexes, or zero.
+    pub fn robust_list(self) -> io::Result<u64> {
+        let (mut head, mut length) = (0_u64, 0_u64);
+        // SAFETY: the call stores one word through each pointer.
+        check(unsafe { libc::syscall(libc::SYS_get_robust_list, self.0, &raw mut head, &raw mut length) })?;
+        Ok(head)
+    }
+
+    /// Sends a signal to the thread's whole process.
+    pub fn signal_process(self, signal: i32) -> io::Result<()> {
+        // SAFETY: the call takes no pointers.
+        check(unsafe { libc::kill(self.0, signal) }).map(drop)
+    }
+
+    /// Whether the thread's end has yet to be collected, so that its id is still its own.
+    pub fn exists(self) -> bool {
+        let mut info = MaybeUninit::uninit();
+        let peek = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
+        // SAFETY: `info` is a valid place for the result.
+        unsafe { libc::waitid(libc::P_PID, self.0.cast_unsigned(), info.as_mut_ptr(), peek) == 0 }
+    }
+
+    /// Whether this thread is the first of its process.
+    pub fn leads_process(self) -> bool {
+        // SAFETY: the call takes no pointers, and signal zero only checks the ids.
+        let result = unsafe { libc::syscall(libc::SYS_tgkill, self.0, self.0, 0) };
+        result == 0 || crate::raw::errno() != rustix::io::Errno::SRCH
+    }
+
+    /// A request that writes nothing in this process.
+    fn command(self, request: libc::c_uint, address: u64, data: u64) -> io::Result<()> {
+        // SAFETY: none of the requests passed here writes to this process's memory.
+        check(unsafe { libc::syscall(libc::SYS_ptrace, u64::from(request), self.0, address, data) }).map(drop)
+    }
+
+    /// # Safety
+    /// On success, `request` must have filled exactly a `T`.
+    unsafe fn fetch<T>(self, request: libc::c_uint, address: u64) -> io::Result<T> {
+        let mut value = MaybeUninit::<T>::uninit();
+        // SAFETY: the caller vouches for the size.
+        check(unsafe { libc::syscall(libc::SYS_ptrace, u64::from(request), self.0, address, value.as_mut_ptr()) })?;
+        // SAFETY: the request succeeded.
+        Ok(unsafe { value.assume_init() })
+    }
+}

@@ -1,0 +1,159 @@
+//! Starting a traced program, and standing in for it towards the caller's shell.
+
+use std::ffi::{CString, OsString};
+use std::fs::File;
+use std::io::{self, PipeReader, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+
+use rustix::process::{Resource, Rlimit};
+
+use crate::ptrace::Tracee;
+use crate::raw::{check, new_fd};
+
+/// One instruction of a seccomp filter.
+pub type Instruction = libc::sock_filter;
+
+/// A traced child on its way to running a command.
+#[derive(Debug)]
+pub struct Child {
+    /// The child itself.
+    pub thread: Tracee,
+    failure: PipeReader,
+}
+
+/// Why a child ended before its command began.
+#[derive(Debug)]
+pub enum StartFailure {
+    /// The kernel refused the filter.
+    Filter(io::Error),
+    /// The command could not be executed.
+    Exec(io::Error),
+}
+
+impl Child {
+    /// Forks, traces the child, and has it execute `command` under `filter`, with the signal mask that `signals` found.
+    pub fn spawn(command: &[OsString], filter: &[Instruction], signals: &Signals) -> io::Result<Self> {
+        let words = command.iter().map(|word| CString::new(word.as_bytes())).collect::<Result<Vec<_>, _>>()?;
+        let argv: Vec<_> = words.iter().map(|word| word.as_ptr()).chain([std::ptr::null()]).collect();
+        let program = words.first().ok_or(io::ErrorKind::InvalidInput)?;
+        let length = u16::try_from(filter.len()).map_err(io::Error::other)?;
+        let filter = libc::sock_fprog { len: length, filter: filter.as_ptr().cast_mut() };
+        let (mut traced, mut announce) = io::pipe()?;
+        let (failure, mut report) = io::pipe()?;
+
+        // SAFETY: the child makes only async-signal-safe calls, and never returns.
+        let id = unsafe { libc::fork() };
+        if check(id)? == 0 {
+            drop(announce);
+            if traced.read(&mut [0]).is_ok_and(|length| length == 1) {
+                // SAFETY: every pointer is to data built above, and `argv` ends with a null.
+                let reached_exec = unsafe {
+                    libc::signal(libc::SIGPIPE, libc::SIG_DFL);
+                    libc::signal(libc::SIGCHLD, signals.former_child_action);
+                    libc::sigprocmask(libc::SIG_SETMASK, &raw const signals.former_mask, std::ptr::null_mut());
+                    let flags = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+                    let install =
+                        || libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const filter);
+                    // Only a privileged caller may filter a program that can still gain privileges.
+                    (install() == 0 || (libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && install() == 0))
+                        && libc::execvp(program.as_ptr(), argv.as_ptr()) == -1
+                };
+                let _ = report.write(&[u8::from(reached_exec), crate::raw::errno().raw_os_error().to_le_bytes()[0]]);
+            }
+            // SAFETY: ends the child without running the parent's destructors.
+            unsafe { libc::_exit(1) }
+        }
+        let thread = Tracee(id);
+        thread.seize()?;
+        announce.write_all(&[0])?;
+        Ok(Self { thread, failure })
+    }
+
+    /// Once the child has ended: why it never began its command, if it did not.
+    pub fn start_failure(&mut self) -> Option<StartFailure> {
+        let mut report = [0; 2];
+        self.failure.read_exact(&mut report).ok()?;
+        let error = io::Error::from_raw_os_error(report[1].into());
+        Some(if report[0] == 1 { StartFailure::Exec(error) } else { StartFailure::Filter(error) })
+    }
+}
+
+/// Gives up the descriptors that this process inherited, but for standard error, so that their other ends see
+/// the tenant close them. Call it before any code takes ownership of an inherited descriptor.
+pub fn release_inherited_descriptors() -> io::Result<()> {
+    let null = File::options().read(true).write(true).open("/dev/null")?;
+    let open: Vec<i32> = std::fs::read_dir("/proc/self/fd")?
+        .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        .collect();
+    for fd in open.into_iter().filter(|fd| *fd != libc::STDERR_FILENO) {
+        // SAFETY: the number stays open, so no owner could later close another's file. Ours are all close-on-exec.
+        unsafe {
+            if libc::fcntl(fd, libc::F_GETFD) == 0 {
+                check(libc::dup2(null.as_raw_fd(), fd))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A signal that was sent to this process.
+#[derive(Clone, Copy, Debug)]
+pub struct Received {
+    /// Its number.
+    pub signal: i32,
+    /// The process that sent it, or `None` for the kernel, as with a terminal's keys.
+    pub sender: Option<u32>,
+}
+
+/// Every signal that can be caught, as a descriptor.
+pub struct Signals {
+    fd: OwnedFd,
+    former_mask: libc::sigset_t,
+    former_child_action: libc::sighandler_t,
+}
+
+impl Signals {
+    /// Blocks them all. Call it before starting any thread, so that threads inherit the mask.
+    pub fn catch_all() -> io::Result<Self> {
+        let (mut all, mut former) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
+        // SAFETY: `all` is filled before it is read, and zeros are a valid signal set.
+        unsafe {
+            libc::sigfillset(all.as_mut_ptr());
+            check(libc::sigprocmask(libc::SIG_BLOCK, all.as_ptr(), former.as_mut_ptr()))?;
+            let fd = new_fd(libc::signalfd(-1, all.as_ptr(), libc::SFD_CLOEXEC | libc::SFD_NONBLOCK))?;
+            let former_child_action = libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+            Ok(Self { fd, former_mask: former.assume_init(), former_child_action })
+        }
+    }
+
+    /// The next signal that is pending.
+    pub fn take(&self) -> Option<Received> {
+        let mut info = [0_u8; size_of::<libc::signalfd_siginfo>()];
+        rustix::io::read(&self.fd, &mut info).ok()?;
+        let [signal, _, code, sender] = std::array::from_fn(|index| i32::from_ne_bytes(info.as_chunks().0[index]));
+        Some(Received { signal, sender: (code <= 0).then_some(sender.cast_unsigned()) })
+    }
+}
+
+impl AsFd for Signals {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.fd.as_fd()
+    }
+}
+
+/// Takes a signal's default action: stops until continued, or dies without leaving a core.
+pub fn act_on_signal(signal: i32) {
+    let _ = rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    let mut only = MaybeUninit::uninit();
+    // SAFETY: `only` is filled before it is read, and the default action runs none of this process's code.
+    unsafe {
+        libc::sigemptyset(only.as_mut_ptr());
+        libc::sigaddset(only.as_mut_ptr(), signal);
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, only.as_ptr(), std::ptr::null_mut());
+        libc::pthread_sigmask(libc::SIG_BLOCK, only.as_ptr(), std::ptr::null_mut());
+    }
+}

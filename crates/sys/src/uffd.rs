@@ -1,0 +1,194 @@
+//! A tenant's userfaultfd, driven from outside its address space.
+//!
+//! Addresses here belong to the tenant, so no call can touch this process's memory, other than to read a source.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+use rustix::io::Errno;
+
+const API: u64 = 0xAA;
+const FEATURE_EVENT_FORK: u64 = 1 << 1;
+const FEATURE_EVENT_REMAP: u64 = 1 << 2;
+const FEATURE_EVENT_REMOVE: u64 = 1 << 3;
+const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
+const FEATURE_WP_ASYNC: u64 = 1 << 15;
+const FEATURE_MOVE: u64 = 1 << 16;
+const FEATURE_RWP: u64 = 1 << 17;
+const FEATURE_RWP_ASYNC: u64 = 1 << 18;
+const EVENTS: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_EVENT_REMOVE | FEATURE_EVENT_UNMAP;
+
+const REGISTER_MISSING: u64 = 1 << 0;
+const REGISTER_WP: u64 = 1 << 1;
+const REGISTER_RWP: u64 = 1 << 3;
+const USER_MODE_ONLY: libc::c_int = 1;
+
+/// Ioctl numbers, without the direction and size that [`Uffd::call`] adds.
+mod request {
+    pub const REGISTER: u64 = 0x00;
+    pub const WAKE: u64 = 0x02;
+    pub const COPY: u64 = 0x03;
+    pub const ZEROPAGE: u64 = 0x04;
+    pub const WRITEPROTECT: u64 = 0x06;
+    pub const RWPROTECT: u64 = 0x09;
+    pub const API: u64 = 0x3F;
+}
+
+/// Which accesses to a watched page the kernel records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Watch {
+    /// Reads and writes, from Linux 7.3.
+    Accesses,
+    /// Writes only.
+    Writes,
+}
+
+impl Watch {
+    /// The best that this kernel offers, or `None` if it cannot move pages (before Linux 6.8).
+    pub fn supported() -> io::Result<Option<Self>> {
+        // SAFETY: the call takes only flags.
+        let fd = unsafe { libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC | USER_MODE_ONLY) };
+        let probe = Uffd(crate::raw::new_fd(fd)?);
+        let mut api = [API, 0, 0];
+        probe.call(request::API, &mut api)?;
+        Ok(match api[1] {
+            features if features & FEATURE_MOVE == 0 => None,
+            features if features & FEATURE_RWP_ASYNC == 0 => Some(Self::Writes),
+            _ => Some(Self::Accesses),
+        })
+    }
+}
+
+/// What the kernel reports. The thread behind any but a fault carries on as soon as it has been read.
+#[derive(Debug)]
+pub enum Message {
+    /// A thread waits for the page at this address.
+    Fault(u64),
+    /// The address space was copied, and this descriptor governs the copy.
+    Fork(Uffd),
+    /// Pages have moved to another address.
+    Remap,
+    /// These addresses are about to lose their contents.
+    Remove(Range<u64>),
+    /// These addresses have been unmapped.
+    Unmap(Range<u64>),
+}
+
+/// Why no page was filled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FillError {
+    /// The first page is there already.
+    Present,
+    /// A change to the mappings has not been read yet, or memory is short. Try again.
+    Later,
+    /// The range does not lie within one registered mapping.
+    Unmapped,
+    /// The address space has no users left.
+    Gone,
+}
+
+/// A non-blocking userfaultfd.
+#[derive(Debug)]
+pub struct Uffd(OwnedFd);
+
+impl Uffd {
+    /// Turns on the events and the watching that the pager relies on. Needs `CAP_SYS_PTRACE`.
+    pub fn enable(&self, watch: Watch) -> io::Result<()> {
+        // The descriptor may come from another user, and these request numbers mean something else to a device.
+        let target = std::fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
+        if target.as_os_str() != "anon_inode:[userfaultfd]" {
+            return Err(Errno::BADF.into());
+        }
+        let watching = match watch {
+            Watch::Accesses => FEATURE_RWP | FEATURE_RWP_ASYNC,
+            Watch::Writes => FEATURE_WP_ASYNC,
+        };
+        Ok(self.call(request::API, &mut [API, EVENTS | watching, 0])?)
+    }
+
+    /// Reports every fault on a missing page in `range` from now on.
+    pub fn register(&self, range: Range<u64>, watch: Watch) -> io::Result<()> {
+        let mode = REGISTER_MISSING | if watch == Watch::Accesses { REGISTER_RWP } else { REGISTER_WP };
+        Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, mode, 0])?)
+    }
+
+    /// Marks the present pages of `range`. The kernel clears a page's mark when it is next used.
+    pub fn watch(&self, range: Range<u64>, watch: Watch) -> io::Result<()> {
+        let request = if watch == Watch::Accesses { request::RWPROTECT } else { request::WRITEPROTECT };
+        Ok(self.call(request, &mut [range.start, range.end - range.start, 1])?)
+    }
+
+    /// Fills pages from `data` and wakes their waiters. Returns the bytes filled, which may be fewer than given.
+    pub fn fill(&self, address: u64, data: &[u8]) -> Result<usize, FillError> {
+        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, 0, 0];
+        match (self.call(request::COPY, &mut copy), usize::try_from(copy[4].cast_signed())) {
+            (_, Ok(filled)) if filled > 0 => Ok(filled),
+            (Err(Errno::EXIST), _) => Err(FillError::Present),
+            (Err(Errno::AGAIN | Errno::NOMEM), _) => Err(FillError::Later),
+            (Err(Errno::SRCH), _) => Err(FillError::Gone),
+            _ => Err(FillError::Unmapped),
+        }
+    }
+
+    /// Whether a change to the mappings has yet to be read. `probe` is a registered page that holds nothing.
+    pub fn is_changing(&self, probe: Range<u64>) -> bool {
+        self.call(request::ZEROPAGE, &mut [probe.start, probe.end - probe.start, 0, 0]) == Err(Errno::AGAIN)
+    }
+
+    /// Makes the threads that wait in `range` try again.
+    pub fn wake(&self, range: Range<u64>) {
+        // It fails only for a range that no thread can be waiting in.
+        let _ = self.call(request::WAKE, &mut [range.start, range.end - range.start]);
+    }
+
+    /// Appends the messages that are waiting, faults first.
+    pub fn read(&self, into: &mut Vec<Message>) -> io::Result<()> {
+        const MESSAGE_BYTES: usize = 32;
+        let mut buffer = [0; 64 * MESSAGE_BYTES];
+        let length = match rustix::io::read(&self.0, &mut buffer) {
+            Err(Errno::AGAIN | Errno::INTR) => 0,
+            result => result?,
+        };
+        for message in buffer[..length].chunks_exact(MESSAGE_BYTES) {
+            let word = |index: usize| u64::from_ne_bytes(message.as_chunks().0[index]);
+            into.push(match message[0] {
+                0x12 => Message::Fault(word(2)),
+                0x13 => {
+                    let fd = i32::from_ne_bytes(message.as_chunks().0[2]);
+                    // SAFETY: reading a fork message has just installed this descriptor, and nothing else owns it.
+                    Message::Fork(Self(unsafe { OwnedFd::from_raw_fd(fd) }))
+                }
+                0x14 => Message::Remap,
+                0x15 => Message::Remove(word(1)..word(2)),
+                0x16 => Message::Unmap(word(1)..word(2)),
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            });
+        }
+        Ok(())
+    }
+
+    /// Every userfaultfd argument is a row of 64-bit words.
+    fn call<const WORDS: usize>(&self, number: u64, argument: &mut [u64; WORDS]) -> Result<(), Errno> {
+        let direction: u64 = if number == request::WAKE { 2 } else { 3 };
+        let request = direction << 30 | (size_of_val(argument) as u64) << 16 | API << 8 | number;
+        // SAFETY: the request carries the argument's size, so the kernel accepts it only if that is the size that it
+        // reads and writes. The one pointer among the arguments is the source of `fill`, which is only read.
+        match unsafe { libc::syscall(libc::SYS_ioctl, self.0.as_raw_fd(), request, argument.as_mut_ptr()) } {
+            0 => Ok(()),
+            _ => Err(crate::raw::errno()),
+        }
+    }
+}
+
+impl From<OwnedFd> for Uffd {
+    fn from(fd: OwnedFd) -> Self {
+        Self(fd)
+    }
+}
+
+impl AsFd for Uffd {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
