@@ -4,6 +4,7 @@
 mod background;
 mod cli;
 mod completions;
+mod demo;
 mod export;
 mod launch;
 mod part;
@@ -33,6 +34,7 @@ macro_rules! commands {
 }
 
 commands! {
+    Demo(demo::Args) => demo::run,
     Up(launch::up::Args) => launch::up::run,
     Down(launch::down::Args) => launch::down::run,
     Start(launch::start::Args) => launch::start::run,

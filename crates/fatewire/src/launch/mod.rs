@@ -6,7 +6,7 @@ pub mod bundle;
 pub mod down;
 mod loopback;
 mod process;
-mod ready;
+pub mod ready;
 pub mod restart;
 pub mod start;
 mod topology;

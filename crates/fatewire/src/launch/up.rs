@@ -12,13 +12,16 @@ use rustix::process::WaitOptions;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::process::Child;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a host waits for the others, which may be started only after it, before it leaves its parts to it.
 const OTHER_HOSTS_PATIENCE: Duration = Duration::from_secs(15);
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// This bounds how often a part that cannot start is tried.
+const RESPAWN_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Start a cluster, bring a stopped one back, or add parts to one
 ///
@@ -36,6 +39,9 @@ pub struct Args {
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
+    /// In the foreground, start a part again when its process has exited, as a service would
+    #[arg(long, conflicts_with = "detach")]
+    respawn: bool,
     /// Fail unless the cluster serves within this time [default: 60s; with --topology, other hosts may come later]
     #[arg(long, value_name = "TIME", value_parser = crate::units::time)]
     wait: Option<Duration>,
@@ -59,12 +65,14 @@ struct Summary<'a> {
     web: Option<String>,
 }
 
+/// The parts that this process started, by pid.
+type Children = BTreeMap<u32, String>;
+
 /// What [`bring_up`] did.
 pub struct Launched {
     /// The cluster.
     pub config: Config,
-    /// The parts that this process started, by pid.
-    children: BTreeMap<u32, String>,
+    children: Children,
     /// Why the cluster does not serve yet.
     lack: ready::Lack,
 }
@@ -81,7 +89,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         let stop = if args.detach { "`fatewire down`" } else { "Ctrl-C" };
         format!("{}: {state}\nfolder    {}\n{web}stop with {stop}", shape(&config), summary.dir)
     })?;
-    if args.detach { Ok(()) } else { watch(&config, children, &interrupted) }
+    if args.detach { Ok(()) } else { watch(&config.folder, children, args.respawn, &interrupted) }
 }
 
 /// A flag that is set, in place of ending the process, by Ctrl-C and its kin.
@@ -101,12 +109,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     folder.create()?;
     let turn = super::take_turn(&folder)?;
     let mut config = describe(global, args, &folder)?;
-    let mut idle = Vec::new();
-    for part in config.local() {
-        if lock::holder(&folder, &part.name)?.is_none() {
-            idle.push(part.name.clone());
-        }
-    }
+    let idle = idle(&config)?;
     let alone = config.local().count() == config.parts.len();
     let running = idle.len() < config.local().count();
     if !running {
@@ -124,7 +127,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let spawned = process::spawn_all(&config, &parts);
     drop(turn);
     let launch = || {
-        let children = spawned?.into_iter().map(|(part, child)| (child.id(), part.name.clone())).collect();
+        let children = by_pid(spawned?);
         let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
         let local: Vec<&Part> = config.local().collect();
         let lack = ready::wait(patience, || {
@@ -182,8 +185,8 @@ pub fn shape(config: &Config) -> String {
 }
 
 /// Stays in the foreground until no part runs, and stops them all if interrupted.
-fn watch(config: &Config, mut children: BTreeMap<u32, String>, interrupted: &AtomicBool) -> anyhow::Result<()> {
-    let folder = &config.folder;
+fn watch(folder: &Folder, mut children: Children, respawn: bool, interrupted: &AtomicBool) -> anyhow::Result<()> {
+    let mut respawned = Instant::now();
     while !interrupted.load(Ordering::Relaxed) {
         while let Ok(Some((pid, status))) = rustix::process::wait(WaitOptions::NOHANG) {
             let Some(name) = children.remove(&pid.as_raw_nonzero().get().unsigned_abs()) else { continue };
@@ -192,22 +195,39 @@ fn watch(config: &Config, mut children: BTreeMap<u32, String>, interrupted: &Ato
                 (Some(signal), _) => format!("signal {signal}"),
                 (None, _) => process::last_words(folder, &name),
             };
-            cli::complain(&format!("{name} stopped ({why}); `fatewire start {name}` starts it again"));
+            let advice = if respawn { String::new() } else { format!("; `fatewire start {name}` starts it again") };
+            cli::complain(&format!("{name} stopped ({why}){advice}"));
         }
-        if children.is_empty() && !any_runs(folder)? {
-            return Ok(());
+        let due = respawn && respawned.elapsed() >= RESPAWN_INTERVAL;
+        if due || children.is_empty() {
+            // Taking a turn waits out a `down` or a `restart`, so that neither is mistaken for crashes.
+            let _turn = super::take_turn(folder)?;
+            let config = Config::load(folder.root())?;
+            let idle = idle(&config)?;
+            if idle.len() == config.local().count() {
+                return Ok(());
+            }
+            if due {
+                children.extend(by_pid(process::spawn_all(&config, &super::local_parts(&config, &idle)?)?));
+                respawned = Instant::now();
+            }
         }
         std::thread::sleep(WATCH_INTERVAL);
     }
     down::stop_everything(folder).map(drop)
 }
 
-/// Whether any part runs, whichever command started it.
-fn any_runs(folder: &Folder) -> anyhow::Result<bool> {
-    for name in lock::names(folder)? {
-        if lock::holder(folder, &name)?.is_some() {
-            return Ok(true);
+/// The names of this host's parts that are not running.
+fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
+    let mut idle = Vec::new();
+    for part in config.local() {
+        if lock::holder(&config.folder, &part.name)?.is_none() {
+            idle.push(part.name.clone());
         }
     }
-    Ok(false)
+    Ok(idle)
+}
+
+fn by_pid(spawned: Vec<(&Part, Child)>) -> Children {
+    spawned.into_iter().map(|(part, child)| (child.id(), part.name.clone())).collect()
 }
