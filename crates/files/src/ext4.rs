@@ -1,16 +1,13 @@
 //! ext4, on a loop device, on a FUSE file.
-//!
-//! Whatever makes the kernel wait for that file runs in a child process. If a thread of the process that serves the
-//! file were waiting when the process is killed, it would keep the FUSE connection open, and so wait for ever.
 
-use crate::{Device, Error, show};
+use crate::{Device, Error, run, show};
 use fatewire_sys::mount::{Cached, shut_down};
 use rustix::mount::{UnmountFlags, unmount};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -117,13 +114,4 @@ fn format_and_mount(image: &Path, blank: bool, path: &Path) -> Result<(), Error>
     }
     let options = "loop,discard,nosuid,nodev,errors=remount-ro";
     run(Command::new("mount").args(["-t", "ext4", "-o", options]).arg(image).arg(path))
-}
-
-fn run(command: &mut Command) -> Result<(), Error> {
-    let tool = command.get_program().to_string_lossy().into_owned();
-    let output = command.stdin(Stdio::null()).output().map_err(|error| Error::NoTool(tool.clone(), error))?;
-    if output.status.success() {
-        return Ok(());
-    }
-    Err(Error::Tool(tool, String::from_utf8_lossy(&output.stderr).split_whitespace().collect::<Vec<_>>().join(" ")))
 }

@@ -15,6 +15,7 @@ pub use remote::Remote;
 
 use std::io;
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 
 /// Bytes of a fixed length. Ranges lie within it, and need no alignment.
 pub trait Device: Send + Sync + 'static {
@@ -61,8 +62,19 @@ pub enum Error {
     Foreign,
     #[error(transparent)]
     Device(io::Error),
-    #[error("cannot start {0}: {1}; install e2fsprogs and util-linux")]
+    #[error("cannot start {0}: {1}; install coreutils, e2fsprogs and util-linux")]
     NoTool(String, io::Error),
     #[error("{0} failed: {1}")]
     Tool(String, String),
+}
+
+/// Runs a tool. Work that waits for one of our own files belongs in a child: a thread of this process that was waiting
+/// when the process is killed would keep the FUSE connection open, and so wait for ever.
+fn run(command: &mut Command) -> Result<(), Error> {
+    let tool = command.get_program().to_string_lossy().into_owned();
+    let output = command.stdin(Stdio::null()).output().map_err(|error| Error::NoTool(tool.clone(), error))?;
+    if output.status.success() {
+        return Ok(());
+    }
+    Err(Error::Tool(tool, String::from_utf8_lossy(&output.stderr).split_whitespace().collect::<Vec<_>>().join(" ")))
 }

@@ -1,8 +1,9 @@
 //! `run --map`: files that only one task's programs see.
 
-use crate::{Error, Remote, show};
+use crate::{Error, Remote, run, show};
 use fatewire_client::Task;
 use std::path::PathBuf;
+use std::process::Command;
 use std::str::FromStr;
 
 /// Mapped files of one task. With a port for each of their threads, they take at most half of its ports.
@@ -49,9 +50,13 @@ impl Maps {
 
     /// Shows the files, and serves them on threads of their own until the process ends.
     pub fn show(self, task: &Task) -> Result<(), Error> {
-        self.0
-            .iter()
-            .zip(task.maps())
-            .try_for_each(|(map, mapping)| show(Remote::new(task, mapping), &map.path).map(drop))
+        for (map, mapping) in self.0.iter().zip(task.maps()) {
+            show(Remote::new(task, mapping), &map.path)?;
+            // Until somebody asks, the kernel takes the owner for root, whom a user namespace lacks, and refuses writes.
+            if !rustix::process::geteuid().is_root() {
+                run(Command::new("test").arg("-e").arg(&map.path))?;
+            }
+        }
+        Ok(())
     }
 }
