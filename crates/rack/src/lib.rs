@@ -1,4 +1,192 @@
-//! The replicated state machine of one rack.
+//! The replicated state machine of one rack: who is alive, where every extent lies, and who has died together.
+//!
+//! Every controller replica applies the same commands to its own [`Rack`], and gets the same outcomes and the same
+//! [`Update`]s for the rack's switches. Nothing here reads a clock, a socket or a random number. A command either
+//! takes effect whole or changes no row, and none costs more than the rows that it changes, except a declaration and a
+//! new specification.
 
+mod authority;
+mod declare;
+mod history;
+mod index;
+mod parts;
+mod place;
+mod policy;
 pub mod query;
+mod rebuild;
+mod regions;
+mod report;
+mod state;
 pub mod status;
+mod story;
+mod tasks;
+
+use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::view::{Change, TableSizes, Update, View};
+use fatewire_wire::{Identity, RackId};
+use index::Index;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use state::State;
+use std::time::Duration;
+
+pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
+
+/// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
+/// time stamps, so a jump of the wall clock changes none of them.
+pub const TICK: Duration = Duration::from_millis(500);
+
+/// What is fixed for a rack's lifetime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Its number.
+    pub rack: RackId,
+    /// Its switches' pipelines. At least one.
+    pub pipelines: u16,
+    /// Its switches' tables.
+    pub tables: TableSizes,
+}
+
+/// One rack's committed state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rack {
+    state: State,
+    index: Index,
+    /// The changes of the command being applied.
+    changes: Vec<Change>,
+}
+
+/// What a command yields before it has a version.
+type Step<T = ()> = Result<T, Refusal>;
+
+fn invalid<T>(text: impl Into<String>) -> Step<T> {
+    Err(Refusal::Invalid(text.into()))
+}
+
+fn check_name(what: &str, name: &str) -> Step {
+    fatewire_spec::check_name(what, name).map_err(Refusal::Invalid)
+}
+
+impl Rack {
+    /// A rack with no parts, under the built-in specification.
+    pub fn new(settings: Settings) -> Self {
+        assert!(settings.pipelines > 0, "a switch has at least one pipeline");
+        Self::restore(State::new(settings))
+    }
+
+    fn restore(state: State) -> Self {
+        Self { index: Index::of(&state), state, changes: Vec::new() }
+    }
+
+    /// The rows that the rack's parts follow.
+    pub fn view(&self) -> &View {
+        &self.state.view
+    }
+
+    /// What the rack was made with.
+    pub fn settings(&self) -> Settings {
+        self.state.settings
+    }
+
+    /// Applies one committed command, which the leader stamped with its wall clock and with who sent it.
+    ///
+    /// The version rises by one if the update has changes, and otherwise stays. A request that comes again gets its
+    /// first outcome and changes nothing, unless that outcome said to try again.
+    pub fn apply(&mut self, unix_ns: u64, id: RequestId, sender: &Identity, command: Command) -> (Outcome, Update) {
+        let outcome = match self.state.answered.get(id) {
+            Some(outcome) => outcome.clone(),
+            None => {
+                self.state.history.set_clock(unix_ns);
+                let outcome = self.commit(sender, command);
+                if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
+                    self.state.answered.insert(id, outcome.clone());
+                }
+                outcome
+            }
+        };
+        let View { version, last_id, .. } = self.state.view;
+        (outcome, Update { version, last_id, changes: std::mem::take(&mut self.changes) })
+    }
+
+    fn commit(&mut self, sender: &Identity, command: Command) -> Outcome {
+        self.authorise(sender, &command)?;
+        let reply = self.execute(command);
+        self.start_rebuilds();
+        self.refresh_detect();
+        if !self.changes.is_empty() {
+            self.state.view.version.0 += 1;
+        }
+        Ok(reply?.unwrap_or(Reply::Done(self.state.view.version)))
+    }
+
+    fn execute(&mut self, command: Command) -> Step<Option<Reply>> {
+        match command {
+            Command::Join(join) => return self.join(join).map(Reply::Joined).map(Some),
+            Command::AddTask { processor, task } => {
+                return self.add_task(processor, task).map(Reply::Admitted).map(Some);
+            }
+            Command::Map { task, name } => return self.map(task, &name).map(Reply::Attached).map(Some),
+            Command::Grow { task, pages } => return self.grow(task, pages).map(Reply::Attached).map(Some),
+            Command::Promote { switch, replacing, urgent: _ } => self.promote(switch, replacing)?,
+            Command::Declare { proposal, .. } => self.declare(proposal)?,
+            Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
+            Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
+                self.settle(group, epoch, members, floor, lost_writes)?;
+            }
+            Command::Unmap { task, mapping } => self.unmap(task, mapping)?,
+            Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),
+            Command::EndTasks { tasks } => tasks.into_iter().for_each(|(task, status)| self.end_task(task, status)),
+            Command::Tick => self.tick(),
+            Command::Create(region) => self.create(region)?,
+            Command::Delete { name, durable } => self.delete(&name, durable)?,
+            Command::Untaint(name) => self.untaint(&name)?,
+            Command::Reset(name) => self.reset(&name)?,
+            Command::ApplySpec { spec, dry_run } => self.apply_spec(spec, dry_run)?,
+            Command::SetQuota { tenant, quota } => self.set_quota(tenant, quota)?,
+            Command::Drain(part) => self.drain(&part)?,
+            Command::Undrain(part) => self.undrain(&part)?,
+            Command::Remove(part) => self.remove(&part)?,
+            Command::DeclareDead { part, epoch } => self.declare_dead(&part, epoch)?,
+            Command::Move { group, to } => self.move_group(group, to)?,
+        }
+        Ok(None)
+    }
+
+    /// Whether something is waiting for time to pass.
+    pub fn wants_tick(&self) -> bool {
+        self.state.contested.is_some() || self.state.repairs.wants_tick()
+    }
+
+    fn tick(&mut self) {
+        self.age_contested();
+        self.age_repairs();
+    }
+
+    /// Moves every counter far ahead, after a recovery that may have lost the end of the log. Nothing granted from now
+    /// on can be mistaken for something granted in the lost part. Listeners need a new snapshot afterwards.
+    pub fn leap(&mut self) {
+        const FAR: u64 = 1 << 40;
+        self.state.leaps += 1;
+        self.state.view.version.0 += FAR;
+        self.state.view.last_id += FAR;
+        self.state.history.skip(FAR);
+    }
+}
+
+/// The stored form of a rack. A release that changes [`State`] appends a variant, and converts the older ones.
+#[derive(Serialize, Deserialize)]
+enum Stored<S> {
+    V1(S),
+}
+
+impl Serialize for Rack {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored::V1(&self.state).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rack {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Stored::deserialize(deserializer).map(|Stored::V1(state)| Self::restore(state))
+    }
+}

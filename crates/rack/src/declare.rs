@@ -1,0 +1,148 @@
+//! Declarations: checking a proposed domain against the committed rows, and ending it in one step.
+
+use crate::history::{Death, Incident};
+use crate::state::Shelf;
+use crate::story::Story;
+use crate::{Rack, Step};
+use fatewire_wire::command::{Proposal, Refusal};
+use fatewire_wire::domain::{Break, Domain, Edge, Seeds};
+use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState};
+use fatewire_wire::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Ticks after which a switch that was told to recompute is taken to have dropped the matter.
+const CONTEST_TICKS: u8 = 6;
+
+/// A domain whose proposal was stale. Nothing new may enter it, so that the next proposal is not stale too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contested {
+    parts: BTreeSet<PartId>,
+    regions: BTreeSet<RegionId>,
+    tasks: BTreeSet<TaskId>,
+    teams: BTreeSet<TeamId>,
+    ticks_left: u8,
+}
+
+impl Rack {
+    pub(crate) fn declare(&mut self, proposal: Proposal) -> Step {
+        let Proposal { mut seeds, held, touches } = proposal;
+        let view = self.view();
+        seeds.parts.retain(|life, _| view.alive(*life).is_some());
+        let mut edges = BTreeMap::<_, Edge>::new();
+        for touch in touches {
+            let edge = edges.entry((touch.mapping, touch.generation)).or_default();
+            *edge = *edge | touch.edge;
+        }
+        let domain = Domain::of(view, &seeds, |id, row| {
+            edges.get(&(id, view.regions[&row.region].generation)).copied().unwrap_or_default()
+        });
+        if !held.covers(&domain) {
+            self.state.contested = Some(Contested {
+                parts: seeds.parts.keys().map(|life| life.part).collect(),
+                regions: domain.hurt.keys().chain(domain.broken.keys()).copied().collect(),
+                teams: domain.failed.keys().filter_map(|task| view.tasks[task].team).collect(),
+                tasks: domain.failed.into_keys().collect(),
+                ticks_left: CONTEST_TICKS,
+            });
+            return Err(Refusal::Stale(self.view().version));
+        }
+        self.end_contest();
+        self.end_domain(&seeds, &domain);
+        Ok(())
+    }
+
+    /// Declares `seeds`, all of whose parts are alive, and their `domain`.
+    pub(crate) fn end_domain(&mut self, seeds: &Seeds, domain: &Domain) {
+        if seeds.parts.is_empty() && domain.failed.is_empty() {
+            return;
+        }
+        let story = Story::of(&self.state, seeds, domain);
+        let causes: Vec<_> = domain.failed.keys().map(|id| story.chain.line("it", story.tasks[id])).collect();
+        let (mut incident, mut unconfirmed) = (Incident::default(), Vec::new());
+        for life in seeds.parts.keys() {
+            let cause = story.chain.sentence(story.parts[&life.part]);
+            incident.deaths.push(Death { part: self.state.part_name(life.part).to_owned(), epoch: life.epoch, cause });
+            self.edit_part(life.part, |row| row.state = PartState::Dead);
+        }
+        for (id, cause) in domain.failed.keys().zip(causes) {
+            let row = &self.view().tasks[id];
+            let reachable = self.view().life(row.processor).is_some();
+            let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), ..*row });
+            unconfirmed.extend(reachable.then_some(*id));
+            incident.fallen.push((self.retire(*id, row), story.tasks[id]));
+        }
+        for (id, how) in &domain.broken {
+            let Some(info) = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Region) else { continue };
+            incident.broken.push((info.tenant.clone(), info.name.clone()));
+            self.break_region(*id, how, story.chain.line(&info.title(), story.regions[id]));
+        }
+        seeds.parts.keys().for_each(|life| self.bury(life.part));
+        incident.chain = story.chain;
+        self.state.history.declared(incident, unconfirmed);
+    }
+
+    fn break_region(&mut self, id: RegionId, how: &Break, cause: String) {
+        match how {
+            Break::Tainted(_) => self.edit_region(id, |row| row.state = RegionState::Tainted(cause)),
+            Break::Lost(_) => {
+                self.free_groups(id);
+                self.edit_region(id, |row| (row.state, row.extents) = (RegionState::Lost(cause), Vec::new()));
+            }
+        }
+    }
+
+    /// Takes a dead part out of its groups, and drops the tasks whose notices it never confirmed.
+    fn bury(&mut self, part: PartId) {
+        for task in self.index.tasks_on.list(part) {
+            self.end_task(task, 0);
+        }
+        let storage = self.view().parts[&part].kind == PartKind::Storage;
+        let groups = self.index.groups_on.list(part);
+        if storage && !groups.is_empty() {
+            self.state.repairs.await_return(part);
+        }
+        for id in groups {
+            let row = &self.view().groups[&id];
+            let has_source = row.members.iter().any(|life| self.view().alive(*life).is_some());
+            self.edit_group(id, |row| {
+                row.members.retain(|life| storage || life.part != part);
+                row.newcomer = row.newcomer.filter(|life| life.part != part && has_source);
+            });
+        }
+    }
+
+    pub(crate) fn age_contested(&mut self) {
+        let Some(contested) = &mut self.state.contested else { return };
+        contested.ticks_left -= 1;
+        if contested.ticks_left == 0 {
+            self.end_contest();
+        }
+    }
+
+    pub(crate) fn end_contest(&mut self) {
+        if self.state.contested.take().is_some() {
+            self.unpark();
+        }
+    }
+
+    pub(crate) fn contests_part(&self, part: PartId) -> bool {
+        self.state.contested.as_ref().is_some_and(|contested| contested.parts.contains(&part))
+    }
+
+    pub(crate) fn contests_task(&self, task: TaskId) -> bool {
+        self.state.contested.as_ref().is_some_and(|contested| contested.tasks.contains(&task))
+    }
+
+    pub(crate) fn contests_team(&self, team: TeamId) -> bool {
+        self.state.contested.as_ref().is_some_and(|contested| contested.teams.contains(&team))
+    }
+
+    pub(crate) fn check_uncontested(&self, region: RegionId) -> Step {
+        if self.state.contested.as_ref().is_some_and(|contested| contested.regions.contains(&region)) {
+            let title = self.state.regions[&region].title();
+            return Err(Refusal::Busy(format!("{title} is held until a death that reaches it has been declared")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! The recent past: events, and the tasks that have ended. Each list is bounded, and drops its oldest entry when full.
+
+use crate::Rack;
+use crate::authority::may_see;
+use crate::query::{Event, EventKind, Why};
+use crate::state::{TaskInfo, count};
+use crate::story::Chain;
+use fatewire_wire::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Events other than declarations. They are kept apart, so that a busy day does not push out its one incident.
+const NOTES_MAX: usize = 2048;
+const INCIDENTS_MAX: usize = 2048;
+/// Failed tasks in all incidents. The last incident stays whole, whatever its size.
+const FALLEN_MAX: usize = 16_384;
+const EXITED_MAX: usize = 512;
+
+/// What is remembered of a task that has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ended {
+    pub id: TaskId,
+    pub info: TaskInfo,
+    pub processor: PartId,
+    pub blades: Vec<PartId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Death {
+    pub part: String,
+    pub epoch: Epoch,
+    pub cause: String,
+}
+
+/// One declaration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incident {
+    pub unix_ns: u64,
+    pub deaths: Vec<Death>,
+    /// Each failed task, with its link in `chain`, in the order of their ids.
+    pub fallen: Vec<(Ended, usize)>,
+    /// The tenant and name of each region that broke.
+    pub broken: Vec<(String, String)>,
+    pub chain: Chain,
+    /// Notices that processors have yet to confirm.
+    pub unconfirmed: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Note {
+    kind: EventKind,
+    unix_ns: u64,
+    text: String,
+    part: Option<(String, Epoch)>,
+    /// Its tenant and name.
+    region: Option<(String, String)>,
+    follows: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct History {
+    unix_ns: u64,
+    last_seq: u64,
+    notes: BTreeMap<u64, Note>,
+    incidents: BTreeMap<u64, Incident>,
+    fallen: usize,
+    /// The incident of each failed task whose notice has not been confirmed.
+    awaited: BTreeMap<TaskId, u64>,
+    exited: VecDeque<(Ended, i32)>,
+}
+
+impl History {
+    pub fn set_clock(&mut self, unix_ns: u64) {
+        self.unix_ns = unix_ns;
+    }
+
+    pub fn skip(&mut self, seqs: u64) {
+        self.last_seq += seqs;
+    }
+
+    fn note(&mut self, kind: EventKind, text: String) -> &mut Note {
+        if self.notes.len() == NOTES_MAX {
+            self.notes.pop_first();
+        }
+        self.last_seq += 1;
+        let note = Note { kind, unix_ns: self.unix_ns, text, part: None, region: None, follows: None };
+        self.notes.entry(self.last_seq).or_insert(note)
+    }
+
+    pub fn exited(&mut self, task: Ended, status: i32) {
+        self.exited.push_front((task, status));
+        self.exited.truncate(EXITED_MAX);
+    }
+
+    /// `unconfirmed` says which of the incident's tasks are to get a notice.
+    pub fn declared(&mut self, mut incident: Incident, unconfirmed: Vec<TaskId>) {
+        self.last_seq += 1;
+        self.fallen += incident.fallen.len();
+        while (self.incidents.len() >= INCIDENTS_MAX || self.fallen > FALLEN_MAX)
+            && let Some((_, oldest)) = self.incidents.pop_first()
+        {
+            self.fallen -= oldest.fallen.len();
+        }
+        (incident.unix_ns, incident.unconfirmed) = (self.unix_ns, unconfirmed.len());
+        self.awaited.extend(unconfirmed.into_iter().map(|task| (task, self.last_seq)));
+        self.incidents.insert(self.last_seq, incident);
+    }
+
+    pub fn confirmed(&mut self, task: TaskId) {
+        let Some(seq) = self.awaited.remove(&task) else { return };
+        let Some(incident) = self.incidents.get_mut(&seq) else { return };
+        incident.unconfirmed -= 1;
+        if incident.unconfirmed == 0 {
+            self.note(EventKind::Notified, "every failed task has had its notice".to_owned()).follows = Some(seq);
+        }
+    }
+
+    /// Failed tasks, newest first, each with its incident and link.
+    pub fn failed(&self) -> impl Iterator<Item = (&Ended, &Incident, usize)> {
+        let incidents = self.incidents.values().rev();
+        incidents.flat_map(|incident| incident.fallen.iter().map(move |(task, link)| (task, incident, *link)))
+    }
+
+    /// Tasks that ended cleanly, newest first, each with its status.
+    pub fn exits(&self) -> impl Iterator<Item = &(Ended, i32)> {
+        self.exited.iter()
+    }
+}
+
+impl Incident {
+    /// One event for each dead part, and one for the tasks that failed by themselves if no part died.
+    fn events(&self, asker: &Identity, blank: Event) -> Vec<Event> {
+        let fallen: Vec<_> = self.fallen.iter().filter(|(task, _)| may_see(asker, &task.info.tenant)).collect();
+        let broken = self.broken.iter().filter(|(tenant, _)| may_see(asker, tenant));
+        let event = Event {
+            tasks: fallen.iter().map(|(task, _)| task.info.name.clone()).collect(),
+            regions: broken.map(|(_, name)| name.clone()).collect(),
+            ..blank
+        };
+        if self.deaths.is_empty() {
+            let mut first = fallen.iter().map(|(_, link)| *link).filter(|link| self.chain.is_first_death(*link));
+            let Some(link) = first.next() else { return Vec::new() };
+            let cause = match (self.chain.sentence(link), first.count()) {
+                (sentence, 0) => sentence,
+                (sentence, others) => format!("{sentence}, and {} failed alone", count(others, "other task")),
+            };
+            return vec![Event { cause, ..event }];
+        }
+        let of = |Death { part, epoch, cause }| Event { cause, part: Some(part), epoch: Some(epoch), ..event.clone() };
+        self.deaths.iter().cloned().map(of).collect()
+    }
+}
+
+impl Rack {
+    pub(crate) fn log(&mut self, kind: EventKind, text: String) {
+        self.state.history.note(kind, text);
+    }
+
+    pub(crate) fn log_change(&mut self, text: String) {
+        self.log(EventKind::Changed, text);
+    }
+
+    pub(crate) fn log_part(&mut self, kind: EventKind, part: PartId, predicate: &str) {
+        let (row, text) = (&self.state.view.parts[&part], format!("{} {predicate}", self.state.part_title(part)));
+        self.state.history.note(kind, text).part = Some((row.name.clone(), row.epoch));
+    }
+
+    pub(crate) fn log_region(&mut self, region: RegionId, predicate: &str) {
+        let info = &self.state.regions[&region];
+        let note = self.state.history.note(EventKind::Changed, format!("{} {predicate}", info.title()));
+        note.region = Some((info.tenant.clone(), info.name.clone()));
+    }
+
+    /// The events that are still kept and that `asker` may see, with a sequence number above `after`, oldest first.
+    pub fn events(&self, asker: &Identity, after: u64) -> Vec<Event> {
+        let History { notes, incidents, .. } = &self.state.history;
+        let later = after.saturating_add(1)..;
+        let blank = |event, seq: &u64, unix_ns| Event {
+            event,
+            unix_ns,
+            rack: self.state.settings.rack,
+            cause: String::new(),
+            part: None,
+            epoch: None,
+            tasks: Vec::new(),
+            regions: Vec::new(),
+            seq: *seq,
+            follows: None,
+        };
+        let mut events = Vec::new();
+        for (seq, incident) in incidents.range(later.clone()) {
+            events.extend(incident.events(asker, blank(EventKind::Declared, seq, incident.unix_ns)));
+        }
+        let visible = |note: &Note| note.region.as_ref().is_none_or(|(tenant, _)| may_see(asker, tenant));
+        for (seq, note) in notes.range(later).filter(|(_, note)| visible(note)) {
+            let Note { kind, unix_ns, text: cause, part, region, follows } = note.clone();
+            let (part, epoch) = part.unzip();
+            let regions = region.into_iter().map(|(_, name)| name).collect();
+            events.push(Event { cause, part, epoch, regions, follows, ..blank(kind, seq, unix_ns) });
+        }
+        events.sort_by_key(|event| event.seq);
+        events
+    }
+
+    /// Why the last failed task of this name died, if that is still known.
+    pub fn why(&self, asker: &Identity, tenant: Option<&str>, name: &str) -> Option<Why> {
+        let wanted = |info: &TaskInfo| info.name == name && tenant.is_none_or(|tenant| tenant == info.tenant);
+        let mut failed = self.state.history.failed();
+        let (task, incident, link) =
+            failed.find(|(task, ..)| wanted(&task.info) && may_see(asker, &task.info.tenant))?;
+        Some(Why {
+            task: name.to_owned(),
+            tenant: task.info.tenant.clone(),
+            rack: self.state.settings.rack,
+            unix_ns: incident.unix_ns,
+            cause: incident.chain.line("it", link),
+            chain: incident.chain.sentences(link),
+        })
+    }
+}

@@ -1,0 +1,293 @@
+//! What can be derived from the state, kept so that a command costs only the rows that it changes.
+//!
+//! Every row changes through a method here, which takes the old row out of the index, puts the new one in, and
+//! records the [`Change`]. A snapshot holds no index: [`Index::of`] puts each row in again, by the same code.
+
+use crate::Rack;
+use crate::rebuild::{Need, need};
+use crate::state::{RegionInfo, Shelf, State, TaskInfo};
+use fatewire_wire::view::{Change, GroupRow, MappingRow, PartKind, PartRow, RegionRow, TaskRow};
+use fatewire_wire::*;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Whether a row enters or leaves the index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    In,
+    Out,
+}
+
+/// Sums by key. A key whose sum is zero is absent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Tally<K>(BTreeMap<K, u64>);
+
+impl<K> Default for Tally<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord> Tally<K> {
+    /// Returns whether the key appeared or went.
+    fn count(&mut self, way: Way, key: K, amount: u64) -> bool {
+        match (self.0.entry(key), way) {
+            _ if amount == 0 => return false,
+            (Entry::Vacant(entry), Way::In) => drop(entry.insert(amount)),
+            (Entry::Vacant(_), Way::Out) => unreachable!("only what was counted in is counted out"),
+            (Entry::Occupied(entry), Way::Out) if *entry.get() == amount => drop(entry.remove()),
+            (Entry::Occupied(mut entry), _) => {
+                *entry.get_mut() = if way == Way::In { entry.get() + amount } else { entry.get() - amount };
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn of<Q: Ord + ?Sized>(&self, key: &Q) -> u64
+    where
+        K: std::borrow::Borrow<Q>,
+    {
+        self.0.get(key).copied().unwrap_or(0)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.0.keys()
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.values().sum()
+    }
+}
+
+/// A one-to-many relation between ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Relation<K, V>(BTreeSet<(K, V)>);
+
+impl<K: Ord + Copy, V: Ord + Copy + Default> Relation<K, V> {
+    fn link(&mut self, way: Way, key: K, value: V) {
+        match way {
+            Way::In => self.0.insert((key, value)),
+            Way::Out => self.0.remove(&(key, value)),
+        };
+    }
+
+    pub fn of(&self, key: K) -> impl Iterator<Item = V> {
+        self.0.range((key, V::default())..).take_while(move |(other, _)| *other == key).map(|(_, value)| *value)
+    }
+
+    pub fn list(&self, key: K) -> Vec<V> {
+        self.of(key).collect()
+    }
+}
+
+/// Ids by tenant and name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Names<V>(BTreeMap<(String, String), V>);
+
+impl<V: Copy> Names<V> {
+    fn link(&mut self, way: Way, tenant: &str, name: &str, value: V) {
+        let key = (tenant.to_owned(), name.to_owned());
+        match way {
+            Way::In => self.0.insert(key, value),
+            Way::Out => self.0.remove(&key),
+        };
+    }
+
+    pub fn get(&self, tenant: &str, name: &str) -> Option<V> {
+        self.0.get(&(tenant.to_owned(), name.to_owned())).copied()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = V> {
+        self.0.values().copied()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Index {
+    pub task_names: Names<TaskId>,
+    pub region_names: Names<RegionId>,
+    pub teams: Names<TeamId>,
+    team_sizes: Tally<TeamId>,
+    /// Failed tasks included.
+    pub tasks_on: Relation<PartId, TaskId>,
+    pub maps_of_task: Relation<TaskId, MapId>,
+    pub maps_of_region: Relation<RegionId, MapId>,
+    /// Members, newcomers and former members.
+    pub groups_on: Relation<PartId, GroupId>,
+    pub pages_on: Tally<PartId>,
+    /// Pages times the copies that their classes ask for.
+    pub pages_wanted: Tally<PartKind>,
+    /// The groups behind each link from a pipeline to a blade.
+    pub links: Tally<(PipelineId, PartId)>,
+    pub tenant_tasks: Tally<String>,
+    pub tenant_memory: Tally<String>,
+    pub tenant_storage: Tally<String>,
+    /// The classes of the tasks or groups on each part.
+    pub classes_on: BTreeMap<PartId, Tally<String>>,
+    /// Parts whose set of classes has changed during this command.
+    pub reclassed: BTreeSet<PartId>,
+    /// Groups that need a newcomer and may be able to get one, neediest first.
+    pub needy: Relation<PipelineId, (Need, GroupId)>,
+    /// Groups that have a newcomer.
+    pub rebuilding: Tally<PipelineId>,
+}
+
+/// Each blade that keeps data for a group, once.
+pub(crate) fn holders(row: &GroupRow) -> BTreeSet<PartId> {
+    row.copies().map(|life| life.part).chain(row.former.iter().copied()).collect()
+}
+
+impl Index {
+    pub fn of(state: &State) -> Self {
+        let mut index = Self::default();
+        state.regions.iter().for_each(|(id, info)| index.region(Way::In, *id, info));
+        state.view.tasks.iter().for_each(|(id, row)| index.task(Way::In, *id, row, state.tasks.get(id)));
+        state.view.mappings.iter().for_each(|(id, row)| index.mapping(Way::In, *id, row));
+        state.view.groups.keys().for_each(|id| index.group(Way::In, state, *id));
+        index.reclassed.clear();
+        index
+    }
+
+    fn class_on(&mut self, way: Way, part: PartId, class: &str) {
+        let classes = self.classes_on.entry(part).or_default();
+        if classes.count(way, class.to_owned(), 1) {
+            self.reclassed.insert(part);
+        }
+        if classes.0.is_empty() {
+            self.classes_on.remove(&part);
+        }
+    }
+
+    fn region(&mut self, way: Way, id: RegionId, info: &RegionInfo) {
+        if info.shelf != Shelf::Private {
+            self.region_names.link(way, &info.tenant, &info.name, id);
+        }
+        let usage = if info.shelf == Shelf::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
+        usage.count(way, info.tenant.clone(), info.pages);
+    }
+
+    fn task(&mut self, way: Way, id: TaskId, row: &TaskRow, info: Option<&TaskInfo>) {
+        self.tasks_on.link(way, row.processor, id);
+        let Some(info) = info else { return };
+        self.task_names.link(way, &info.tenant, &info.name, id);
+        self.tenant_tasks.count(way, info.tenant.clone(), 1);
+        self.class_on(way, row.processor, &info.class);
+        if let (Some(team), Some(group)) = (row.team, &info.group)
+            && self.team_sizes.count(way, team, 1)
+        {
+            self.teams.link(way, &info.tenant, group, team);
+        }
+    }
+
+    fn mapping(&mut self, way: Way, id: MapId, row: &MappingRow) {
+        self.maps_of_task.link(way, row.task, id);
+        self.maps_of_region.link(way, row.region, id);
+    }
+
+    fn group(&mut self, way: Way, state: &State, id: GroupId) {
+        let Some(row) = state.view.groups.get(&id) else { return };
+        let region = &state.regions[&row.region];
+        for part in holders(row) {
+            self.groups_on.link(way, part, id);
+            self.pages_on.count(way, part, row.pages.into());
+            self.links.count(way, (row.pipeline, part), 1);
+            self.class_on(way, part, &region.class);
+        }
+        self.pages_wanted.count(way, region.shelf.blades(), u64::from(row.pages) * u64::from(row.replicas));
+        self.rebuilding.count(way, row.pipeline, row.newcomer.is_some().into());
+        self.need(way, state, id);
+    }
+
+    fn need(&mut self, way: Way, state: &State, id: GroupId) {
+        if let Some(need) = need(state, id) {
+            self.needy.link(way, state.view.groups[&id].pipeline, (need, id));
+        }
+    }
+}
+
+impl Rack {
+    pub(crate) fn record(&mut self, change: Change) {
+        self.state.view.change(&change);
+        self.changes.push(change);
+    }
+
+    /// Changes something outside these groups' rows on which their need of a newcomer depends.
+    pub(crate) fn reconsidering(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
+        groups.iter().for_each(|id| self.index.need(Way::Out, &self.state, *id));
+        change(self);
+        groups.iter().for_each(|id| self.index.need(Way::In, &self.state, *id));
+    }
+
+    pub(crate) fn put_part(&mut self, id: PartId, row: Option<PartRow>) {
+        self.reconsidering(&self.index.groups_on.list(id), |rack| rack.record(Change::Part(id, row)));
+    }
+
+    pub(crate) fn edit_part(&mut self, id: PartId, edit: impl FnOnce(&mut PartRow)) {
+        let mut row = self.state.view.parts[&id].clone();
+        edit(&mut row);
+        if row != self.state.view.parts[&id] {
+            self.put_part(id, Some(row));
+        }
+    }
+
+    /// Sets a task's row and, unless it has failed or gone, its info. Returns the info that it had.
+    pub(crate) fn put_task(&mut self, id: TaskId, row: Option<TaskRow>, info: Option<TaskInfo>) -> Option<TaskInfo> {
+        let old = self.state.tasks.remove(&id);
+        if let Some(row) = self.state.view.tasks.get(&id) {
+            self.index.task(Way::Out, id, row, old.as_ref());
+        }
+        if let Some(row) = &row {
+            self.index.task(Way::In, id, row, info.as_ref());
+        }
+        self.state.tasks.extend(info.map(|info| (id, info)));
+        self.record(Change::Task(id, row));
+        old
+    }
+
+    /// A region's info must be there before its groups, and outlast them.
+    pub(crate) fn put_region(&mut self, id: RegionId, region: Option<(RegionRow, RegionInfo)>) {
+        if let Some(old) = self.state.regions.remove(&id) {
+            self.index.region(Way::Out, id, &old);
+        }
+        let (row, info) = region.unzip();
+        if let Some(info) = info {
+            self.index.region(Way::In, id, &info);
+            self.state.regions.insert(id, info);
+        }
+        self.record(Change::Region(id, row));
+    }
+
+    pub(crate) fn edit_region(&mut self, id: RegionId, edit: impl FnOnce(&mut RegionRow)) {
+        let mut row = self.state.view.regions[&id].clone();
+        edit(&mut row);
+        self.record(Change::Region(id, Some(row)));
+    }
+
+    pub(crate) fn put_mapping(&mut self, id: MapId, row: Option<MappingRow>) {
+        if let Some(old) = self.state.view.mappings.get(&id) {
+            self.index.mapping(Way::Out, id, old);
+        }
+        if let Some(row) = &row {
+            self.index.mapping(Way::In, id, row);
+        }
+        self.record(Change::Mapping(id, row));
+    }
+
+    pub(crate) fn put_group(&mut self, id: GroupId, row: Option<GroupRow>) {
+        self.index.group(Way::Out, &self.state, id);
+        self.state.repairs.group_changes(id, self.state.view.groups.get(&id), row.as_ref());
+        self.record(Change::Group(id, row));
+        self.index.group(Way::In, &self.state, id);
+    }
+
+    /// Changes a group's row and raises its epoch, unless `edit` changes nothing.
+    pub(crate) fn edit_group(&mut self, id: GroupId, edit: impl FnOnce(&mut GroupRow)) {
+        let mut row = self.state.view.groups[&id].clone();
+        edit(&mut row);
+        if row != self.state.view.groups[&id] {
+            row.epoch = Epoch(self.state.after(row.epoch.0));
+            self.put_group(id, Some(row));
+        }
+    }
+}

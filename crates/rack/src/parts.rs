@@ -1,0 +1,242 @@
+//! The lives of parts: joining, promotion, and the operator's orders about them.
+
+use crate::query::EventKind;
+use crate::state::{PartInfo, count, kind_noun, show};
+use crate::{Rack, Step, check_name, invalid};
+use fatewire_wire::command::{Join, Refusal};
+use fatewire_wire::domain::{Domain, Seeds, Verdict};
+use fatewire_wire::view::{Active, Change, Detect, PartKind, PartRow, PartState};
+use fatewire_wire::*;
+
+const SWITCHES_MAX: usize = 2;
+const PAST_BOOTS_MAX: usize = 8;
+
+/// A switch or a controller replica has no domain, so nothing need be held before its death is declared.
+fn has_domain(kind: PartKind) -> bool {
+    !matches!(kind, PartKind::Switch | PartKind::Controller)
+}
+
+impl Rack {
+    pub(crate) fn part(&self, name: &str) -> Step<(PartId, &PartRow)> {
+        self.view().part_named(name).ok_or_else(|| {
+            let rack = self.state.settings.rack;
+            Refusal::Invalid(format!("rack {rack} has no part named {name:?}; `fatewire status` lists them"))
+        })
+    }
+
+    /// The parts of a kind that can take on something new.
+    pub(crate) fn available(&self, kind: PartKind) -> impl Iterator<Item = PartId> {
+        let usable = move |row: &PartRow| row.kind == kind && row.state == PartState::Live && !row.drained;
+        self.view().parts.iter().filter(move |(_, row)| usable(row)).map(|(id, _)| *id)
+    }
+
+    pub(crate) fn join(&mut self, join: Join) -> Step<Incarnation> {
+        let Join { name, kind, boot, .. } = &join;
+        let Some((id, row)) = self.view().part_named(name) else {
+            let id = self.new_part(name, *kind)?;
+            return Ok(self.grant(id, join));
+        };
+        let life = Incarnation { part: id, epoch: row.epoch };
+        if row.kind != *kind {
+            return invalid(format!("{name} is a {}, and cannot join as a {}", kind_noun(row.kind), kind_noun(*kind)));
+        }
+        if row.boot == *boot && row.state != PartState::Dead {
+            return Ok(life);
+        }
+        if row.boot == *boot || self.state.parts[&id].past_boots.contains(boot) {
+            return Err(Refusal::Fenced(format!("this life of {name} was declared dead; it must start afresh")));
+        }
+        self.condemn_part(life, Verdict::Restarted);
+        if self.view().alive(life).is_some() {
+            return Err(Refusal::Busy(format!("{name} waits for its earlier life to be declared dead")));
+        }
+        Ok(self.grant(id, join))
+    }
+
+    fn new_part(&mut self, name: &str, kind: PartKind) -> Step<PartId> {
+        check_name("part", name)?;
+        if self.state.removed.contains(name) {
+            return invalid(format!("{name} was removed; `fatewire undrain {name}` lets it join again"));
+        }
+        let switches = self.view().parts.values().filter(|row| row.kind == PartKind::Switch);
+        if kind == PartKind::Switch && switches.count() >= SWITCHES_MAX {
+            return Err(Refusal::Full(format!("a rack has {SWITCHES_MAX} switches; remove one before adding {name}")));
+        }
+        let id = self.state.last_part.0.checked_add(1);
+        self.state.last_part = PartId(id.ok_or_else(|| Refusal::Full("this rack has used all its part ids".into()))?);
+        Ok(self.state.last_part)
+    }
+
+    fn grant(&mut self, id: PartId, join: Join) -> Incarnation {
+        let Join { name, kind, boot, host, address, pid, data_dir, capacity } = join;
+        let before = self.view().parts.get(&id).cloned();
+        let mut past_boots = self.state.parts.remove(&id).map(|info| info.past_boots).unwrap_or_default();
+        past_boots.extend(before.as_ref().map(|row| row.boot));
+        past_boots.drain(..past_boots.len().saturating_sub(PAST_BOOTS_MAX));
+        let capacity_pages = capacity / PAGE_SIZE as u64;
+        self.state.parts.insert(id, PartInfo { host, pid, data_dir, capacity_pages, past_boots });
+
+        let epoch = Epoch(self.state.after(before.as_ref().map_or(0, |row| row.epoch.0)));
+        let drained = before.as_ref().is_some_and(|row| row.drained);
+        let detect = self.detect_for(id);
+        self.put_part(id, Some(PartRow { name, kind, epoch, boot, address, state: PartState::Live, drained, detect }));
+        self.state.repairs.returned(id);
+        self.unpark();
+
+        let (event, verb) = before.map_or((EventKind::Joined, "joined"), |_| (EventKind::Rejoined, "rejoined"));
+        self.log_part(event, id, &format!("{verb} at epoch {epoch}"));
+        Incarnation { part: id, epoch }
+    }
+
+    pub(crate) fn detect_for(&self, part: PartId) -> Detect {
+        let spec = &self.state.spec;
+        let names = self.index.classes_on.get(&part).into_iter().flat_map(|classes| classes.keys());
+        let strictest = |names: Vec<&String>| {
+            fatewire_spec::compile::detect(names.into_iter().map(|name| spec.classes[name].detect), spec.floor)
+        };
+        strictest(names.collect()).or_else(|| strictest(vec![&spec.default])).expect("there is a default class")
+    }
+
+    pub(crate) fn refresh_detect(&mut self) {
+        for part in std::mem::take(&mut self.index.reclassed) {
+            let detect = self.detect_for(part);
+            if let Some(row) = self.view().parts.get(&part).filter(|row| row.detect != detect) {
+                self.record(Change::Part(part, Some(PartRow { detect, ..row.clone() })));
+            }
+        }
+    }
+
+    /// Starts a live part on the road to its declaration.
+    fn condemn_part(&mut self, life: Incarnation, verdict: Verdict) {
+        match self.view().alive(life) {
+            Some(row) if !has_domain(row.kind) => {
+                self.end_domain(&Seeds { parts: [(life, verdict)].into(), ..Seeds::default() }, &Domain::default());
+            }
+            Some(row) if row.state == PartState::Live => {
+                self.edit_part(life.part, |row| row.state = PartState::Condemned(verdict));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn promote(&mut self, switch: Incarnation, replacing: SwitchEpoch) -> Step {
+        let view = self.view();
+        let Some(row) = view.alive(switch).filter(|row| row.kind == PartKind::Switch) else {
+            return Err(Refusal::Fenced("this life of the switch was declared dead; it must start afresh".to_owned()));
+        };
+        if view.active.is_some_and(|active| active.switch == switch) {
+            return Ok(());
+        }
+        if view.active.map_or(SwitchEpoch(0), |active| active.epoch) != replacing {
+            return Err(Refusal::Stale(view.version));
+        }
+        // The switch being replaced does not count: only this promotion can declare it dead.
+        let replaced = view.reigning().map(|(active, row)| (active.switch, row.drained));
+        let other = self.available(PartKind::Switch).find(|id| replaced.is_none_or(|(life, _)| life.part != *id));
+        if let Some(other) = other.filter(|_| row.drained) {
+            let (name, other) = (&row.name, self.state.part_name(other));
+            return Err(Refusal::Busy(format!(
+                "{name} is drained, and {other} is not; undrain it or let {other} serve"
+            )));
+        }
+        if let Some((life, drained)) = replaced {
+            let why = if drained { "it was drained" } else { "the standby lost contact with it" };
+            self.condemn_part(life, Verdict::Failed(why.to_owned()));
+        }
+        let epoch = SwitchEpoch(self.state.after(replacing.0));
+        self.record(Change::Active(Active { switch, epoch }));
+        self.end_contest();
+        self.log_part(EventKind::Promoted, switch.part, &format!("became active for reign {epoch}"));
+        Ok(())
+    }
+
+    pub(crate) fn declare_dead(&mut self, name: &str, epoch: Epoch) -> Step {
+        let (part, _) = self.part(name)?;
+        self.condemn_part(Incarnation { part, epoch }, Verdict::Operator);
+        Ok(())
+    }
+
+    pub(crate) fn drain(&mut self, name: &str) -> Step {
+        let (id, row) = self.part(name)?;
+        if row.drained {
+            return Ok(());
+        }
+        let others: Vec<_> = self.available(row.kind).filter(|other| *other != id).collect();
+        if row.kind == PartKind::Switch && others.is_empty() {
+            return invalid(format!("{name} cannot be drained: the rack's other switch is dead or drained"));
+        }
+        if row.state != PartState::Dead {
+            self.check_room_to_drain(id, &others)?;
+        }
+        self.edit_part(id, |row| row.drained = true);
+        for group in self.index.groups_on.list(id) {
+            self.edit_group(group, |row| row.newcomer = row.newcomer.filter(|life| life.part != id));
+        }
+        self.log_part(EventKind::Changed, id, "is being drained");
+        Ok(())
+    }
+
+    fn check_room_to_drain(&self, id: PartId, others: &[PartId]) -> Step {
+        let PartRow { name, kind, .. } = &self.view().parts[&id];
+        let noun = kind_noun(*kind);
+        let groups = self.index.groups_on.of(id).map(|group| &self.view().groups[&group]);
+        let replicas = groups.map(|row| usize::from(row.replicas)).max().unwrap_or(0);
+        let (held, free) = (self.index.pages_on.of(&id), others.iter().map(|other| self.free_pages(*other)).sum());
+        let lack = if others.len() < replicas {
+            format!(
+                "what it holds needs {}, and the rack has {}",
+                count(replicas, &format!("other {noun}")),
+                others.len()
+            )
+        } else if held > free {
+            format!("it holds {}, and the others have room for {}", show(held), show(free))
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Full(format!("{name} cannot be drained: {lack}; add or undrain a {noun}")))
+    }
+
+    pub(crate) fn undrain(&mut self, name: &str) -> Step {
+        if self.state.removed.remove(name) {
+            return Ok(());
+        }
+        let (id, row) = self.part(name)?;
+        if row.drained {
+            self.edit_part(id, |row| row.drained = false);
+            self.unpark();
+            self.log_part(EventKind::Changed, id, "is back in use");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove(&mut self, name: &str) -> Step {
+        if self.state.removed.contains(name) {
+            return Ok(());
+        }
+        let (id, row) = self.part(name)?;
+        let view = self.view();
+        if row.state != PartState::Dead && !row.drained {
+            return invalid(format!("{name} is in use; run `fatewire drain {name}` first"));
+        }
+        if view.reigning().is_some_and(|(active, _)| active.switch.part == id) {
+            return invalid(format!("{name} is the active switch; wait for the standby to take over"));
+        }
+        if let tasks @ 1.. = self.index.tasks_on.of(id).count() {
+            return invalid(format!("{name} still runs {}; stop them, or wait for them to end", count(tasks, "task")));
+        }
+        let groups = self.index.groups_on.list(id);
+        let is_copy = |row: &&view::GroupRow| row.copies().any(|life| life.part == id);
+        if let Some(row) = groups.iter().map(|group| &view.groups[group]).find(is_copy) {
+            let region = self.state.regions[&row.region].title();
+            return invalid(format!("{name} still holds a copy of {region}; wait until that is rebuilt elsewhere"));
+        }
+        groups.into_iter().for_each(|group| self.edit_group(group, |row| row.former.retain(|part| *part != id)));
+        self.log_part(EventKind::Changed, id, "was removed");
+        self.put_part(id, None);
+        self.state.parts.remove(&id);
+        self.state.repairs.returned(id);
+        self.state.removed.insert(name.to_owned());
+        self.unpark();
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! The operator's limits: the specification, tenants' quotas, and the sizes of the switch's tables.
+
+use crate::state::{RegionInfo, Shelf, bytes, show};
+use crate::{Rack, Step, check_name, invalid};
+use bytesize::ByteSize;
+use fatewire_spec::compile;
+use fatewire_wire::class::{Class, Spec};
+use fatewire_wire::command::{Quota, Refusal};
+
+/// Tenants that have a quota.
+const QUOTAS_MAX: usize = 4096;
+
+impl Rack {
+    /// Resolves the class that a task or region asked for.
+    pub(crate) fn class_named(&self, name: Option<String>) -> Step<String> {
+        let spec = &self.state.spec;
+        let name = name.unwrap_or_else(|| spec.default.clone());
+        if spec.classes.contains_key(&name) {
+            return Ok(name);
+        }
+        let known: Vec<_> = spec.classes.keys().map(String::as_str).collect();
+        check_name("class", &name)?;
+        invalid(format!("there is no fate class named {name}; use one of: {}", known.join(", ")))
+    }
+
+    pub(crate) fn check_table(&self, table: &str, rows: usize, size: u32) -> Step {
+        if rows <= size as usize {
+            return Ok(());
+        }
+        let fix = "end some tasks, delete some regions, or use another rack";
+        Err(Refusal::Full(format!("the switch's {table} table is full at {size} rows; {fix}")))
+    }
+
+    pub(crate) fn quota(&self, tenant: &str) -> Quota {
+        self.state.quotas.get(tenant).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn check_quota(&self, region: &RegionInfo, more: u64) -> Step {
+        let (tenant, quota) = (&region.tenant, self.quota(&region.tenant));
+        let (what, limit, held) = match region.shelf {
+            Shelf::Volume => ("storage", quota.storage, self.index.tenant_storage.of(tenant)),
+            Shelf::Private | Shelf::Region => ("memory", quota.memory, self.index.tenant_memory.of(tenant)),
+        };
+        match limit.filter(|limit| bytes(held.saturating_add(more)) > *limit) {
+            None => Ok(()),
+            Some(limit) => Err(Refusal::Full(format!(
+                "tenant {tenant} holds {} and needs {} more, which passes its {what} quota of {}; free some, or have \
+                 the operator raise it",
+                show(held),
+                show(more),
+                ByteSize(limit)
+            ))),
+        }
+    }
+
+    pub(crate) fn check_task_quota(&self, tenant: &str) -> Step {
+        match self.quota(tenant).tasks.filter(|limit| self.index.tenant_tasks.of(tenant) >= *limit) {
+            None => Ok(()),
+            Some(limit) => Err(Refusal::Full(format!(
+                "tenant {tenant} is at its quota of {limit} tasks; stop one, or have the operator raise it"
+            ))),
+        }
+    }
+
+    pub(crate) fn set_quota(&mut self, tenant: String, quota: Quota) -> Step {
+        check_name("tenant", &tenant)?;
+        let quotas = &mut self.state.quotas;
+        if quota == Quota::default() {
+            quotas.remove(&tenant);
+        } else if quotas.len() < QUOTAS_MAX || quotas.contains_key(&tenant) {
+            quotas.insert(tenant, quota);
+        } else {
+            return Err(Refusal::Full(format!("{QUOTAS_MAX} tenants have quotas already; lift one first")));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply_spec(&mut self, spec: Spec, dry_run: bool) -> Step {
+        fatewire_spec::check(&spec).map_err(Refusal::Invalid)?;
+        self.check_promises(&spec)?;
+        if dry_run || spec == self.state.spec {
+            return Ok(());
+        }
+        self.state.spec = spec;
+        self.state.spec_version += 1;
+        for id in self.view().groups.keys().copied().collect::<Vec<_>>() {
+            let rate = self.state.class(&self.state.regions[&self.view().groups[&id].region].class).rebuild_rate;
+            self.edit_group(id, |row| row.rebuild_rate = rate);
+        }
+        self.index.reclassed.extend(self.state.view.parts.keys());
+        self.log_change(format!("version {} of the fate specification was applied", self.state.spec_version));
+        Ok(())
+    }
+
+    fn check_promises(&self, spec: &Spec) -> Step {
+        let check =
+            |class: &str, user: &dyn Fn() -> String, changed: &dyn Fn(&Class, &Class) -> Option<&'static str>| {
+                let change = match spec.classes.get(class).map(|new| changed(self.state.class(class), new)) {
+                    Some(None) => return Ok(()),
+                    Some(Some(key)) => format!("change {key} in class {class}"),
+                    None => format!("remove class {class}"),
+                };
+                invalid(format!("this would {change}, which {} relies on; keep that class and add a new one", user()))
+            };
+        for task in self.state.tasks.values() {
+            check(&task.class, &|| format!("task {}", task.name), &compile::changed_for_task)?;
+        }
+        for (id, region) in self.state.regions.iter().filter(|(_, region)| region.shelf != Shelf::Private) {
+            let mapped = region.shelf == Shelf::Region && self.index.maps_of_region.of(*id).next().is_some();
+            check(&region.class, &|| region.title(), &|old, new| compile::changed_for_region(old, new, mapped))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,261 @@
+//! Keeping every mirror group at its number of copies, on the blades where it should be.
+//!
+//! The controller names a newcomer, the switch copies to it, and [`Rack::whole`] makes it a member. The same three
+//! steps repair a death, empty a drained blade and carry out a move.
+
+use crate::index::holders;
+use crate::place::{Ring, Wish};
+use crate::query::EventKind;
+use crate::state::{State, count, show};
+use crate::{Rack, Step, invalid};
+use fatewire_wire::command::{Destination, Refusal};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::view::{GroupRow, PartState};
+use fatewire_wire::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Groups of one pipeline that are rebuilt at once. The rest wait their turn.
+pub const REBUILDS_PER_PIPELINE_MAX: u64 = 4;
+
+/// Ticks that a volume waits for a dead holder, which would copy only what differs, before it turns to a third blade.
+const RETURN_TICKS: u8 = 10;
+
+/// How badly a group needs a newcomer. The smallest comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Need {
+    /// It has all its copies, and one only has to move.
+    whole: bool,
+    copies: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Repairs {
+    /// Groups for which no blade would do. They are not looked at again until something changes.
+    parked: BTreeSet<GroupId>,
+    /// Room has been freed since a group was parked.
+    retry: bool,
+    /// Dead storage blades that volumes still wait for, with the ticks left.
+    awaited: BTreeMap<PartId, u8>,
+    /// For groups being moved, the blade that the newcomer replaces.
+    leaving: BTreeMap<GroupId, PartId>,
+    /// The groups and pages made whole in the present spell of rebuilding.
+    spell: Option<(usize, u64)>,
+}
+
+impl Repairs {
+    pub fn wants_tick(&self) -> bool {
+        self.retry || !self.awaited.is_empty()
+    }
+
+    pub fn await_return(&mut self, blade: PartId) {
+        self.awaited.insert(blade, RETURN_TICKS);
+    }
+
+    pub fn returned(&mut self, blade: PartId) {
+        self.awaited.remove(&blade);
+    }
+
+    pub fn group_changes(&mut self, id: GroupId, old: Option<&GroupRow>, new: Option<&GroupRow>) {
+        self.parked.remove(&id);
+        if new.is_none_or(|row| row.newcomer.is_none()) {
+            self.leaving.remove(&id);
+        }
+        let blades = |row: Option<&GroupRow>| row.map_or(0, |row| holders(row).len());
+        self.retry |= !self.parked.is_empty() && blades(new) < blades(old);
+    }
+}
+
+/// The members that can be reached. A storage member from an earlier life of its blade is absent.
+pub(crate) fn present(state: &State, row: &GroupRow) -> impl Iterator<Item = PartId> {
+    row.members.iter().filter(|life| state.view.alive(**life).is_some()).map(|life| life.part)
+}
+
+/// Whether a group should be given a newcomer now.
+pub(crate) fn need(state: &State, id: GroupId) -> Option<Need> {
+    let row = &state.view.groups[&id];
+    let copies = present(state, row).count();
+    let staying = present(state, row).filter(|part| !state.view.parts[part].drained).count();
+    let wanted = row.newcomer.is_none() && copies > 0 && staying < row.replicas.into();
+    (wanted && !state.repairs.parked.contains(&id)).then_some(Need { whole: copies >= row.replicas.into(), copies })
+}
+
+impl Rack {
+    pub(crate) fn unpark(&mut self) {
+        let parked: Vec<_> = self.state.repairs.parked.iter().copied().collect();
+        self.reconsidering(&parked, |rack| rack.state.repairs.parked.clear());
+        self.state.repairs.retry = false;
+    }
+
+    pub(crate) fn age_repairs(&mut self) {
+        let Repairs { awaited, retry, .. } = &mut self.state.repairs;
+        awaited.values_mut().for_each(|ticks| *ticks -= 1);
+        if awaited.extract_if(.., |_, ticks| *ticks == 0).count() > 0 || *retry {
+            self.unpark();
+        }
+    }
+
+    /// Runs after every command.
+    pub(crate) fn start_rebuilds(&mut self) {
+        for pipeline in (0..self.state.settings.pipelines).map(PipelineId) {
+            while self.index.rebuilding.of(&pipeline) < REBUILDS_PER_PIPELINE_MAX {
+                let Some((_, id)) = self.index.needy.of(pipeline).next() else { break };
+                match self.newcomer_for(id).and_then(|blade| self.view().life(blade)) {
+                    Some(life) => self.edit_group(id, |row| row.newcomer = Some(life)),
+                    None => self.reconsidering(&[id], |rack| rack.state.repairs.parked.extend([id])),
+                }
+            }
+        }
+        match (self.state.repairs.spell, self.index.rebuilding.total()) {
+            (None, 1..) => {
+                self.state.repairs.spell = Some((0, 0));
+                self.log(EventKind::Rebuilding, "new copies are being built".to_owned());
+            }
+            (Some((groups, pages)), 0) => {
+                self.state.repairs.spell = None;
+                let mut text = format!("{} ({}) got a new copy", count(groups, "mirror group"), show(pages));
+                if let stuck @ 1.. = self.state.repairs.parked.len() {
+                    text += &format!("; {stuck} still wait for a blade");
+                }
+                self.log(EventKind::Rebuilt, text);
+            }
+            _ => {}
+        }
+    }
+
+    fn newcomer_for(&self, id: GroupId) -> Option<PartId> {
+        let row = &self.view().groups[&id];
+        let kind = self.state.regions[&row.region].shelf.blades();
+        let present: Vec<_> = present(&self.state, row).collect();
+        let away: Vec<_> = holders(row).into_iter().filter(|part| !present.contains(part)).collect();
+        if let Some(back) = self.available(kind).find(|part| away.contains(part) && !self.contests_part(*part)) {
+            return Some(back);
+        }
+        let awaited = |part: &PartId| self.state.repairs.awaited.contains_key(part) && !self.view().parts[part].drained;
+        if away.iter().any(awaited) {
+            return None;
+        }
+        // A drained member is no candidate anyway, and its host is about to be free.
+        let beside: Vec<_> = present.into_iter().filter(|part| !self.view().parts[part].drained).collect();
+        let siblings = self.view().regions[&row.region].extents.iter().map(|extent| &self.view().groups[&extent.group]);
+        let prefer: Vec<_> = match self.state.regions[&row.region].spread {
+            true => Vec::new(),
+            false => siblings.flat_map(GroupRow::copies).map(|life| life.part).collect(),
+        };
+        let wish = Wish { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
+        Ring::of(self, kind).pick(&wish)
+    }
+
+    /// The group, if it is still at `epoch`.
+    fn group_at(&self, id: GroupId, epoch: Epoch) -> Step<&GroupRow> {
+        self.view().groups.get(&id).filter(|row| row.epoch == epoch).ok_or(Refusal::Stale(self.view().version))
+    }
+
+    pub(crate) fn whole(&mut self, id: GroupId, epoch: Epoch, floor: Position) -> Step {
+        let row = self.group_at(id, epoch)?;
+        let newcomer = row.newcomer.ok_or(Refusal::Stale(self.view().version))?;
+        let mut members: Vec<_> = row.members.iter().copied().filter(|life| life.part != newcomer.part).collect();
+        let mut former: Vec<_> = row.former.iter().copied().filter(|part| *part != newcomer.part).collect();
+        let leaving = self.state.repairs.leaving.get(&id);
+        let worth = |life: &Incarnation| {
+            self.view()
+                .alive(*life)
+                .map(|row| (row.state == PartState::Live, !row.drained, leaving != Some(&life.part)))
+        };
+        while members.len() >= row.replicas.into() {
+            let (least, _) =
+                members.iter().enumerate().min_by_key(|(_, life)| worth(life)).expect("replicas is not zero");
+            former.push(members.remove(least).part);
+        }
+        members.push(newcomer);
+        if let Some((groups, pages)) = self.state.repairs.spell {
+            self.state.repairs.spell = Some((groups + 1, pages + u64::from(row.pages)));
+        }
+        self.set_members(id, members, former, floor);
+        Ok(())
+    }
+
+    pub(crate) fn settle(
+        &mut self,
+        id: GroupId,
+        epoch: Epoch,
+        members: Vec<Incarnation>,
+        floor: Position,
+        lost_writes: bool,
+    ) -> Step {
+        let row = self.group_at(id, epoch)?;
+        let (region, mut former) = (row.region, holders(row));
+        if row.floor.is_none() || members.is_empty() || !members.iter().all(|life| former.remove(&life.part)) {
+            return invalid("a volume's group can settle only on one or more of the blades that hold it");
+        }
+        // A newcomer that never was whole has nothing worth keeping.
+        let was_whole = |part: &PartId| row.former.contains(part) || row.members.iter().any(|life| life.part == *part);
+        let former = former.into_iter().filter(was_whole).collect();
+        self.set_members(id, members, former, floor);
+        if self.view().groups[&id].epoch == epoch {
+            // The switch waits for the next epoch, even if nothing else has changed.
+            let row = GroupRow { epoch: Epoch(self.state.after(epoch.0)), ..self.view().groups[&id].clone() };
+            self.put_group(id, Some(row));
+        }
+        if lost_writes {
+            for mapping in self.index.maps_of_region.list(region) {
+                self.condemn(self.view().mappings[&mapping].task, Cause::LostWrites(region));
+            }
+            self.log_region(region, "lost writes that had not been flushed");
+        }
+        Ok(())
+    }
+
+    fn set_members(&mut self, id: GroupId, members: Vec<Incarnation>, mut former: Vec<PartId>, floor: Position) {
+        let row = &self.view().groups[&id];
+        let present = members.iter().filter(|life| self.view().alive(**life).is_some()).count();
+        if row.floor.is_none() || present >= row.replicas.into() {
+            former.clear();
+        }
+        self.edit_group(id, |row| {
+            row.newcomer = row.newcomer.filter(|life| !members.contains(life));
+            (row.members, row.former, row.floor) = (members, former, row.floor.map(|old| old.max(floor)));
+        });
+    }
+
+    pub(crate) fn move_group(&mut self, id: GroupId, to: Destination) -> Step {
+        let Some(row) = self.view().groups.get(&id) else {
+            return invalid(format!("there is no mirror group {id}; `fatewire status --json` lists them"));
+        };
+        let region = row.region;
+        if row.newcomer.is_some() || present(&self.state, row).count() < row.replicas.into() {
+            return Err(Refusal::Busy(format!("mirror group {id} is being rebuilt; move it once it is whole")));
+        }
+        self.check_uncontested(region)?;
+        match to {
+            Destination::Pipeline(pipeline) if pipeline.0 >= self.state.settings.pipelines => {
+                return invalid(format!("the switch's pipelines are 0 to {}", self.state.settings.pipelines - 1));
+            }
+            Destination::Pipeline(pipeline) => {
+                self.edit_group(id, |row| row.pipeline = pipeline);
+                self.edit_region(region, |row| {
+                    row.extents
+                        .iter_mut()
+                        .filter(|extent| extent.group == id)
+                        .for_each(|moved| moved.pipeline = pipeline);
+                });
+            }
+            Destination::Blade { from, to } => {
+                let source = self.part(&from)?.0;
+                let target = self.named_blades(&self.state.regions[&region], std::slice::from_ref(&to))?[0];
+                if !holders(row).contains(&source) || holders(row).contains(&target) {
+                    return invalid(format!("to move mirror group {id}, {from} must hold a copy and {to} must not"));
+                } else if self.free_pages(target) < row.pages.into() || self.contests_part(target) {
+                    return Err(Refusal::Full(format!(
+                        "{to} has no room for {}; pick another",
+                        show(row.pages.into())
+                    )));
+                }
+                let newcomer = self.view().life(target);
+                self.edit_group(id, |row| row.newcomer = newcomer);
+                self.state.repairs.leaving.insert(id, source);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! The lives of regions and volumes.
+
+use crate::state::{RegionInfo, Shelf, count, show};
+use crate::{Rack, Step, check_name, invalid};
+use fatewire_wire::class::Placement;
+use fatewire_wire::command::{NewRegion, Refusal, RegionName};
+use fatewire_wire::view::{RegionRow, RegionState};
+use fatewire_wire::*;
+
+pub(crate) fn empty_row() -> RegionRow {
+    RegionRow { state: RegionState::Sound, generation: Generation(0), extents: Vec::new() }
+}
+
+impl Rack {
+    pub(crate) fn region(&self, tenant: &str, name: &str) -> Step<RegionId> {
+        self.index.region_names.get(tenant, name).ok_or_else(|| {
+            Refusal::Invalid(format!(
+                "tenant {tenant} has no region or volume named {name:?} in rack {}; `fatewire status` lists them",
+                self.state.settings.rack
+            ))
+        })
+    }
+
+    fn region_on(&self, shelf: Shelf, name: &RegionName) -> Step<RegionId> {
+        let id = self.region(&name.tenant, &name.name)?;
+        match self.state.regions[&id].shelf {
+            found if found == shelf => Ok(id),
+            found => invalid(format!("{} is a {}, not a {}", name.name, found.noun(), shelf.noun())),
+        }
+    }
+
+    /// The info of a region that has no extents yet. Fails if the protection table has no row for it.
+    pub(crate) fn blank_region(&self, shelf: Shelf, tenant: &str, name: &str, class: &str) -> Step<RegionInfo> {
+        self.check_table("protection", self.view().regions.len() + 1, self.state.settings.tables.regions)?;
+        let spread = self.state.class(class).placement == Placement::Spread;
+        Ok(RegionInfo { name: name.into(), tenant: tenant.into(), class: class.into(), shelf, pages: 0, spread })
+    }
+
+    pub(crate) fn create(&mut self, new: NewRegion) -> Step {
+        let NewRegion { name: RegionName { tenant, name }, class, bytes, durable, on, spread } = new;
+        let shelf = Shelf::named(durable);
+        check_name("tenant", &tenant)?;
+        check_name(shelf.noun(), &name)?;
+        if let Some(id) = self.index.region_names.get(&tenant, &name) {
+            return invalid(format!(
+                "{} already exists; delete it, or pick another name",
+                self.state.regions[&id].title()
+            ));
+        }
+        if bytes == 0 {
+            return invalid(format!("a {} needs a size above zero", shelf.noun()));
+        }
+        let mut info = self.blank_region(shelf, &tenant, &name, &self.class_named(class)?)?;
+        info.spread |= spread;
+        let pages = bytes.div_ceil(PAGE_SIZE as u64);
+        self.check_quota(&info, pages)?;
+        let plan = self.plan(&info, &[], pages, &self.named_blades(&info, &on)?)?;
+        let id = RegionId(self.state.next_id());
+        self.build(id, empty_row(), info, plan);
+        self.log_region(id, &format!("was created with {}", show(pages)));
+        Ok(())
+    }
+
+    pub(crate) fn delete(&mut self, name: &RegionName, durable: bool) -> Step {
+        let id = self.region_on(Shelf::named(durable), name)?;
+        let maps = self.index.maps_of_region.list(id);
+        if let Some(first) = maps.first() {
+            let (title, tasks) = (self.state.regions[&id].title(), count(maps.len(), "task"));
+            let task = &self.state.tasks[&self.view().mappings[first].task].name;
+            return invalid(format!("{title} is mapped by {tasks}; stop them first, as with `fatewire stop {task}`"));
+        }
+        self.log_region(id, "was deleted");
+        self.free_region(id);
+        Ok(())
+    }
+
+    pub(crate) fn free_groups(&mut self, id: RegionId) {
+        for extent in self.view().regions[&id].extents.clone() {
+            self.put_group(extent.group, None);
+        }
+    }
+
+    pub(crate) fn free_region(&mut self, id: RegionId) {
+        self.free_groups(id);
+        self.put_region(id, None);
+    }
+
+    pub(crate) fn untaint(&mut self, name: &RegionName) -> Step {
+        let id = self.region_on(Shelf::Region, name)?;
+        let row = &self.view().regions[&id];
+        let name = &name.name;
+        match row.state {
+            RegionState::Tainted(_) => self.check_uncontested(id)?,
+            RegionState::Sound => return invalid(format!("region {name} is not tainted")),
+            RegionState::Lost(_) => {
+                return invalid(format!(
+                    "region {name} is lost, not tainted; `fatewire region reset {name}` empties it"
+                ));
+            }
+        }
+        let generation = Generation(self.state.after(row.generation.0));
+        self.edit_region(id, |row| (row.state, row.generation) = (RegionState::Sound, generation));
+        self.log_region(id, "was untainted");
+        Ok(())
+    }
+
+    /// New groups make the region empty: no blade has a page of them. It stays on the blades that it had, if it can.
+    pub(crate) fn reset(&mut self, name: &RegionName) -> Step {
+        let id = self.region_on(Shelf::Region, name)?;
+        self.check_uncontested(id)?;
+        let (row, info) = (self.view().regions[&id].clone(), self.state.regions[&id].clone());
+        let plan = match self.plan_again(&row.extents) {
+            Some(plan) => plan,
+            None => self.plan(&info, &[], info.pages, &[])?,
+        };
+        self.free_groups(id);
+        let generation = Generation(self.state.after(row.generation.0));
+        self.build(id, RegionRow { generation, ..empty_row() }, info, plan);
+        self.log_region(id, "was reset");
+        Ok(())
+    }
+}

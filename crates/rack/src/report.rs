@@ -1,0 +1,302 @@
+//! Answers to read-only questions.
+
+use crate::Rack;
+use crate::authority::may_see;
+use crate::history::Ended;
+use crate::query::{Answer, Casualty, ClassUse, Description, Query, Rules, TableUse, Tenant};
+use crate::rebuild::present;
+use crate::state::{Shelf, TaskInfo, bytes};
+use crate::status::*;
+use crate::story::Story;
+use fatewire_wire::domain::{Break, Cause, Domain, Seeds, Verdict};
+use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, RegionState};
+use fatewire_wire::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Rack {
+    /// Answers any query, with only what `asker` may see.
+    pub fn query(&self, asker: &Identity, query: Query) -> Answer {
+        match query {
+            Query::Status { tasks } => Answer::Status(self.status(asker, tasks)),
+            Query::Events { after } => Answer::Events(self.events(asker, after)),
+            Query::Why { tenant, task } => Answer::Why(self.why(asker, tenant.as_deref(), &task)),
+            Query::Rules => Answer::Rules(self.rules(asker)),
+            Query::Tenants => Answer::Tenants(self.tenants(asker)),
+            Query::Describe { seeds, domain } => Answer::Describe(self.describe(asker, &seeds, &domain)),
+        }
+    }
+
+    /// What the controller knows of the rack. [`Status::merge_health`] adds what only the switch knows.
+    pub fn status(&self, asker: &Identity, with_tasks: bool) -> Status {
+        let view = self.view();
+        let lacking = |row: &&GroupRow| present(&self.state, row).count() < row.replicas.into();
+        let rack = RackStatus {
+            rack: self.state.settings.rack,
+            version: view.version,
+            stale: None,
+            serving: view.reigning().is_some(),
+            degraded_groups: view.groups.values().filter(lacking).count() as u64,
+            rebuilding_groups: self.index.rebuilding.total(),
+        };
+        let shelf = |shelf: Shelf| {
+            let wanted = |id: &RegionId| {
+                let info = &self.state.regions[id];
+                info.shelf == shelf && may_see(asker, &info.tenant)
+            };
+            self.index.region_names.all().filter(wanted).map(|id| self.region_status(id)).collect()
+        };
+        let mut parts: Vec<_> = view.parts.iter().map(|(id, row)| self.part_status(*id, row)).collect();
+        parts.sort_by(|a, b| (a.kind, a.name.len(), &a.name).cmp(&(b.kind, b.name.len(), &b.name)));
+        Status {
+            stale: false,
+            racks: vec![rack],
+            parts,
+            tasks: if with_tasks { self.task_statuses(asker) } else { Vec::new() },
+            regions: shelf(Shelf::Region),
+            volumes: shelf(Shelf::Volume),
+        }
+    }
+
+    fn part_status(&self, id: PartId, row: &PartRow) -> PartStatus {
+        let info = &self.state.parts[&id];
+        let active = self.view().reigning().is_some_and(|(active, _)| active.switch.part == id);
+        let role = if active { Role::Active } else { Role::Standby };
+        PartStatus {
+            name: row.name.clone(),
+            kind: row.kind,
+            rack: self.state.settings.rack,
+            state: match row.state {
+                PartState::Live => PartHealth::Live,
+                PartState::Condemned(Verdict::Restarted) => PartHealth::Joining,
+                PartState::Condemned(_) => PartHealth::Suspect,
+                PartState::Dead => PartHealth::Dead,
+            },
+            epoch: row.epoch,
+            host: info.host.clone(),
+            pid: info.pid,
+            data_dir: info.data_dir.clone(),
+            role: (row.kind == PartKind::Switch && row.state != PartState::Dead).then_some(role),
+            id,
+            address: row.address,
+            drained: row.drained,
+            capacity_bytes: bytes(info.capacity_pages),
+            placed_bytes: bytes(self.index.pages_on.of(&id)),
+            groups: self.index.groups_on.of(id).count() as u64,
+            tasks: self.index.tasks_on.of(id).count() as u64,
+            operations: 0,
+        }
+    }
+
+    fn names(&self, parts: impl IntoIterator<Item = PartId>) -> Vec<String> {
+        parts.into_iter().map(|part| self.state.part_name(part).to_owned()).collect()
+    }
+
+    /// Each blade with a whole copy of some page of these regions, once.
+    fn blades_of(&self, regions: impl Iterator<Item = RegionId>) -> Vec<PartId> {
+        let mut blades = Vec::new();
+        for extent in regions.flat_map(|region| &self.view().regions[&region].extents) {
+            for blade in present(&self.state, &self.view().groups[&extent.group]) {
+                if !blades.contains(&blade) {
+                    blades.push(blade);
+                }
+            }
+        }
+        blades
+    }
+
+    pub(crate) fn blades_of_task(&self, task: TaskId) -> Vec<PartId> {
+        let mappings = self.state.tasks[&task].private.into_iter().chain(self.index.maps_of_task.of(task));
+        self.blades_of(mappings.map(|mapping| self.view().mappings[&mapping].region))
+    }
+
+    fn region_status(&self, id: RegionId) -> RegionStatus {
+        let (info, row) = (&self.state.regions[&id], &self.view().regions[&id]);
+        let mut status = RegionStatus {
+            name: info.name.clone(),
+            state: RegionHealth::Healthy,
+            blades: self.names(self.blades_of([id].into_iter())),
+            tenant: info.tenant.clone(),
+            class: info.class.clone(),
+            rack: self.state.settings.rack,
+            bytes: bytes(info.pages),
+            cause: None,
+            tasks: self.index.maps_of_region.of(id).count() as u64,
+            extents: Vec::new(),
+        };
+        match &row.state {
+            RegionState::Sound => {}
+            RegionState::Tainted(cause) => status.worsen(RegionHealth::Tainted, || cause.clone()),
+            RegionState::Lost(cause) => status.worsen(RegionHealth::Lost, || cause.clone()),
+        }
+        for extent in &row.extents {
+            let group = &self.view().groups[&extent.group];
+            let rebuilding_on = group.newcomer.map(|life| self.state.part_name(life.part).to_owned());
+            let live =
+                present(&self.state, group).filter(|part| self.view().parts[part].state == PartState::Live).count();
+            if live == 0 {
+                let holders = || self.names(group.members.iter().map(|life| life.part)).join(" and ");
+                status.worsen(RegionHealth::Unavailable, || format!("it waits for {}", holders()));
+            } else if live < group.replicas.into() {
+                status.worsen(RegionHealth::Degraded, || match &rebuilding_on {
+                    Some(blade) => format!("a copy is being rebuilt on {blade}"),
+                    None => format!("it has {live} of {} copies, and waits for a blade to rebuild on", group.replicas),
+                });
+            }
+            status.extents.push(ExtentStatus {
+                group: extent.group,
+                pipeline: extent.pipeline,
+                pages: extent.pages,
+                blades: self.names(present(&self.state, group)),
+                rebuilding_on,
+                rebuilt_pages: 0,
+            });
+        }
+        status
+    }
+
+    /// One entry for each name: the task that has it now, or else the last that had it.
+    fn task_statuses(&self, asker: &Identity) -> Vec<TaskStatus> {
+        let visible = |info: &TaskInfo| may_see(asker, &info.tenant);
+        let running = self.state.tasks.iter().filter(|(_, info)| visible(info));
+        let mut statuses: Vec<_> = running.map(|(id, info)| self.running_status(*id, info)).collect();
+
+        let history = &self.state.history;
+        let failed = history.failed().map(|(task, incident, link)| (task, Err((incident, link))));
+        let mut ended: Vec<_> = failed.chain(history.exits().map(|(task, status)| (task, Ok(*status)))).collect();
+        ended.sort_unstable_by_key(|(task, _)| std::cmp::Reverse(task.id));
+        let mut listed: BTreeSet<_> = self.state.tasks.values().map(|info| (&info.tenant, &info.name)).collect();
+        for (Ended { id, info, processor, blades }, end) in ended {
+            if visible(info) && listed.insert((&info.tenant, &info.name)) {
+                statuses.push(TaskStatus {
+                    state: if end.is_ok() { TaskHealth::Exited } else { TaskHealth::Failed },
+                    exit_status: end.ok(),
+                    cause: end.err().map(|(incident, link)| incident.chain.line("it", link)),
+                    ..self.task_status(*id, info, *processor, blades)
+                });
+            }
+        }
+        statuses
+    }
+
+    fn running_status(&self, id: TaskId, info: &TaskInfo) -> TaskStatus {
+        let region = |mapping: MapId| self.view().mappings[&mapping].region;
+        let shared = self.index.maps_of_task.of(id).filter(|mapping| Some(*mapping) != info.private);
+        TaskStatus {
+            maps: shared.map(|mapping| (mapping, self.state.regions[&region(mapping)].name.clone())).collect(),
+            private: info.private.map(|mapping| self.region_status(region(mapping))),
+            ..self.task_status(id, info, self.view().tasks[&id].processor, &self.blades_of_task(id))
+        }
+    }
+
+    fn task_status(&self, id: TaskId, info: &TaskInfo, processor: PartId, blades: &[PartId]) -> TaskStatus {
+        let TaskInfo { name, tenant, class, group, kind, .. } = info.clone();
+        TaskStatus {
+            name,
+            processor: self.state.part_name(processor).to_owned(),
+            state: TaskHealth::Running,
+            pid: None,
+            blades: self.names(blades.iter().copied()),
+            tenant,
+            class,
+            cause: None,
+            local_bytes: 0,
+            remote_bytes: 0,
+            pinned_bytes: 0,
+            rack: self.state.settings.rack,
+            id,
+            kind,
+            group,
+            exit_status: None,
+            waiting: None,
+            maps: Vec::new(),
+            private: None,
+        }
+    }
+
+    /// The asker supplies the domain, so an edge that names another tenant's task or region must not be told.
+    fn visible_part(&self, asker: &Identity, domain: &Domain) -> Domain {
+        let task = |id: &TaskId| self.state.tasks.get(id).is_none_or(|info| may_see(asker, &info.tenant));
+        let region = |id: &RegionId| self.state.regions.get(id).is_none_or(|info| may_see(asker, &info.tenant));
+        let mut domain = domain.clone();
+        domain.hurt.retain(|id, _| region(id));
+        domain.broken.retain(|id, how| region(id) && !matches!(how, Break::Tainted(writer) if !task(writer)));
+        domain.failed.retain(|id, cause| match cause {
+            Cause::LostWrites(used) | Cause::Broken(used) | Cause::Hurt(used, _) => task(id) && region(used),
+            Cause::Team(other) => task(id) && task(other),
+            Cause::Crashed(_) | Cause::Quota(_) | Cause::Processor(_) => task(id),
+        });
+        domain
+    }
+
+    /// A domain in names, each casualty with the line that its notice would carry.
+    pub fn describe(&self, asker: &Identity, seeds: &Seeds, domain: &Domain) -> Description {
+        let domain = &self.visible_part(asker, domain);
+        let mut story = Story::of(&self.state, seeds, domain);
+        let hurt = domain.hurt.iter().filter(|(id, _)| !domain.broken.contains_key(id));
+        let hurt = hurt.map(|(id, blade)| (*id, story.hurt(&self.state, *id, *blade))).collect();
+        let casualty = |name: &String, tenant: &String, link: &usize| Casualty {
+            name: name.clone(),
+            tenant: tenant.clone(),
+            cause: story.chain.line("it", *link),
+        };
+        let regions = |links: &BTreeMap<RegionId, usize>| {
+            let named = |id| self.state.regions.get(id).filter(|info| info.shelf != Shelf::Private);
+            links
+                .iter()
+                .filter_map(|(id, link)| named(id).map(|info| casualty(&info.name, &info.tenant, link)))
+                .collect()
+        };
+        let task = |(id, link)| self.state.tasks.get(id).map(|info| casualty(&info.name, &info.tenant, link));
+        Description {
+            tasks: story.tasks.iter().filter_map(task).collect(),
+            regions: regions(&story.regions),
+            hurt: regions(&hurt),
+        }
+    }
+
+    /// The specification, who uses it, and how full the switch's tables are.
+    pub fn rules(&self, asker: &Identity) -> Rules {
+        let (state, view, sizes) = (&self.state, self.view(), self.state.settings.tables);
+        let used = |class: &String| {
+            let counts = |of: &String, tenant: &str| of == class && may_see(asker, tenant);
+            let named = state.regions.values().filter(|info| info.shelf != Shelf::Private);
+            ClassUse {
+                class: class.clone(),
+                tasks: state.tasks.values().filter(|info| counts(&info.class, &info.tenant)).count() as u64,
+                regions: named.filter(|info| counts(&info.class, &info.tenant)).count() as u64,
+            }
+        };
+        let tables = [
+            ("class", state.spec.classes.len(), fatewire_spec::CLASSES_MAX as u64),
+            ("admission", view.tasks.len(), sizes.tasks.into()),
+            ("protection", view.regions.len(), sizes.regions.into()),
+            ("translation", view.groups.len(), sizes.groups.into()),
+            ("touch", view.mappings.len(), sizes.mappings.into()),
+        ];
+        Rules {
+            rack: state.settings.rack,
+            spec_version: state.spec_version,
+            spec: state.spec.clone(),
+            classes: state.spec.classes.keys().map(used).collect(),
+            tables: tables.map(|(table, used, size)| TableUse { table: table.into(), used: used as u64, size }).into(),
+            detect: view.parts.values().map(|row| (row.name.clone(), row.detect)).collect(),
+        }
+    }
+
+    /// Tenants that have a quota or hold something.
+    pub fn tenants(&self, asker: &Identity) -> Vec<Tenant> {
+        let index = &self.index;
+        let holding =
+            [&index.tenant_tasks, &index.tenant_memory, &index.tenant_storage].into_iter().flat_map(|held| held.keys());
+        let names: BTreeSet<_> = holding.chain(self.state.quotas.keys()).filter(|name| may_see(asker, name)).collect();
+        let tenant = |name: &String| Tenant {
+            name: name.clone(),
+            rack: self.state.settings.rack,
+            quota: self.quota(name),
+            memory_bytes: bytes(index.tenant_memory.of(name)),
+            storage_bytes: bytes(index.tenant_storage.of(name)),
+            tasks: index.tenant_tasks.of(name),
+        };
+        names.into_iter().map(tenant).collect()
+    }
+}

@@ -1,0 +1,199 @@
+//! All that a snapshot holds: the switch's rows, and beside them the names and policy that the switch never sees.
+
+use crate::Settings;
+use crate::declare::Contested;
+use crate::history::History;
+use crate::rebuild::Repairs;
+use fatewire_wire::class::{Class, Spec};
+use fatewire_wire::command::{Outcome, Quota, TaskKind};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::view::{PartKind, View};
+use fatewire_wire::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// Outcomes kept for requests that come again: eight seconds of 2,000 tasks starting and ending each second, where a
+/// client gives up after three.
+const OUTCOMES_MAX: usize = 32_768;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub settings: Settings,
+    pub view: View,
+    pub parts: BTreeMap<PartId, PartInfo>,
+    pub last_part: PartId,
+    /// The names of parts that the operator removed, which may not join.
+    pub removed: BTreeSet<String>,
+    /// Tasks that have not failed.
+    pub tasks: BTreeMap<TaskId, TaskInfo>,
+    pub last_team: TeamId,
+    pub regions: BTreeMap<RegionId, RegionInfo>,
+    pub spec: Spec,
+    pub spec_version: u64,
+    pub quotas: BTreeMap<String, Quota>,
+    /// The pipeline on which the next region of each [`Shelf`] starts.
+    pub cursors: [u16; 3],
+    pub contested: Option<Contested>,
+    pub repairs: Repairs,
+    pub history: History,
+    pub answered: Answered,
+    pub leaps: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartInfo {
+    pub host: String,
+    pub pid: u32,
+    pub data_dir: String,
+    pub capacity_pages: u64,
+    /// The processes of its last few lives, whose late requests to join must not unseat the present one.
+    pub past_boots: VecDeque<Boot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TaskInfo {
+    pub name: String,
+    pub tenant: String,
+    pub class: String,
+    pub group: Option<String>,
+    pub kind: TaskKind,
+    pub private: Option<MapId>,
+}
+
+/// The three sorts of region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Shelf {
+    Private,
+    Region,
+    Volume,
+}
+
+impl Shelf {
+    pub fn named(durable: bool) -> Self {
+        if durable { Self::Volume } else { Self::Region }
+    }
+
+    pub fn blades(self) -> PartKind {
+        if self == Self::Volume { PartKind::Storage } else { PartKind::Memory }
+    }
+
+    pub fn noun(self) -> &'static str {
+        match self {
+            Self::Private => "the memory of task",
+            Self::Region => "region",
+            Self::Volume => "volume",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RegionInfo {
+    /// For a private region, its task's.
+    pub name: String,
+    pub tenant: String,
+    pub class: String,
+    pub shelf: Shelf,
+    /// Its size, which a lost region keeps, and stays charged for.
+    pub pages: u64,
+    pub spread: bool,
+}
+
+impl RegionInfo {
+    pub fn title(&self) -> String {
+        format!("{} {}", self.shelf.noun(), self.name)
+    }
+}
+
+/// The outcomes of the latest requests. When it is full, the oldest goes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Answered {
+    outcomes: BTreeMap<RequestId, Outcome>,
+    order: VecDeque<RequestId>,
+}
+
+impl Answered {
+    pub fn get(&self, id: RequestId) -> Option<&Outcome> {
+        self.outcomes.get(&id)
+    }
+
+    pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
+        self.outcomes.insert(id, outcome);
+        self.order.push_back(id);
+        if self.order.len() > OUTCOMES_MAX {
+            self.order.pop_front().and_then(|oldest| self.outcomes.remove(&oldest));
+        }
+    }
+}
+
+pub(crate) fn bytes(pages: u64) -> u64 {
+    pages.saturating_mul(PAGE_SIZE as u64)
+}
+
+pub(crate) fn show(pages: u64) -> bytesize::ByteSize {
+    bytesize::ByteSize(bytes(pages))
+}
+
+pub(crate) fn kind_noun(kind: PartKind) -> &'static str {
+    match kind {
+        PartKind::Processor => "processor blade",
+        PartKind::Memory => "memory blade",
+        PartKind::Storage => "storage blade",
+        PartKind::Switch => "switch",
+        PartKind::Controller => "controller replica",
+    }
+}
+
+/// "1 task", "2 tasks".
+pub(crate) fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+impl State {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            view: View::default(),
+            parts: BTreeMap::new(),
+            last_part: PartId(0),
+            removed: BTreeSet::new(),
+            tasks: BTreeMap::new(),
+            last_team: TeamId(0),
+            regions: BTreeMap::new(),
+            spec: fatewire_spec::builtin(),
+            spec_version: 0,
+            quotas: BTreeMap::new(),
+            cursors: [0; 3],
+            contested: None,
+            repairs: Repairs::default(),
+            history: History::default(),
+            answered: Answered::default(),
+            leaps: 0,
+        }
+    }
+
+    /// The next task, region, mapping or group id.
+    pub fn next_id(&mut self) -> u64 {
+        self.view.last_id += 1;
+        self.view.last_id
+    }
+
+    /// The epoch or generation after `last`.
+    pub fn after(&self, last: u32) -> u32 {
+        (last + 1).max(self.leaps << 22)
+    }
+
+    /// A class that something uses, which a new specification must therefore keep.
+    pub fn class(&self, name: &str) -> &Class {
+        &self.spec.classes[name]
+    }
+
+    pub fn part_name(&self, part: PartId) -> &str {
+        self.view.parts.get(&part).map_or("(removed)", |row| &row.name)
+    }
+
+    /// "memory blade m3".
+    pub fn part_title(&self, part: PartId) -> String {
+        let title = |row: &view::PartRow| format!("{} {}", kind_noun(row.kind), row.name);
+        self.view.parts.get(&part).map_or_else(|| "a part that has been removed".to_owned(), title)
+    }
+}

@@ -1,0 +1,175 @@
+//! A domain in words. Notices, errors, events, `why` and `what-if` all read from the one chain built here.
+
+use crate::state::{Shelf, State};
+use crate::tasks::one_line;
+use fatewire_wire::domain::{Break, Cause, Domain, Seeds};
+use fatewire_wire::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Links that one line spells out. A longer chain keeps its first links and its last two.
+const LINE_LINKS_MAX: usize = 6;
+
+/// One step from a casualty towards the first death: "task a" "depends on region r".
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Link {
+    subject: String,
+    predicate: String,
+    /// The link whose subject the predicate ends with.
+    next: Option<usize>,
+    /// The links from here to the end, this one included.
+    length: usize,
+    /// The last link but one, on the way from here.
+    near_end: usize,
+}
+
+/// Links that all lead to first deaths. Casualties share the links that they have in common, so the whole is no
+/// larger than the domain however long its chains are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Chain(Vec<Link>);
+
+impl Chain {
+    fn walk(&self, from: usize) -> impl Iterator<Item = &Link> {
+        std::iter::successors(self.0.get(from), |link| self.0.get(link.next?))
+    }
+
+    /// One link, by itself.
+    pub fn sentence(&self, link: usize) -> String {
+        format!("{} {}", self.0[link].subject, self.0[link].predicate)
+    }
+
+    /// A sentence for each link from this one to the end.
+    pub fn sentences(&self, from: usize) -> Vec<String> {
+        std::iter::successors(Some(from), |link| self.0[*link].next).map(|link| self.sentence(link)).collect()
+    }
+
+    pub fn is_first_death(&self, link: usize) -> bool {
+        self.0[link].next.is_none()
+    }
+
+    /// The whole way from a link to the end, as one sentence about `subject`.
+    pub fn line(&self, subject: &str, from: usize) -> String {
+        let clauses =
+            |from, most| self.walk(from).take(most).map(|link| &*link.predicate).collect::<Vec<_>>().join(", which ");
+        let Link { length, near_end, .. } = self.0[from];
+        if length <= LINE_LINKS_MAX {
+            return format!("{subject} {}", clauses(from, length));
+        }
+        let (first, last) = (clauses(from, LINE_LINKS_MAX - 3), clauses(near_end, 2));
+        format!("{subject} {first}; {} steps on, {} {last}", length - LINE_LINKS_MAX + 1, self.0[near_end].subject)
+    }
+
+    fn push(&mut self, subject: String, predicate: String, next: Option<usize>) -> usize {
+        let at = self.0.len();
+        let length = 1 + next.map_or(0, |next| self.0[next].length);
+        let near_end = next.filter(|_| length > 2).map_or(at, |next| self.0[next].near_end);
+        self.0.push(Link { subject, predicate, next, length, near_end });
+        at
+    }
+}
+
+/// A chain, with the link at which each casualty enters it.
+#[derive(Default)]
+pub(crate) struct Story {
+    pub chain: Chain,
+    pub parts: BTreeMap<PartId, usize>,
+    pub tasks: BTreeMap<TaskId, usize>,
+    pub regions: BTreeMap<RegionId, usize>,
+    /// Regions that lose a copy, as far as some task dies of that.
+    hurt: BTreeMap<RegionId, usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Node {
+    Task(TaskId),
+    Region(RegionId),
+}
+
+impl Story {
+    /// Tells `domain` in the names of `state`. What has gone from `state` since the domain was computed is left out.
+    pub fn of(state: &State, seeds: &Seeds, domain: &Domain) -> Self {
+        let mut story = Self::default();
+        for (life, verdict) in &seeds.parts {
+            let link = story.chain.push(
+                state.part_title(life.part),
+                format!("died ({})", one_line(&verdict.to_string())),
+                None,
+            );
+            story.parts.insert(life.part, link);
+        }
+        // A link needs the one that it leads to, so the domain is walked outwards from its first deaths.
+        let mut follows = BTreeMap::<_, Vec<_>>::new();
+        for (id, cause) in &domain.failed {
+            let leader = match cause {
+                Cause::Broken(region) if domain.broken.contains_key(region) => Some(Node::Region(*region)),
+                Cause::Team(other) if domain.failed.contains_key(other) => Some(Node::Task(*other)),
+                _ => None,
+            };
+            follows.entry(leader.filter(|_| !seeds.tasks.contains_key(id))).or_default().push(Node::Task(*id));
+        }
+        for (id, how) in &domain.broken {
+            let leader = if let Break::Tainted(task) = how { Some(Node::Task(*task)) } else { None };
+            follows.entry(leader).or_default().push(Node::Region(*id));
+        }
+        let mut ready = follows.remove(&None).unwrap_or_default();
+        while let Some(node) = ready.pop() {
+            match node {
+                Node::Task(id) => story.task(state, id, &domain.failed[&id]),
+                Node::Region(id) => story.region(state, id, &domain.broken[&id]),
+            }
+            ready.extend(follows.remove(&Some(node)).unwrap_or_default());
+        }
+        story
+    }
+
+    fn task(&mut self, state: &State, id: TaskId, cause: &Cause) {
+        let depends = |region: &RegionId| match state.regions.get(region) {
+            Some(info) if info.shelf == Shelf::Private => "depends on its private memory".to_owned(),
+            _ => format!("depends on {}", region_title(state, *region)),
+        };
+        let (predicate, next) = match cause {
+            Cause::Crashed(how) => (format!("crashed ({})", one_line(how)), None),
+            Cause::Quota(how) => (format!("ran out of remote memory ({})", one_line(how)), None),
+            Cause::LostWrites(volume) => {
+                (format!("maps {}, which lost writes that were not flushed", region_title(state, *volume)), None)
+            }
+            Cause::Processor(part) => (format!("ran on {}", state.part_title(*part)), self.parts.get(part).copied()),
+            Cause::Broken(region) => (depends(region), self.regions.get(region).copied()),
+            Cause::Hurt(region, blade) => (depends(region), Some(self.hurt(state, *region, *blade))),
+            Cause::Team(other) => {
+                (format!("is in a group with {}", task_title(state, *other)), self.tasks.get(other).copied())
+            }
+        };
+        self.tasks.insert(id, self.chain.push(task_title(state, id), predicate, next));
+    }
+
+    /// The link for a region that loses its copy on `blade`.
+    pub fn hurt(&mut self, state: &State, region: RegionId, blade: PartId) -> usize {
+        *self.hurt.entry(region).or_insert_with(|| {
+            let predicate = format!("had a copy on {}", state.part_title(blade));
+            self.chain.push(region_title(state, region), predicate, self.parts.get(&blade).copied())
+        })
+    }
+
+    fn region(&mut self, state: &State, id: RegionId, how: &Break) {
+        let (predicate, next) = match how {
+            Break::Tainted(task) => (format!("was tainted by {}", task_title(state, *task)), self.tasks.get(task)),
+            Break::Lost(blades) => {
+                let titles: Vec<_> = blades.iter().map(|blade| state.part_title(*blade)).collect();
+                let copies = if blades.len() == 1 { "copy" } else { "copies" };
+                let predicate = format!("lost its last {copies} on {}", titles.join(" and "));
+                (predicate, blades.last().and_then(|blade| self.parts.get(blade)))
+            }
+        };
+        let link = self.chain.push(region_title(state, id), predicate, next.copied());
+        self.regions.insert(id, link);
+    }
+}
+
+fn task_title(state: &State, id: TaskId) -> String {
+    state.tasks.get(&id).map_or_else(|| "a task that has ended".to_owned(), |info| format!("task {}", info.name))
+}
+
+fn region_title(state: &State, id: RegionId) -> String {
+    state.regions.get(&id).map_or_else(|| "a region that has been deleted".to_owned(), |info| info.title())
+}

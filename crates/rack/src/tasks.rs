@@ -1,0 +1,209 @@
+//! The lives of tasks and their mappings.
+
+use crate::place::Planned;
+use crate::regions::empty_row;
+use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
+use crate::{Rack, Step, check_name, invalid};
+use fatewire_spec::compile;
+use fatewire_wire::class::DependsOn;
+use fatewire_wire::command::{Admission, Attachment, NewTask, Refusal};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::view::{MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
+use fatewire_wire::*;
+
+/// The longest text kept of a cause that a processor reports.
+const CAUSE_CHARS_MAX: usize = 400;
+
+/// A cause is shown to other people, in one line.
+pub(crate) fn one_line(text: &str) -> String {
+    text.chars().take(CAUSE_CHARS_MAX).map(|letter| if letter.is_control() { ' ' } else { letter }).collect()
+}
+
+impl Rack {
+    pub(crate) fn add_task(&mut self, processor: Incarnation, new: NewTask) -> Step<Admission> {
+        let NewTask { name, tenant, class, group, kind, private_pages, maps } = new;
+        self.check_processor(processor)?;
+        check_name("tenant", &tenant)?;
+        let name = self.task_name(&tenant, name)?;
+        let team = group.as_ref().map(|group| self.team(&tenant, group)).transpose()?;
+        let info = TaskInfo { name, tenant, class: self.class_named(class)?, group, kind, private: None };
+        let tables = self.state.settings.tables;
+        self.check_table("admission", self.view().tasks.len() + 1, tables.tasks)?;
+        self.check_mappings(&info, maps.len() + usize::from(private_pages > 0))?;
+        self.check_task_quota(&info.tenant)?;
+        let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
+        let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages)).transpose()?;
+
+        let task = TaskId(self.state.next_id());
+        let (name, mitigation) = (info.name.clone(), self.state.class(&info.class).mitigation);
+        self.state.last_team = self.state.last_team.max(team.unwrap_or_default());
+        self.put_task(task, Some(TaskRow { processor: processor.part, team, state: TaskState::Running }), Some(info));
+        let private = private.map(|(region, plan)| self.add_private(task, region, plan));
+        let maps = shared.into_iter().map(|(region, rule)| self.add_mapping(task, region, rule)).collect();
+        Ok(Admission { task, name, mitigation, private, maps })
+    }
+
+    fn check_processor(&self, processor: Incarnation) -> Step {
+        match self.view().alive(processor).filter(|row| row.kind == PartKind::Processor) {
+            None => Err(Refusal::Fenced("this life of the processor blade was declared dead".to_owned())),
+            Some(row) if row.drained => invalid(format!("{} is drained and takes no new tasks; use another", row.name)),
+            Some(row) if row.state != PartState::Live || self.contests_part(processor.part) => {
+                Err(Refusal::Busy(format!("{} is being declared dead", row.name)))
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn task_name(&self, tenant: &str, name: Option<String>) -> Step<String> {
+        let taken = |name: &String| self.index.task_names.get(tenant, name);
+        let Some(name) = name else {
+            let mut names = (self.view().last_id + 1..).map(|id| format!("task-{}-{id}", self.state.settings.rack));
+            return Ok(names.find(|name| taken(name).is_none()).expect("the names are endless"));
+        };
+        check_name("task", &name)?;
+        match taken(&name).map(|id| &self.view().tasks[&id].state) {
+            None => Ok(name),
+            Some(TaskState::Running) => {
+                invalid(format!("a task named {name} is running; pick another name, or `fatewire stop {name}`"))
+            }
+            Some(_) => Err(Refusal::Busy(format!("the last task named {name} is being declared dead"))),
+        }
+    }
+
+    /// The team of a declared group, or the next unused one.
+    fn team(&self, tenant: &str, group: &str) -> Step<TeamId> {
+        check_name("group", group)?;
+        match self.index.teams.get(tenant, group) {
+            Some(team) if self.contests_team(team) => {
+                Err(Refusal::Busy(format!("group {group} is being declared dead")))
+            }
+            Some(team) => Ok(team),
+            None => Ok(TeamId(self.state.last_team.0 + 1)),
+        }
+    }
+
+    fn check_mappings(&self, task: &TaskInfo, more: usize) -> Step {
+        let checked = self.check_table("touch", self.view().mappings.len() + more, self.state.settings.tables.mappings);
+        checked.map_err(|full| Refusal::Full(format!("task {} cannot map: {full}", task.name)))
+    }
+
+    fn plan_mapping(&self, task: &TaskInfo, name: &str) -> Step<(RegionId, Rule)> {
+        let id = self.region(&task.tenant, name)?;
+        self.check_uncontested(id)?;
+        let (class, region) = (self.state.class(&task.class), &self.state.regions[&id]);
+        // Such a task would belong to a domain that has been declared already.
+        if let RegionState::Tainted(why) | RegionState::Lost(why) = &self.view().regions[&id].state
+            && class.depends_on == DependsOn::Mapped
+        {
+            return invalid(format!("a task of class {} cannot map it: {why}", task.class));
+        }
+        Ok((id, compile::shared(class, self.state.class(&region.class), region.shelf == Shelf::Volume)))
+    }
+
+    fn plan_private(&self, task: &TaskInfo, pages: u64) -> Step<(RegionInfo, Vec<Planned>)> {
+        let region = self.blank_region(Shelf::Private, &task.tenant, &task.name, &task.class)?;
+        self.check_quota(&region, pages)?;
+        let plan = self.plan(&region, &[], pages, &[])?;
+        Ok((region, plan))
+    }
+
+    fn add_private(&mut self, task: TaskId, region: RegionInfo, plan: Vec<Planned>) -> Attachment {
+        let (id, rule) = (RegionId(self.state.next_id()), compile::private(self.state.class(&region.class)));
+        self.build(id, empty_row(), region, plan);
+        let attachment = self.add_mapping(task, id, rule);
+        self.state.tasks.get_mut(&task).expect("the task is running").private = Some(attachment.mapping);
+        attachment
+    }
+
+    fn add_mapping(&mut self, task: TaskId, region: RegionId, rule: Rule) -> Attachment {
+        let id = MapId(self.state.next_id());
+        self.put_mapping(id, Some(MappingRow { task, region, rule }));
+        self.attachment(id)
+    }
+
+    fn attachment(&self, mapping: MapId) -> Attachment {
+        let region = self.view().mappings[&mapping].region;
+        let RegionInfo { pages, shelf, .. } = self.state.regions[&region];
+        let extents = self.view().regions[&region].extents.clone();
+        Attachment { mapping, region, bytes: bytes(pages), durable: shelf == Shelf::Volume, extents }
+    }
+
+    fn running(&self, task: TaskId) -> Step<&TaskInfo> {
+        match self.view().tasks.get(&task).map(|row| &row.state) {
+            Some(TaskState::Running) if !self.contests_task(task) => Ok(&self.state.tasks[&task]),
+            Some(TaskState::Failed(cause)) => Err(Refusal::Fenced(cause.clone())),
+            Some(_) => Err(Refusal::Busy(format!("task {} is being declared dead", self.state.tasks[&task].name))),
+            None => Err(Refusal::Fenced("the task has ended".to_owned())),
+        }
+    }
+
+    pub(crate) fn map(&mut self, task: TaskId, name: &str) -> Step<Attachment> {
+        let info = self.running(task)?;
+        let (region, rule) = self.plan_mapping(info, name)?;
+        self.check_mappings(info, 1)?;
+        Ok(self.add_mapping(task, region, rule))
+    }
+
+    pub(crate) fn unmap(&mut self, task: TaskId, mapping: MapId) -> Step {
+        if self.running(task)?.private == Some(mapping) {
+            return invalid("a task's private region stays mapped until the task ends");
+        }
+        if self.view().mappings.get(&mapping).is_some_and(|row| row.task == task) {
+            self.put_mapping(mapping, None);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn grow(&mut self, task: TaskId, pages: u64) -> Step<Attachment> {
+        let info = self.running(task)?;
+        let Some(mapping) = info.private else {
+            self.check_mappings(info, 1)?;
+            let (region, plan) = self.plan_private(info, pages.max(1))?;
+            return Ok(self.add_private(task, region, plan));
+        };
+        let id = self.view().mappings[&mapping].region;
+        let (row, region) = (&self.view().regions[&id], &self.state.regions[&id]);
+        if let more @ 1.. = pages.saturating_sub(region.pages) {
+            self.check_quota(region, more)?;
+            let plan = self.plan(region, &row.extents, more, &[])?;
+            self.build(id, row.clone(), region.clone(), plan);
+        }
+        Ok(self.attachment(mapping))
+    }
+
+    pub(crate) fn condemn(&mut self, task: TaskId, cause: Cause) {
+        if let Some(row) = self.view().tasks.get(&task).filter(|row| row.state == TaskState::Running) {
+            let cause = match cause {
+                Cause::Crashed(how) => Cause::Crashed(one_line(&how)),
+                Cause::Quota(how) => Cause::Quota(one_line(&how)),
+                other => other,
+            };
+            self.record(view::Change::Task(task, Some(TaskRow { state: TaskState::Condemned(cause), ..*row })));
+        }
+    }
+
+    pub(crate) fn end_task(&mut self, task: TaskId, status: i32) {
+        let Some(row) = self.view().tasks.get(&task) else { return };
+        match row.state {
+            TaskState::Running => {
+                let ended = self.retire(task, None);
+                self.state.history.exited(ended, status);
+            }
+            TaskState::Failed(_) => {
+                self.put_task(task, None, None);
+                self.state.history.confirmed(task);
+            }
+            TaskState::Condemned(_) => {}
+        }
+    }
+
+    /// Drops a task's edges and frees its private region. `row` is what stays of it in the admission table.
+    pub(crate) fn retire(&mut self, id: TaskId, row: Option<TaskRow>) -> crate::history::Ended {
+        let (processor, blades) = (self.view().tasks[&id].processor, self.blades_of_task(id));
+        let info = self.put_task(id, row, None).expect("only a task that has not failed is retired");
+        let private = info.private.map(|mapping| self.view().mappings[&mapping].region);
+        self.index.maps_of_task.list(id).into_iter().for_each(|mapping| self.put_mapping(mapping, None));
+        private.into_iter().for_each(|region| self.free_region(region));
+        crate::history::Ended { id, info, processor, blades }
+    }
+}
