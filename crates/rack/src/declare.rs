@@ -10,6 +10,7 @@ use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// Ticks after which a switch that was told to recompute is taken to have dropped the matter.
 const CONTEST_TICKS: u8 = 6;
@@ -26,7 +27,7 @@ pub(crate) struct Contested {
 
 impl Rack {
     pub(crate) fn declare(&mut self, proposal: Proposal) -> Step {
-        let Proposal { mut seeds, held, touches } = proposal;
+        let Proposal { mut seeds, held, touches, silent_for } = proposal;
         let view = self.view();
         seeds.parts.retain(|life, _| view.alive(*life).is_some());
         let mut edges = BTreeMap::<_, Edge>::new();
@@ -48,18 +49,18 @@ impl Rack {
             return Err(Refusal::Stale(self.view().version));
         }
         self.end_contest();
-        self.end_domain(&seeds, &domain);
+        self.end_domain(&seeds, &domain, Some(silent_for));
         Ok(())
     }
 
     /// Declares `seeds`, all of whose parts are alive, and their `domain`.
-    pub(crate) fn end_domain(&mut self, seeds: &Seeds, domain: &Domain) {
+    pub(crate) fn end_domain(&mut self, seeds: &Seeds, domain: &Domain, silent_for: Option<Duration>) {
         if seeds.parts.is_empty() && domain.failed.is_empty() {
             return;
         }
         let story = Story::of(&self.state, seeds, domain);
         let causes: Vec<_> = domain.failed.keys().map(|id| story.chain.line("it", story.tasks[id])).collect();
-        let (mut incident, mut unconfirmed) = (Incident::default(), Vec::new());
+        let (mut incident, mut unconfirmed) = (Incident { silent_for, ..Incident::default() }, Vec::new());
         for life in seeds.parts.keys() {
             let cause = story.chain.sentence(story.parts[&life.part]);
             incident.deaths.push(Death { part: self.state.part_name(life.part).to_owned(), epoch: life.epoch, cause });

@@ -36,6 +36,7 @@ pub(crate) struct Death {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Incident {
     pub unix_ns: u64,
+    pub silent_for: Option<std::time::Duration>,
     pub deaths: Vec<Death>,
     /// Each failed task, with its link in `chain`, in the order of their ids.
     pub fallen: Vec<(Ended, usize)>,
@@ -135,6 +136,7 @@ impl Incident {
         let event = Event {
             tasks: fallen.iter().map(|(task, _)| task.info.name.clone()).collect(),
             regions: broken.map(|(_, name)| name.clone()).collect(),
+            silent_ns: self.silent_for.and_then(|time| time.as_nanos().try_into().ok()),
             ..blank
         };
         if self.deaths.is_empty() {
@@ -186,6 +188,7 @@ impl Rack {
             regions: Vec::new(),
             seq: *seq,
             follows: None,
+            silent_ns: None,
         };
         let mut events = Vec::new();
         for (seq, incident) in incidents.range(later.clone()) {

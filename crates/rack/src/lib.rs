@@ -104,8 +104,7 @@ impl Rack {
                 outcome
             }
         };
-        let View { version, last_id, .. } = self.state.view;
-        (outcome, Update { version, last_id, changes: std::mem::take(&mut self.changes) })
+        (outcome, self.take_update())
     }
 
     fn commit(&mut self, sender: &Identity, command: Command) -> Outcome {
@@ -163,13 +162,19 @@ impl Rack {
     }
 
     /// Moves every counter far ahead, after a recovery that may have lost the end of the log. Nothing granted from now
-    /// on can be mistaken for something granted in the lost part. Listeners need a new snapshot afterwards.
-    pub fn leap(&mut self) {
+    /// on can be mistaken for something granted in the lost part.
+    pub fn leap(&mut self) -> Update {
         const FAR: u64 = 1 << 40;
         self.state.leaps += 1;
         self.state.view.version.0 += FAR;
         self.state.view.last_id += FAR;
         self.state.history.skip(FAR);
+        self.take_update()
+    }
+
+    fn take_update(&mut self) -> Update {
+        let View { version, last_id, .. } = self.state.view;
+        Update { version, last_id, changes: std::mem::take(&mut self.changes) }
     }
 }
 

@@ -110,7 +110,11 @@ impl Rack {
     fn condemn_part(&mut self, life: Incarnation, verdict: Verdict) {
         match self.view().alive(life) {
             Some(row) if !has_domain(row.kind) => {
-                self.end_domain(&Seeds { parts: [(life, verdict)].into(), ..Seeds::default() }, &Domain::default());
+                self.end_domain(
+                    &Seeds { parts: [(life, verdict)].into(), ..Seeds::default() },
+                    &Domain::default(),
+                    None,
+                );
             }
             Some(row) if row.state == PartState::Live => {
                 self.edit_part(life.part, |row| row.state = PartState::Condemned(verdict));

@@ -83,6 +83,8 @@ pub struct Event {
     pub seq: u64,
     /// For a notice: the `seq` of its declaration.
     pub follows: Option<u64>,
+    /// For a declaration: how long the switch had not heard from the first of its dead parts.
+    pub silent_ns: Option<u64>,
 }
 
 /// Why a task failed.

@@ -181,7 +181,7 @@ impl Rack {
         epoch: Epoch,
         members: Vec<Incarnation>,
         floor: Position,
-        lost_writes: bool,
+        lost_writes: Vec<TaskId>,
     ) -> Step {
         let row = self.group_at(id, epoch)?;
         let (region, mut former) = (row.region, holders(row));
@@ -197,10 +197,8 @@ impl Rack {
             let row = GroupRow { epoch: Epoch(self.state.after(epoch.0)), ..self.view().groups[&id].clone() };
             self.put_group(id, Some(row));
         }
-        if lost_writes {
-            for mapping in self.index.maps_of_region.list(region) {
-                self.condemn(self.view().mappings[&mapping].task, Cause::LostWrites(region));
-            }
+        if !lost_writes.is_empty() {
+            lost_writes.into_iter().for_each(|task| self.condemn(task, Cause::LostWrites(region)));
             self.log_region(region, "lost writes that had not been flushed");
         }
         Ok(())
