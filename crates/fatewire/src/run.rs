@@ -3,6 +3,7 @@
 use crate::cli::{self, Global, TaskArgs};
 use crate::units;
 use fatewire_client::{Options, Task, TaskKind};
+use fatewire_files::{Map, Maps};
 use fatewire_pager::{Ending, Exit, Job, LOCAL_BYTES_MIN};
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -23,6 +24,9 @@ pub struct Args {
     /// The most of its private anonymous memory to keep local, over all its processes
     #[arg(long, value_name = "SIZE", value_parser = local_size)]
     local: u64,
+    /// Show the program a region or volume as a file, whose reads and writes are touches of this task
+    #[arg(long = "map", value_name = "NAME:PATH")]
+    maps: Vec<Map>,
     #[command(flatten)]
     task: TaskArgs,
     /// The program and its arguments
@@ -36,8 +40,12 @@ fn local_size(text: &str) -> Result<u64, String> {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
-    let options = Options { private_bytes: Job::PRIVATE_BYTES, ..args.task.options(global, TaskKind::Run, Vec::new()) };
+    let maps = Maps::prepare(&args.maps)?;
+    let options =
+        Options { private_bytes: Job::PRIVATE_BYTES, ..args.task.options(global, TaskKind::Run, maps.names()) };
     let task = Task::open(&global.dir, &options)?;
+    fatewire_sys::tenant::without_signals(|| maps.show(&task))
+        .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let job = Job { command: &args.command, local_bytes: args.local };
     let exit = match job.run(&task, &cli::complain)? {
         Ending::Exit(exit) => exit,

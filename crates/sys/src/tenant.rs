@@ -143,6 +143,20 @@ impl AsFd for Signals {
     }
 }
 
+/// Runs `start` with every signal blocked, so that the threads it starts leave them all to a later [`Signals`].
+pub fn without_signals<T>(start: impl FnOnce() -> T) -> T {
+    let (mut all, mut former) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
+    // SAFETY: `all` is filled before it is read.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_BLOCK, all.as_ptr(), former.as_mut_ptr());
+    }
+    let started = start();
+    // SAFETY: `former` was filled above.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, former.as_ptr(), std::ptr::null_mut()) };
+    started
+}
+
 /// Takes a signal's default action: stops until continued, or dies without leaving a core.
 pub fn act_on_signal(signal: i32) {
     let _ = rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
