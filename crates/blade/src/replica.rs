@@ -213,3 +213,88 @@ impl<P: Pages> Replica<P> {
         Ok(self.sync()?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::MemoryPages;
+    use crate::{MemoryStore, Store};
+    use fatewire_wire::GroupId;
+    use zerocopy::TryFromBytes;
+
+    const LENGTH: u32 = 300;
+
+    fn empty() -> Replica<MemoryPages> {
+        Replica::new(MemoryStore.open(GroupId(1), LENGTH).unwrap(), LENGTH)
+    }
+
+    /// Write `seq` of the history that `seed` names: a whole page, part of one, or a discard.
+    fn step(seed: u64, seq: u64) -> (Apply, Vec<u8>) {
+        let [kind, page, size, fill, ..] = xxh3_64(&(seed << 32 | seq).to_le_bytes()).to_le_bytes();
+        let mut head = [0; size_of::<Apply>()];
+        head[0] = if kind % 16 == 0 { Tag::Discard } else { Tag::Write } as u8;
+        let mut apply = Apply::try_read_from_bytes(&head).unwrap();
+        (apply.seq, apply.serial, apply.page) = (seq.into(), seq.into(), u32::from(page).into());
+        let (arg, bytes) = match kind % 16 {
+            0 => (1 + size % 40, 0),
+            1..6 => (size, 100),
+            _ => (0, PAGE_SIZE),
+        };
+        apply.arg = u32::from(arg).into();
+        (apply, vec![fill; bytes])
+    }
+
+    fn after(seed: u64, writes: u64) -> Replica<MemoryPages> {
+        let mut replica = empty();
+        (1..=writes).map(|seq| step(seed, seq)).for_each(|(apply, body)| replica.apply(&apply, &body).unwrap());
+        replica
+    }
+
+    fn contents(replica: &mut Replica<MemoryPages>) -> Vec<Option<u64>> {
+        (0..LENGTH).map(|page| digest(replica.read(page).unwrap())).collect()
+    }
+
+    fn catch_up(laggard: &mut Replica<MemoryPages>, source: &mut Replica<MemoryPages>) {
+        let tail = source.tail(laggard.position().seq).unwrap();
+        laggard.adopt(&tail.patch(), source.position(), source.ledger.clone()).unwrap();
+    }
+
+    #[test]
+    fn a_replica_that_caught_up_can_level_a_third() {
+        for seed in 0..50 {
+            let (mut longest, mut middle, mut shortest) =
+                (after(seed, 300), after(seed, 100 + seed), after(seed, 5 * seed));
+            assert_ne!(contents(&mut shortest), contents(&mut longest));
+            catch_up(&mut middle, &mut longest);
+            catch_up(&mut shortest, &mut middle);
+            assert_eq!(contents(&mut shortest), contents(&mut longest), "seed {seed}");
+            assert_eq!(shortest.ledger, longest.ledger);
+        }
+    }
+
+    #[test]
+    fn chunks_make_any_copy_equal_and_move_only_what_differs() {
+        let copy = |source: &mut Replica<_>, target: &mut Replica<_>| {
+            let (mut range, mut moved) = (0..0, 0);
+            while range.start < LENGTH {
+                let (have, _) = target.digests(range.clone()).unwrap();
+                let (export, next) = source.export(range, &have).unwrap();
+                target.import(&export.patch(), Position::default()).unwrap();
+                (range, moved) = (next, moved + export.patch().pages.len());
+            }
+            assert_eq!(contents(source), contents(target));
+            moved
+        };
+        assert!(copy(&mut after(1, 500), &mut after(2, 500)) > CHUNK_PAGES);
+        assert!(copy(&mut after(1, 500), &mut after(1, 495)) <= 5);
+    }
+
+    #[test]
+    fn a_gap_in_the_sequence_or_a_page_outside_the_extent_is_refused() {
+        let (mut replica, (mut apply, body)) = (after(1, 3), step(1, 5));
+        assert!(matches!(replica.apply(&apply, &body), Err(Fault::Link(_))));
+        (apply.seq, apply.page) = (4.into(), LENGTH.into());
+        assert!(matches!(replica.apply(&apply, &body), Err(Fault::Link(_))));
+        assert_eq!(contents(&mut replica), contents(&mut after(1, 3)));
+    }
+}

@@ -218,3 +218,45 @@ impl Tables {
         (!self.holds(mapping)).then_some(generation)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::view::RegionState;
+    use std::sync::Barrier;
+
+    #[test]
+    fn a_touch_that_races_a_hold_is_seen_or_stopped() {
+        const ROWS: u32 = 20_000;
+        let tables = Tables::new(TableSizes { tasks: ROWS, ..TableSizes::default() });
+        let row = RegionRow { state: RegionState::Sound, generation: Generation(0), extents: Vec::new() };
+        let region = Arc::new(RegionEntry { slot: Slot(0), row: ArcSwap::from_pointee(row) });
+        let mapping = |slot| MappingEntry::new(TaskKey { id: TaskId(0), slot: Slot(slot) }, region.clone(), false);
+        let mappings: Vec<_> = (0..ROWS as usize).map(mapping).collect();
+        // The two threads walk the rows in opposite directions, so each wins some and they meet in between.
+        let start = Barrier::new(2);
+        let (passed, seen) = std::thread::scope(|scope| {
+            let pipeline = scope.spawn(|| {
+                start.wait();
+                mappings.iter().map(|mapping| tables.touch(mapping, Edge::WROTE).is_some()).collect::<Vec<_>>()
+            });
+            start.wait();
+            let hold = |mapping: &MappingEntry| {
+                tables.held_tasks.add([mapping.task.slot]);
+                mapping.edge().1 == Edge::WROTE
+            };
+            let seen: Vec<_> = mappings.iter().rev().map(hold).collect();
+            (pipeline.join().unwrap(), seen)
+        });
+        assert!(passed.iter().zip(seen.iter().rev()).all(|(passed, seen)| !passed || *seen));
+        assert!(mappings.iter().all(|mapping| tables.holds(mapping)));
+    }
+
+    #[test]
+    fn holding_thousands_of_tasks_changes_a_few_words() {
+        let tables = Tables::new(TableSizes::default());
+        assert_eq!(tables.held_tasks.add((0..3000).map(Slot)), 47);
+        assert_eq!(tables.held_tasks.add((0..3000).map(Slot)), 0);
+        assert_eq!(tables.held_tasks.replace((0..64).map(Slot)), 46);
+    }
+}

@@ -14,6 +14,8 @@ pub mod machine;
 pub mod page;
 pub mod processor;
 pub mod switch;
+#[cfg(test)]
+mod tests;
 pub mod time;
 pub mod view;
 

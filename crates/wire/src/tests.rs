@@ -1,0 +1,111 @@
+//! The small pieces of logic in this crate. The domain fixpoint is held against an independent oracle in the simulator.
+
+use crate::blade::{Apply, Inbound, Outbound, Tag};
+use crate::ledger::Ledger;
+use crate::page::{Op, Reply, Request};
+use crate::view::{Extent, TaskRow, TaskState, View};
+use crate::*;
+use zerocopy::IntoBytes;
+
+const PORT: PortId = PortId { task: TaskId(7), index: 1 };
+
+fn write(slot: u16, serial: u64) -> Apply {
+    Apply {
+        tag: Tag::Write,
+        group: 1.into(),
+        seq: 1.into(),
+        confirmed: 0.into(),
+        page: 0.into(),
+        arg: 0.into(),
+        task: PORT.task.0.into(),
+        port: PORT.index.into(),
+        slot: slot.into(),
+        serial: serial.into(),
+        mapping: 9.into(),
+        generation: 0.into(),
+    }
+}
+
+#[test]
+fn a_write_that_was_passed_by_a_later_one_is_not_taken_for_applied() {
+    let mut ledger = Ledger::default();
+    ledger.record(&write(3, 11));
+    assert!(ledger.has(PORT, 3, 11));
+    assert!(!ledger.has(PORT, 2, 10));
+    assert!(!ledger.has(PORT, 3, 12));
+    assert!(!ledger.has(PortId { index: 0, ..PORT }, 3, 11));
+}
+
+#[test]
+fn a_revoked_write_applies_again_and_its_predecessor_does_not() {
+    let mut ledger = Ledger::default();
+    ledger.record(&write(0, 4));
+    ledger.record(&write(0, 5));
+    ledger.revoke(PORT, 0, 5);
+    assert!(ledger.has(PORT, 0, 4) && !ledger.has(PORT, 0, 5));
+    ledger.forget(&[PORT.task], &[MapId(9)]);
+    assert_eq!(ledger, Ledger::default());
+}
+
+#[test]
+fn a_page_is_found_in_its_extent_and_nowhere_past_the_end() {
+    let extent = |first, pages, group| Extent { first, pages, group: GroupId(group), pipeline: PipelineId(0) };
+    let extents = [extent(0, 4, 1), extent(4, 2, 2)];
+    let groups = [0, 3, 4, 5, 6, u64::MAX].map(|page| Extent::find(&extents, page).map(|extent| extent.group.0));
+    assert_eq!(groups, [Some(1), Some(1), Some(2), Some(2), None, None]);
+}
+
+#[test]
+fn a_diff_turns_one_view_into_the_other() {
+    let view = |version, tasks: &[(u64, u16)]| {
+        let row = |part| TaskRow { processor: PartId(part), team: None, state: TaskState::Running };
+        let tasks = tasks.iter().map(|(id, part)| (TaskId(*id), row(*part))).collect();
+        View { version: Version(version), last_id: version, tasks, ..View::default() }
+    };
+    let (mut old, new) = (view(3, &[(1, 1), (2, 1), (3, 1)]), view(9, &[(2, 1), (3, 2), (4, 1)]));
+    let update = old.diff(&new);
+    assert_eq!(update.changes.len(), 3);
+    old.apply(&update);
+    assert_eq!(old, new);
+}
+
+#[test]
+fn a_request_must_fit_its_page_and_its_slots() {
+    let parses = |op, slot: u16, arg: u32, body: usize| {
+        let head =
+            Request { op, slot: slot.into(), serial: 1.into(), mapping: 1.into(), page: 0.into(), arg: arg.into() };
+        Request::parse(&[head.as_bytes(), &vec![0; body]].concat()).is_ok()
+    };
+    assert!(parses(Op::Write, 255, 4095, 1) && parses(Op::Write, 0, 0, 4096) && parses(Op::Discard, 0, 1, 0));
+    assert!(!parses(Op::Write, 256, 0, 1));
+    assert!(!parses(Op::Write, 0, 1, 4096));
+    assert!(!parses(Op::Write, 0, u32::MAX, 1));
+    assert!(!parses(Op::Read, 0, 0, 1));
+    assert!(!parses(Op::Discard, 0, 0, 0));
+}
+
+#[test]
+fn parsers_refuse_or_accept_random_frames_without_a_panic() {
+    let (mut state, mut accepted, mut refused) = (0x2545_f491_4f6c_dd1d_u64, 0, 0);
+    let mut byte = || {
+        state ^= state << 13;
+        state ^= state >> 7;
+        state ^= state << 17;
+        // Small bytes are tags and lengths, so they get furthest.
+        state.to_le_bytes()[1] >> (state % 8)
+    };
+    for _ in 0..100_000 {
+        let frame: Vec<_> = (0..byte() % 80).map(|_| byte()).collect();
+        let outcomes = [
+            Request::parse(&frame).is_ok(),
+            Reply::parse(&frame).is_ok(),
+            Inbound::parse(&frame).is_ok(),
+            Outbound::parse(&frame).is_ok(),
+            decode::<switch::ToSwitch>(&frame).is_ok(),
+            decode::<controller::ToController>(&frame).is_ok(),
+        ];
+        accepted += outcomes.iter().filter(|ok| **ok).count();
+        refused += outcomes.iter().filter(|ok| !**ok).count();
+    }
+    assert!(accepted > 1000 && refused > 1000, "{accepted} accepted, {refused} refused");
+}
