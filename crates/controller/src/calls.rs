@@ -1,0 +1,74 @@
+//! Calls that get one answer each: between replicas, and from the command line.
+//!
+//! They share a replica's port with [`fatewire_wire::controller`], and are told apart by their first byte.
+
+use crate::raft::peers::PeerCall;
+use fatewire_rack::query::Query;
+use fatewire_wire::command::Command;
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::{Malformed, RackId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of a call and of its answer.
+pub const CALL_TAG: u8 = 1;
+
+/// What is asked. Any call may be answered with a line that says why not.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// From another replica.
+    Peer(RackId, PeerCall),
+    /// Answered with an outcome, by the leader.
+    Propose(RackId, RequestId, Command),
+    /// If `fresh`, answered by a leader whose majority has just confirmed it. Otherwise, by any that has caught up.
+    Read { rack: RackId, query: Query, fresh: bool },
+    /// Answered with a [`Report`].
+    Report,
+    /// The operator's order to stop waiting for this replica's log.
+    Excuse(String),
+}
+
+/// A replica's account of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its process.
+    pub pid: u32,
+    /// Its folder.
+    pub data_dir: String,
+    /// Its share in each rack's group.
+    pub racks: Vec<RackReport>,
+}
+
+/// A replica's share in one rack's group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RackReport {
+    /// The rack.
+    pub rack: RackId,
+    /// It has caught up since it started.
+    pub caught_up: bool,
+    /// It leads, and hears from a majority.
+    pub leads: bool,
+    /// The Raft term in which it is.
+    pub term: u64,
+    /// The entries that it has applied.
+    pub applied: u64,
+    /// The entries that it has dropped in favour of a snapshot.
+    pub compacted: u64,
+    /// Why it knows of no leader with a majority, if it does not.
+    pub trouble: Option<String>,
+}
+
+/// The frame for a call or an answer.
+pub fn frame(serial: u64, body: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(&(serial, body), vec![CALL_TAG]).expect("calls have known lengths")
+}
+
+/// A frame's serial, and its body.
+pub fn split(frame: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    postcard::take_from_bytes(frame.strip_prefix(&[CALL_TAG]).ok_or(Malformed)?).map_err(|_| Malformed)
+}
+
+/// The answer in a body, or why there is none.
+pub fn answer<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    postcard::from_bytes(body).map_err(|_| Malformed.to_string())?
+}

@@ -1,0 +1,228 @@
+//! The blocking client that commands use.
+//!
+//! It asks every replica at once and takes the first good answer, so a dead or paused replica costs no time.
+
+use crate::calls::{self, Call, Report};
+use fatewire_config::Config;
+use fatewire_net::{Credentials, Driver, LinkError, now};
+use fatewire_rack::query::{Answer, Event as RackEvent, Query};
+use fatewire_rack::status::{PartHealth, PartStatus, Role, Status};
+use fatewire_wire::command::{Command, Outcome, Refusal};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time};
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(15);
+/// How long a replica may take to answer what needs no majority.
+const REPLICA_PATIENCE: Duration = Duration::from_millis(1500);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Why a replica gave no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreached {
+    /// Nothing listens at its address.
+    #[error("{0} is not running; `fatewire up` or `fatewire start {0}` starts it")]
+    Down(String),
+    /// It may be paused or cut off.
+    #[error("{0} does not answer")]
+    Silent(String),
+    /// It, or its link, said why. A follower that knows the leader says nothing.
+    #[error("{0}")]
+    Said(String),
+}
+
+/// An answer, and how far it can be trusted.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    /// What the rack said.
+    pub answer: Answer,
+    /// Why no majority confirmed it, if none did.
+    pub stale: Option<String>,
+}
+
+type Heard<T> = Vec<Result<T, Unreached>>;
+
+/// Links to every controller replica.
+pub struct Client {
+    config: Config,
+    driver: Driver,
+    replicas: Vec<(Endpoint, Option<LinkId>)>,
+    last: RequestId,
+    /// A majority was missing last time, so the next rack need not wait as long to find the same.
+    doubtful: bool,
+}
+
+impl Client {
+    /// A client that dials when it first needs to.
+    pub fn new(config: &Config, credentials: &Credentials) -> io::Result<Self> {
+        let replicas = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
+        let last = RequestId { client: rand::random(), serial: 0 };
+        Ok(Self { config: config.clone(), driver: Driver::new(credentials)?, replicas, last, doubtful: false })
+    }
+
+    /// Commits a command, at most once. [`Refusal::Busy`] has already been retried until the deadline.
+    pub fn propose(&mut self, rack: RackId, command: Command) -> Outcome {
+        self.last.serial += 1;
+        let call = Call::Propose(rack, self.last, command);
+        let settled = |outcome: &Outcome| !matches!(outcome, Err(Refusal::Busy(_)));
+        let deadline = self.config.timing.command_deadline();
+        let heard = self.gather(&call, deadline, true, |heard| heard.iter().flatten().any(settled));
+        let why = why_not(&heard);
+        heard.into_iter().flatten().max_by_key(settled).unwrap_or(Err(Refusal::NoMajority(why)))
+    }
+
+    /// Asks the leader, or without a majority any replica that has caught up since it started.
+    pub fn query(&mut self, rack: RackId, query: Query) -> Result<Reading, Refusal> {
+        let decided = |heard: &Heard<Answer>| {
+            let down = heard.iter().filter(|it| matches!(it, Err(Unreached::Down(_)))).count();
+            heard.iter().any(Result::is_ok) || heard.len() - down <= heard.len() / 2
+        };
+        let patience = if self.doubtful { RETRY_DELAY * 10 } else { self.config.timing.command_deadline() };
+        let heard = self.gather(&Call::Read { rack, query: query.clone(), fresh: true }, patience, true, decided);
+        let mut why = why_not(&heard);
+        self.doubtful = !heard.iter().any(Result::is_ok);
+        if let Some(answer) = heard.into_iter().flatten().next() {
+            return Ok(Reading { answer, stale: None });
+        }
+        let call = Call::Read { rack, query, fresh: false };
+        let heard = self.gather::<Answer>(&call, self.patience(), false, |heard| heard.iter().any(Result::is_ok));
+        if !heard.iter().any(Result::is_ok) {
+            why = why_not(&heard);
+        }
+        let refusal = Refusal::NoMajority(why);
+        let stale = Some(refusal.to_string());
+        heard.into_iter().flatten().next().map(|answer| Reading { answer, stale }).ok_or(refusal)
+    }
+
+    /// These racks' status, with their switches' health and each controller replica's own word on itself.
+    pub fn status(&mut self, racks: &[RackId], tasks: bool) -> Result<Status, Refusal> {
+        let mut all = Status::default();
+        for rack in racks {
+            let Reading { answer: Answer::Status(mut status), stale } = self.query(*rack, Query::Status { tasks })?
+            else {
+                return Err(Refusal::Invalid("the controller answered another question".into()));
+            };
+            stale.inspect(|why| status.mark_stale(why));
+            all.append(status);
+        }
+        let reports = self.reports();
+        for part in all.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
+            reports.get(&part.name).into_iter().for_each(|report| describe(part, report));
+        }
+        Ok(all)
+    }
+
+    /// Waits for events that are later than `seen`, which has the last `seq` of each wanted rack, and advances it.
+    pub fn next_events(&mut self, seen: &mut BTreeMap<RackId, u64>) -> Vec<RackEvent> {
+        loop {
+            let mut fresh = Vec::new();
+            for (rack, after) in seen.iter_mut() {
+                // Following outlasts an outage, since the racks keep their recent events.
+                let reading = self.query(*rack, Query::Events { after: *after });
+                if let Ok(Reading { answer: Answer::Events(events), .. }) = reading {
+                    *after = events.last().map_or(*after, |event| event.seq);
+                    fresh.extend(events);
+                }
+            }
+            if !fresh.is_empty() {
+                return fresh;
+            }
+            std::thread::sleep(FOLLOW_INTERVAL);
+        }
+    }
+
+    /// Each replica's account of itself, by name.
+    pub fn reports(&mut self) -> BTreeMap<String, Result<Report, Unreached>> {
+        let heard = self.gather(&Call::Report, self.patience(), false, |_| false);
+        self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
+    }
+
+    /// Tells the replicas that are recovering to stop waiting for the log of the one called `name`.
+    pub fn excuse(&mut self, name: &str) -> Result<(), Refusal> {
+        let heard = self.gather::<()>(&Call::Excuse(name.to_owned()), self.patience(), false, |_| false);
+        if heard.iter().any(Result::is_ok) { Ok(()) } else { Err(Refusal::NoMajority(why_not(&heard))) }
+    }
+
+    fn patience(&self) -> Duration {
+        REPLICA_PATIENCE + self.config.timing.slack() * 2
+    }
+
+    /// Each replica's latest answer to a call, once they are `enough` or time is up.
+    fn gather<T: DeserializeOwned>(
+        &mut self,
+        call: &Call,
+        patience: Duration,
+        retry: bool,
+        enough: impl Fn(&Heard<T>) -> bool,
+    ) -> Heard<T> {
+        self.last.serial += 1;
+        let (serial, deadline) = (self.last.serial, now() + patience);
+        let frame = calls::frame(serial, call);
+        let Self { driver, replicas, .. } = self;
+        let mut heard: Heard<T> = replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
+        let mut ask_at = vec![Time(0); replicas.len()];
+        let mut answered = vec![false; replicas.len()];
+        while now() < deadline && !enough(&heard) && (retry || answered.contains(&false)) {
+            for ((endpoint, link), at) in replicas.iter_mut().zip(&mut ask_at).filter(|(_, at)| **at <= now()) {
+                let link = *link.get_or_insert_with(|| driver.dial(endpoint));
+                driver.send(link, &frame, &[]);
+                *at = Time::NEVER;
+            }
+            driver.poll(ask_at.iter().copied().fold(deadline, Time::min), |now, event, driver| {
+                let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
+                let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
+                let (Endpoint { name, .. }, open) = &mut replicas[index];
+                heard[index] = match event {
+                    Event::Frame(_, frame) => match calls::split(frame) {
+                        Ok((answers, body)) if answers == serial => calls::answer(body).map_err(Unreached::Said),
+                        _ => return,
+                    },
+                    _ => {
+                        *open = None;
+                        Err(match driver.take_failure() {
+                            Some(error) if error.refused() => Unreached::Down(name.clone()),
+                            // The link may be one that an earlier life of the replica accepted.
+                            Some(LinkError::Ended) | None => return ask_at[index] = now + RETRY_DELAY,
+                            Some(LinkError::Io(_) | LinkError::TimedOut) => Unreached::Silent(name.clone()),
+                            Some(error) => Unreached::Said(format!("{name}: {error}")),
+                        })
+                    }
+                };
+                answered[index] = true;
+                ask_at[index] = if retry { now + RETRY_DELAY } else { Time::NEVER };
+            });
+        }
+        heard
+    }
+}
+
+/// The most telling reason: a replica's own, and else what its link showed.
+fn why_not<T>(heard: &Heard<T>) -> String {
+    let rank = |reason: &&Unreached| match reason {
+        Unreached::Said(text) if text.is_empty() => (3, 0),
+        // The longest is the one that names an override.
+        Unreached::Said(text) => (0, usize::MAX - text.len()),
+        Unreached::Silent(_) => (1, 0),
+        Unreached::Down(_) => (2, 0),
+    };
+    heard.iter().filter_map(|it| it.as_ref().err()).min_by_key(rank).map(Unreached::to_string).unwrap_or_default()
+}
+
+/// No switch watches a replica, so the rack's row for it says nothing about its health.
+fn describe(part: &mut PartStatus, report: &Result<Report, Unreached>) {
+    (part.state, part.role) = match report {
+        Ok(report) => {
+            part.pid = report.pid;
+            match report.racks.iter().find(|it| it.rack == part.rack && it.caught_up) {
+                Some(rack) => (PartHealth::Live, Some(if rack.leads { Role::Leader } else { Role::Follower })),
+                None => (PartHealth::Joining, None),
+            }
+        }
+        Err(Unreached::Down(_)) => (PartHealth::Dead, None),
+        Err(_) => (PartHealth::Suspect, None),
+    };
+}

@@ -1,0 +1,242 @@
+//! The state machine that owns a replica's links: feeds of rows, switch leases, and routing for all else.
+//!
+//! It runs on a thread of its own and never waits for Raft, a disk or a query, so leases are granted promptly. It
+//! sends an update and stops granting the reign which that update ends in one step, which is what makes a lease safe.
+
+use crate::calls::CALL_TAG;
+use crate::raft::ReplicaId;
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::view::{Update, View};
+use fatewire_wire::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A peer that owes an answer for this long is dialled afresh, in case the link alone is stuck.
+const SILENCE: Duration = Duration::from_secs(3);
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+
+/// What the rest of the replica posts to the front.
+#[derive(Debug)]
+pub enum Mail {
+    /// A rack's rows, once its group has caught up, and again when it has skipped updates.
+    Rows(RackId, Box<View>),
+    /// The next update of a rack whose rows have been posted.
+    Update(RackId, Update),
+    /// A frame for a client.
+    Send(LinkId, Vec<u8>),
+    /// A client sent something that is not allowed.
+    Close(LinkId),
+    /// A frame for another replica.
+    Call(ReplicaId, Vec<u8>),
+    /// The replica cannot go on.
+    Failed(String),
+}
+
+/// Posts to the front from any thread, in order.
+pub type Outbox = Arc<dyn Fn(Mail) + Send + Sync>;
+
+/// A command on its way to a rack's group.
+pub struct Proposal {
+    pub link: LinkId,
+    pub rack: RackId,
+    pub sender: Identity,
+    pub id: RequestId,
+    pub command: Command,
+    /// The answer, if this replica turns out to lead.
+    pub refusal: Option<Refusal>,
+}
+
+/// The rest of the replica. Nothing here may block.
+pub trait Backend {
+    /// Starts this rack's group, if the cluster has such a rack and it is not running yet.
+    fn open(&self, rack: RackId);
+    /// Commits a command, and posts the answer.
+    fn propose(&self, proposal: Proposal);
+    /// Answers a call.
+    fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>);
+    /// Another replica has answered a call.
+    fn answered(&self, peer: ReplicaId, frame: &[u8]);
+    /// The link to another replica has closed. If it has just `crashed`, nothing listens there any more.
+    fn lost(&self, peer: ReplicaId, crashed: bool);
+}
+
+struct Client {
+    identity: Identity,
+    rack: Option<RackId>,
+}
+
+#[derive(Default)]
+struct Feed {
+    /// None until the rack's group has caught up.
+    view: Option<View>,
+    subscribers: BTreeMap<LinkId, Interest>,
+    granted: Option<(SwitchEpoch, Time)>,
+}
+
+struct Peer {
+    endpoint: Endpoint,
+    link: Option<LinkId>,
+    /// It has answered since it was last found not to listen.
+    alive: bool,
+    /// It has answered on this link.
+    worked: bool,
+    /// With a link, when to give up on it. Without, when to dial.
+    due: Time,
+}
+
+/// A replica's links.
+pub struct Front<B> {
+    backend: B,
+    timing: Timing,
+    clients: BTreeMap<LinkId, Client>,
+    feeds: BTreeMap<RackId, Feed>,
+    peers: BTreeMap<ReplicaId, Peer>,
+    exit: Option<Exit>,
+}
+
+impl<B: Backend> Front<B> {
+    /// A front that keeps a link to each of the other replicas.
+    pub fn new(backend: B, timing: Timing, others: impl IntoIterator<Item = (ReplicaId, Endpoint)>) -> Self {
+        let peer = |(id, endpoint)| (id, Peer { endpoint, link: None, alive: false, worked: false, due: Time(0) });
+        let peers = others.into_iter().map(peer).collect();
+        Self { backend, timing, clients: BTreeMap::new(), feeds: BTreeMap::new(), peers, exit: None }
+    }
+
+    fn peer_on(&mut self, link: LinkId) -> Option<(ReplicaId, &mut Peer)> {
+        self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)).map(|(id, peer)| (*id, peer))
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Malformed> {
+        let Some(client) = self.clients.get_mut(&link) else {
+            let (id, peer) = self.peer_on(link).ok_or(Malformed)?;
+            (peer.alive, peer.worked, peer.due) = (true, true, Time::NEVER);
+            self.backend.answered(id, frame);
+            return Ok(());
+        };
+        if frame.first() == Some(&CALL_TAG) {
+            self.backend.call(link, client.identity.clone(), frame.to_vec());
+            return Ok(());
+        }
+        match (decode(frame)?, client.rack) {
+            (ToController::Ping, _) => io.say(link, &FromController::Pong),
+            (ToController::Attach(rack), None) if matches!(client.identity, Identity::Part(_)) => {
+                client.rack = Some(rack);
+                self.backend.open(rack);
+            }
+            (ToController::Subscribe(interest), Some(rack)) => {
+                let feed = self.feeds.entry(rack).or_default();
+                feed.subscribers.insert(link, interest);
+                if let Some(view) = &feed.view {
+                    io.say(link, &FromController::Snapshot(interest.snapshot(view)));
+                }
+            }
+            (ToController::Lease(reign, asked), Some(rack)) => {
+                let feed = self.feeds.entry(rack).or_default();
+                if feed.view.as_ref().and_then(View::reigning).is_some_and(|(active, _)| active.epoch == reign) {
+                    feed.granted = Some((reign, now));
+                    io.say(link, &FromController::Granted(reign, asked));
+                }
+            }
+            (ToController::Propose(id, command), Some(rack)) => {
+                let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
+                let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease());
+                let hasty = matches!((&command, leased), (Command::Promote { replacing, urgent: false, .. }, Some((reign, _))) if *replacing == reign);
+                let refusal = hasty.then(|| Refusal::Busy("the active switch still renews its lease".into()));
+                self.backend.propose(Proposal { link, rack, sender: client.identity.clone(), id, command, refusal });
+            }
+            _ => return Err(Malformed),
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, now: Time, link: LinkId, refused: bool) {
+        if let Some((id, peer)) = self.peer_on(link) {
+            let crashed = peer.alive && refused;
+            // A link that worked is dialled again at once, since only a refusal tells a crash from a broken link.
+            let worked = std::mem::take(&mut peer.worked);
+            (peer.link, peer.due) = (None, if worked { now } else { now + REDIAL_DELAY });
+            peer.alive &= !refused;
+            self.backend.lost(id, crashed);
+        } else if let Some(rack) = self.clients.remove(&link).and_then(|client| client.rack) {
+            self.feeds.entry(rack).or_default().subscribers.remove(&link);
+        }
+    }
+
+    fn close(&mut self, now: Time, link: LinkId, io: &mut impl Io<Mail>) {
+        io.close(link);
+        self.forget(now, link, false);
+    }
+
+    /// Sends a frame that the peer must answer, on a new link if need be.
+    fn ask(&mut self, now: Time, id: ReplicaId, frame: &[u8], io: &mut impl Io<Mail>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.link.is_none() || peer.due == Time::NEVER {
+            peer.due = now + SILENCE + self.timing.slack();
+        }
+        let link = *peer.link.get_or_insert_with(|| io.dial(&peer.endpoint));
+        io.send(link, frame, &[]);
+    }
+
+    fn take(&mut self, now: Time, mail: Mail, io: &mut impl Io<Mail>) {
+        match mail {
+            Mail::Rows(rack, view) => {
+                let feed = self.feeds.entry(rack).or_default();
+                for (link, interest) in &feed.subscribers {
+                    io.say(*link, &FromController::Snapshot(interest.snapshot(&view)));
+                }
+                feed.view = Some(*view);
+            }
+            Mail::Update(rack, update) => {
+                let feed = self.feeds.entry(rack).or_default();
+                feed.view.as_mut().expect("rows come before updates").apply(&update);
+                // Switches hear first, since they send the notices.
+                for switches in [true, false] {
+                    let turn = feed.subscribers.iter().filter(|(_, it)| (**it == Interest::Everything) == switches);
+                    for (link, share) in turn.filter_map(|(link, interest)| Some((*link, interest.update(&update)?))) {
+                        io.say(link, &FromController::Update(share));
+                    }
+                }
+            }
+            Mail::Send(link, frame) => io.send(link, &frame, &[]),
+            Mail::Close(link) => self.close(now, link, io),
+            Mail::Call(peer, frame) => self.ask(now, peer, &frame, io),
+            Mail::Failed(reason) => self.exit = Some(Exit::Failed(reason)),
+        }
+    }
+}
+
+impl<B: Backend> Machine for Front<B> {
+    type Mail = Mail;
+
+    fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
+        match event {
+            Event::Accepted(link, Identity::Port(..)) => io.close(link),
+            Event::Accepted(link, identity) => drop(self.clients.insert(link, Client { identity, rack: None })),
+            Event::Frame(link, frame) => {
+                if self.receive(now, link, frame, io).is_err() {
+                    self.close(now, link, io);
+                }
+            }
+            Event::Closed { link, refused } => self.forget(now, link, refused),
+            Event::Mail(mail) => self.take(now, mail, io),
+        }
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        let due = self.peers.iter().filter(|(_, peer)| peer.due <= now);
+        for (id, link) in due.map(|(id, peer)| (*id, peer.link)).collect::<Vec<_>>() {
+            match link {
+                Some(link) => self.close(now, link, io),
+                None => self.ask(now, id, &encode(&ToController::Ping), io),
+            }
+        }
+        self.peers.values().map(|peer| peer.due).min().unwrap_or(Time::NEVER)
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.exit.clone()
+    }
+}

@@ -1,0 +1,80 @@
+//! A controller replica, and the client that commands use to reach the controller.
+//!
+//! One process hosts a Raft group for each rack, around a [`fatewire_rack::Rack`]. The front owns every link and
+//! runs on the calling thread. The groups run on a small asynchronous runtime, and one thread writes their logs.
+
+mod calls;
+mod client;
+mod front;
+mod raft;
+mod replica;
+mod switch;
+
+pub use calls::{RackReport, Report};
+pub use client::{Client, Reading, Unreached};
+pub use raft::disk::DiskError;
+
+use fatewire_config::Config;
+use fatewire_net::{Credentials, Driver, Listener};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::{Machine, Time};
+use front::Front;
+use replica::Replica;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// The name of the log in a replica's folder.
+pub const LOG_FILE: &str = "raft.redb";
+
+/// Threads that run the groups. More than one, so that a storm in one rack does not hold up the others.
+const WORKERS: usize = 4;
+
+/// Why a replica cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster's description has no such replica.
+    #[error(transparent)]
+    Config(#[from] fatewire_config::Error),
+    /// An address is taken, or is not this host's.
+    #[error("cannot listen at {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// The log cannot be read.
+    #[error("cannot use {path:?} ({cause}); `fatewire controller replace {name}` starts it afresh from the others")]
+    Log {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: DiskError,
+        /// The replica.
+        name: String,
+    },
+    /// The process is out of threads or descriptors.
+    #[error("cannot start to serve: {0}")]
+    Start(#[from] io::Error),
+}
+
+/// Runs the replica called `name` until it cannot go on.
+pub fn run(config: &Config, name: &str, credentials: &Credentials) -> Result<Exit, Error> {
+    let part = config.part(name)?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(WORKERS).thread_name("raft").enable_all().build()?;
+    let _entered = runtime.enter();
+
+    let mut driver = Driver::new(credentials)?;
+    let mailbox = driver.mailbox();
+    let replica = Replica::start(config, part, credentials, Arc::new(move |mail| mailbox.post(mail)))?;
+    driver.listen(Listener::bind(part.bind).map_err(|error| Error::Listen(part.bind, error))?)?;
+
+    let others = (0..).zip(config.controllers()).filter(|(_, endpoint)| endpoint.name != name);
+    let mut front = Front::new(replica, config.timing, others);
+    fatewire_net::run_urgently();
+    loop {
+        driver.turn(&mut front, Time::NEVER);
+        if let Some(exit) = front.exit() {
+            runtime.shutdown_background();
+            return Ok(exit);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! One file for every rack's log, and the thread that commits all waiting writes with one flush.
+
+use fatewire_wire::RackId;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Rises whenever a stored record changes shape, a command's or a snapshot's included.
+const FORMAT_VERSION: u64 = 1;
+
+/// The log is read once, at start, so the cache only has to hold the tree's upper pages.
+const CACHE_BYTES: usize = 8 << 20;
+
+const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
+const RECORDS: TableDefinition<(u16, u8, u64), &[u8]> = TableDefinition::new("records");
+
+/// The kinds of record that a rack has. Only entries use an index.
+#[derive(Clone, Copy, Debug)]
+pub enum Slot {
+    Vote = 0,
+    Purged = 1,
+    Snapshot = 2,
+    Entry = 3,
+}
+
+/// One step of a write.
+pub enum Step {
+    Put(Slot, u64, Vec<u8>),
+    Clear(Slot, RangeInclusive<u64>),
+}
+
+impl Step {
+    /// Stores `value` with a checksum, since the database verifies its own only after a crash.
+    pub fn put(slot: Slot, index: u64, value: &impl Serialize) -> Self {
+        let mut bytes = postcard::to_stdvec(value).expect("records have known lengths");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        Self::Put(slot, index, bytes)
+    }
+}
+
+/// Why the log cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    /// The file or the database in it failed.
+    #[error(transparent)]
+    Database(#[from] redb::Error),
+    /// Another version of the program wrote it.
+    #[error("it has format {0}, and this program reads format {FORMAT_VERSION}")]
+    Format(u64),
+    /// The set of replicas is fixed when a cluster is made.
+    #[error("it belongs to a cluster of {0} controller replicas")]
+    Replicas(u64),
+    /// A record fails its checksum.
+    #[error("a record of rack {0} is damaged")]
+    Damaged(RackId),
+}
+
+struct Write {
+    rack: RackId,
+    steps: Vec<Step>,
+    done: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+/// A handle on the file.
+#[derive(Clone)]
+pub struct Disk {
+    database: Arc<Database>,
+    /// Bounded by the proposals that each group has in flight.
+    writes: mpsc::Sender<Write>,
+}
+
+impl Disk {
+    /// Opens or makes the log of one replica among `replicas`.
+    pub fn open(path: &Path, replicas: u64) -> Result<Self, DiskError> {
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(redb::Error::from)?;
+        match stamp(&database, [("format", FORMAT_VERSION), ("replicas", replicas)])? {
+            [format, _] if format != FORMAT_VERSION => return Err(DiskError::Format(format)),
+            [_, stored] if stored != replicas => return Err(DiskError::Replicas(stored)),
+            _ => {}
+        }
+        let (writes, queue) = mpsc::channel();
+        let disk = Self { database: Arc::new(database), writes };
+        let database = disk.database.clone();
+        let writer = thread::Builder::new().name("log".into());
+        writer.spawn(move || write_batches(&database, &queue)).map_err(redb::Error::from)?;
+        Ok(disk)
+    }
+
+    /// A rack's records of one kind, in order of index.
+    pub fn read<T: DeserializeOwned>(&self, rack: RackId, slot: Slot) -> Result<Vec<T>, DiskError> {
+        let unseal = |sealed: &[u8]| {
+            let (bytes, sum) = sealed.split_last_chunk()?;
+            (xxh3_64(bytes) == u64::from_le_bytes(*sum)).then(|| postcard::from_bytes(bytes).ok())?
+        };
+        let scan = || -> Result<Option<Vec<T>>, redb::Error> {
+            let table = self.database.begin_read()?.open_table(RECORDS)?;
+            let rows = table.range(keys(rack, slot, &(0..=u64::MAX)))?;
+            rows.map(|row| Ok(unseal(row?.1.value()))).collect()
+        };
+        scan()?.ok_or(DiskError::Damaged(rack))
+    }
+
+    /// Takes the steps as one, after every earlier write, and calls `done` once they are durable.
+    pub fn write(&self, rack: RackId, steps: Vec<Step>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        self.writes.send(Write { rack, steps, done: Box::new(done) }).expect("the writer outlives its handles");
+    }
+}
+
+/// Writes the header's fields where there are none, and returns what they hold.
+fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb::Error> {
+    let transaction = database.begin_write()?;
+    let mut stored = [0; 2];
+    for ((name, value), stored) in fields.into_iter().zip(&mut stored) {
+        let mut header = transaction.open_table(HEADER)?;
+        *stored = header.get(name)?.map_or(value, |field| field.value());
+        header.insert(name, *stored)?;
+    }
+    transaction.open_table(RECORDS)?;
+    transaction.commit()?;
+    Ok(stored)
+}
+
+fn keys(rack: RackId, slot: Slot, indices: &RangeInclusive<u64>) -> RangeInclusive<(u16, u8, u64)> {
+    (rack.0, slot as u8, *indices.start())..=(rack.0, slot as u8, *indices.end())
+}
+
+fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>) {
+    while let Ok(first) = queue.recv() {
+        let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
+        let result = commit(database, &batch).map_err(|error| error.to_string());
+        for write in batch {
+            (write.done)(result.clone().map_err(io::Error::other));
+        }
+    }
+}
+
+fn commit(database: &Database, batch: &[Write]) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(RECORDS)?;
+    for Write { rack, steps, .. } in batch {
+        for step in steps {
+            match step {
+                Step::Put(slot, index, bytes) => drop(table.insert((rack.0, *slot as u8, *index), &bytes[..])?),
+                Step::Clear(slot, indices) => table.retain_in(keys(*rack, *slot, indices), |_, _| false)?,
+            }
+        }
+    }
+    drop(table);
+    Ok(transaction.commit()?)
+}

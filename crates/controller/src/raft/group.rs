@@ -1,0 +1,276 @@
+//! One replica's share in one rack's Raft group, from recovery to serving.
+
+use super::disk::{Disk, DiskError};
+use super::log::Log;
+use super::machine::{Reader, StateMachine};
+use super::peers::{Network, PeerCall, Peers, Rejection};
+use super::recovery::{Recovery, Standing};
+use super::{Raft, Record, ReplicaId, Snapshot};
+use crate::calls::{self, RackReport};
+use crate::front::{Mail, Outbox};
+use fatewire_rack::Rack;
+use fatewire_wire::command::{Command, Outcome, Refusal};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::{Identity, RackId};
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
+use openraft::{Instant, LogIdOptionExt, ReadPolicy, SnapshotPolicy};
+use serde::Serialize;
+use std::error::Error;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+const HEARTBEAT: Duration = Duration::from_millis(150);
+/// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link.
+const ELECTION_MIN: Duration = Duration::from_millis(400);
+const ELECTION_MAX: Duration = Duration::from_millis(650);
+/// The head start that each replica has over the next, when a leader is known to be gone.
+const TURN: Duration = Duration::from_millis(20);
+const HURRIED_CAMPAIGNS_MAX: usize = 20;
+
+/// Entries between snapshots on the first replica. Each next one waits a tenth longer, so that they seldom write
+/// snapshots at once and a majority is always free to commit.
+const SNAPSHOT_ENTRIES: u64 = 4000;
+/// Entries kept behind a snapshot, for a follower that lags a little.
+const KEPT_ENTRIES: u64 = 1000;
+/// Commands that wait for their commit. More are refused as busy.
+const PROPOSALS_MAX: usize = 16_384;
+
+/// Why a replica does not commit: the leader's name, or why it knows of none.
+pub type NotLeader = Result<String, String>;
+
+/// A rack's group.
+pub struct Group {
+    rack: RackId,
+    peers: Arc<Peers>,
+    log: Log,
+    reader: Arc<Reader>,
+    recovery: Recovery,
+    /// Set once recovery is over.
+    raft: OnceLock<Raft>,
+    proposals: Semaphore,
+}
+
+impl Group {
+    /// Reads the group's log, and starts to recover. A later failure is posted to `outbox`.
+    pub fn start(
+        rack: RackId,
+        empty: Rack,
+        peers: Arc<Peers>,
+        disk: &Disk,
+        outbox: Outbox,
+    ) -> Result<Arc<Self>, DiskError> {
+        let group = Arc::new(Self {
+            rack,
+            peers,
+            log: Log::load(disk, rack)?,
+            reader: Reader::new(empty),
+            recovery: Recovery::default(),
+            raft: OnceLock::new(),
+            proposals: Semaphore::new(PROPOSALS_MAX),
+        });
+        let running = group.clone();
+        tokio::spawn(async move {
+            if let Err(error) = running.run(&outbox).await {
+                outbox(Mail::Failed(format!("the log of rack {rack} has failed: {error}")));
+            }
+        });
+        Ok(group)
+    }
+
+    async fn run(&self, outbox: &Outbox) -> Result<(), Box<dyn Error>> {
+        self.recovery.run(&self.peers, self.rack, &self.log).await?;
+        let machine = StateMachine::new(self.rack, self.reader.clone(), self.log.clone(), outbox.clone());
+        let network = Network::new(self.peers.clone(), self.rack);
+        let config = Arc::new(self.settings().validate()?);
+        let raft = Raft::new(self.peers.me, config, network, self.log.clone(), machine).await?;
+        let mut changes = self.raft.get_or_init(|| raft).server_metrics();
+        self.hurry().await;
+        let mut leader = None;
+        while changes.changed().await.is_ok() {
+            let now = changes.borrow_watched().current_leader;
+            if let Some(new) = now.filter(|_| std::mem::replace(&mut leader, now) != now) {
+                tracing::info!(rack = %self.rack, leader = self.peers.name(new), "elected");
+            }
+        }
+        Ok(self.raft()?.metrics().borrow_watched().running_state.clone().and(Err(openraft::errors::Fatal::Stopped))?)
+    }
+
+    fn settings(&self) -> openraft::Config {
+        let millis = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
+        let slack = self.peers.timing.slack();
+        openraft::Config {
+            heartbeat_interval: millis(HEARTBEAT),
+            election_timeout_min: millis(ELECTION_MIN + slack),
+            election_timeout_max: millis(ELECTION_MAX + slack * 2),
+            install_snapshot_timeout: millis(super::peers::CALL_DEADLINE),
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_ENTRIES + SNAPSHOT_ENTRIES / 10 * self.peers.me),
+            max_in_snapshot_log_to_keep: KEPT_ENTRIES,
+            broadcast_submitted_on_append: Some(true),
+            backoff: Some("50ms".into()),
+            enable_pre_vote: Some(true),
+            enable_leader_restore: Some(false),
+            // Only a forced recovery shortens a follower's log, and the leader must then refill it.
+            allow_log_reversion: Some(true),
+            ..openraft::Config::default()
+        }
+    }
+
+    fn raft(&self) -> Result<&Raft, String> {
+        self.raft.get().ok_or_else(|| self.recovery.reason(&self.peers))
+    }
+
+    /// Campaigns without waiting for a timeout, in a turn that spreads the racks' leaders over the replicas.
+    ///
+    /// This is safe whether or not the leader is gone: no read relies on its lease, and a pre-vote fails while
+    /// a majority still hears it.
+    async fn hurry(&self) {
+        let Ok(raft) = self.raft() else { return };
+        let state = || {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.vote, metrics.last_leader_contact)
+        };
+        let (count, before) = (self.peers.count(), state());
+        let nobody = TransferLeaderRequest::new(before.0, ReplicaId::MAX, None);
+        drop(raft.handle_transfer_leader(nobody).await);
+        let down = self.peers.down();
+        let turns = (0..count).map(|step| (u64::from(self.rack.0) + step) % count).filter(|id| !down.contains(id));
+        let turn = TURN + self.peers.timing.slack();
+        for _ in turns.take_while(|id| *id != self.peers.me) {
+            sleep(turn).await;
+        }
+        for _ in 0..HURRIED_CAMPAIGNS_MAX {
+            sleep(turn / 10).await;
+            if state() != before || raft.trigger().elect(true).await.is_err() {
+                return;
+            }
+            sleep(turn).await;
+        }
+    }
+
+    /// Nothing listens at `peer`'s address any more.
+    pub async fn crashed(&self, peer: ReplicaId) {
+        if self.raft().is_ok_and(|raft| raft.metrics().borrow_watched().current_leader == Some(peer)) {
+            self.hurry().await;
+        }
+    }
+
+    /// Stops waiting for a replica's log.
+    pub fn excuse(&self, replica: ReplicaId) {
+        self.recovery.excuse(replica);
+    }
+
+    /// The group, if this replica leads it and has no reason to doubt its majority.
+    fn leading(&self) -> Result<&Raft, NotLeader> {
+        let (raft, peers) = (self.raft().map_err(Err)?, &self.peers);
+        let (me, down, patience) = (peers.name(peers.me), peers.down(), ELECTION_MAX + peers.timing.slack());
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let leads = metrics.state.is_leader();
+        let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+        let lately = heard.map_or(leads, |at| at.elapsed() < patience) || peers.count() == 1;
+        let outnumbered = peers.count() - down.len() as u64 <= peers.count() / 2;
+        match metrics.current_leader {
+            _ if leads && lately && !outnumbered => Ok(raft),
+            Some(leader) if !leads && lately && !outnumbered && !down.contains(&leader) => {
+                Err(Ok(peers.name(leader).to_owned()))
+            }
+            _ if outnumbered => Err(Err(format!("{me} cannot reach {}; see `fatewire status`", peers.list(down)))),
+            _ if leads => Err(Err(format!("{me} does not hear from enough replicas; see `fatewire status`"))),
+            _ => Err(Err(format!("{me} hears no leader; see `fatewire status`"))),
+        }
+    }
+
+    fn deposed(&self) -> NotLeader {
+        self.leading().err().unwrap_or_else(|| Err("the leader has just changed".into()))
+    }
+
+    /// Commits a command, unless the caller has a `refusal` that only the leader may give.
+    pub async fn propose(
+        &self,
+        sender: Identity,
+        id: RequestId,
+        command: Command,
+        refusal: Option<Refusal>,
+    ) -> Result<Outcome, NotLeader> {
+        let raft = self.leading()?;
+        if let Some(refusal) = refusal {
+            return Ok(Err(refusal));
+        }
+        let Ok(_permit) = self.proposals.try_acquire() else {
+            return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
+        };
+        let unix_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |span| span.as_nanos().try_into().unwrap_or(u64::MAX));
+        let committed = raft.client_write(Arc::new(Record::Command { sender, id, command, unix_ns })).await;
+        committed.ok().and_then(|response| response.data).ok_or_else(|| self.deposed())
+    }
+
+    /// Returns once a majority has confirmed that this replica leads, and it has applied all that was committed.
+    pub async fn confirm(&self) -> Result<(), NotLeader> {
+        let confirmed = timeout(self.peers.campaign(), self.leading()?.ensure_linearizable(ReadPolicy::ReadIndex));
+        confirmed.await.ok().and_then(Result::ok).map(drop).ok_or_else(|| self.deposed())
+    }
+
+    /// Looks at the rack as this replica has applied it, once it has caught up.
+    pub async fn read<T: Send + 'static>(&self, look: impl FnOnce(&Rack) -> T + Send + 'static) -> Result<T, String> {
+        if !self.reader.caught_up() {
+            return Err(self.recovery.reason(&self.peers));
+        }
+        Ok(self.reader.read(look).await)
+    }
+
+    /// Whether the rack waits for time to pass.
+    pub fn wants_tick(&self) -> bool {
+        self.reader.wants_tick()
+    }
+
+    /// How this replica stands.
+    pub fn report(&self) -> RackReport {
+        let leading = self.leading();
+        let applied = self.raft().map_or(0, |raft| raft.metrics().borrow_watched().last_applied.next_index());
+        let image = self.log.image();
+        RackReport {
+            rack: self.rack,
+            caught_up: self.reader.caught_up(),
+            leads: leading.is_ok(),
+            term: image.vote.map_or(0, |vote| vote.leader_id().term),
+            applied,
+            compacted: image.purged.next_index(),
+            trouble: leading.err().and_then(Result::err),
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let led = self.raft.get().and_then(|raft| {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            metrics.state.is_leader().then_some(metrics.vote)
+        });
+        let (member, image) = (self.raft.get().is_some(), self.log.image());
+        Standing { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last() }
+    }
+
+    /// The frame that answers another replica. One that has not recovered neither votes nor acknowledges.
+    pub async fn answer(&self, serial: u64, call: PeerCall) -> Vec<u8> {
+        fn frame(serial: u64, answer: Result<impl Serialize, impl ToString>) -> Vec<u8> {
+            calls::frame(serial, &answer.map_err(|error| error.to_string()))
+        }
+        match (call, self.raft()) {
+            (PeerCall::Standing, _) => frame(serial, Ok::<_, String>(self.standing())),
+            (PeerCall::Image, _) => {
+                let image = self.log.image().clone();
+                frame(serial, Ok::<_, String>(image))
+            }
+            (_, Err(reason)) => frame(serial, Err::<(), _>(reason)),
+            (PeerCall::Append(rpc), Ok(raft)) => frame(serial, raft.append_entries(rpc).await.map(|answer| answer.map_err(Rejection::from))),
+            (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
+            (PeerCall::PreVote(rpc), Ok(raft)) => frame(serial, raft.pre_vote(rpc).await),
+            (PeerCall::Install(vote, meta, snapshot), Ok(raft)) => {
+                frame(serial, raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)
+            }
+        }
+    }
+}

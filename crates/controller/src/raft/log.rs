@@ -1,0 +1,170 @@
+//! One rack's log: all of it in memory for reading, and written through to the disk.
+
+use super::disk::{Disk, DiskError, Slot, Step};
+use super::{Entry, LogId, Rows, Snapshot, Types, Vote};
+use fatewire_wire::RackId;
+use openraft::alias::SnapshotMetaOf;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+
+/// All that a replica stores about one rack. A replica that recovers adopts another's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub vote: Option<Vote>,
+    pub snapshot: Option<(SnapshotMetaOf<Types>, Arc<Rows>)>,
+    pub purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+impl Image {
+    /// How far it reaches. A snapshot from the leader is ahead of the entries until they are purged.
+    pub fn last(&self) -> Option<LogId> {
+        self.last_entry().max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
+    }
+
+    fn last_entry(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    /// Drops entries that a snapshot has overtaken, so that [`Image::last`] can be appended to.
+    pub fn trim(&mut self) {
+        if self.last() != self.last_entry() {
+            self.purged = self.last();
+            self.entries.clear();
+        }
+    }
+}
+
+/// A handle on one rack's log.
+#[derive(Clone)]
+pub struct Log {
+    rack: RackId,
+    disk: Disk,
+    image: Arc<Mutex<Image>>,
+}
+
+impl Log {
+    /// Reads what the disk has.
+    pub fn load(disk: &Disk, rack: RackId) -> Result<Self, DiskError> {
+        let entries = disk.read::<Entry>(rack, Slot::Entry)?;
+        let image = Image {
+            vote: disk.read(rack, Slot::Vote)?.pop().flatten(),
+            snapshot: disk.read(rack, Slot::Snapshot)?.pop().flatten(),
+            purged: disk.read(rack, Slot::Purged)?.pop().flatten(),
+            entries: entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect(),
+        };
+        Ok(Self { rack, disk: disk.clone(), image: Arc::new(Mutex::new(image)) })
+    }
+
+    /// The log as it is now, writes in flight included.
+    pub fn image(&self) -> MutexGuard<'_, Image> {
+        self.image.lock()
+    }
+
+    /// Replaces everything, in one step.
+    pub async fn adopt(&self, image: Image) -> io::Result<()> {
+        let mut steps = vec![
+            Step::put(Slot::Vote, 0, &image.vote),
+            Step::put(Slot::Snapshot, 0, &image.snapshot),
+            Step::put(Slot::Purged, 0, &image.purged),
+            Step::Clear(Slot::Entry, 0..=u64::MAX),
+        ];
+        steps.extend(image.entries.iter().map(|(index, entry)| Step::put(Slot::Entry, *index, entry)));
+        self.write(steps).await?;
+        *self.image() = image;
+        Ok(())
+    }
+
+    /// The latest snapshot.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.image().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot })
+    }
+
+    /// Keeps a snapshot, unless a later one arrived while it was being built.
+    pub async fn save_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let stored = Some((snapshot.meta.clone(), snapshot.snapshot.clone()));
+        let step = Step::put(Slot::Snapshot, 0, &stored);
+        let written = {
+            let mut image = self.image();
+            if image.snapshot.as_ref().is_some_and(|(meta, _)| meta.last_log_id > snapshot.meta.last_log_id) {
+                return Ok(());
+            }
+            image.snapshot = stored;
+            self.write(vec![step])
+        };
+        written.await
+    }
+
+    /// Queues the steps at once. The result comes when they are durable.
+    fn write(&self, steps: Vec<Step>) -> impl Future<Output = io::Result<()>> + use<> {
+        let (done, result) = oneshot::channel();
+        self.disk.write(self.rack, steps, |outcome| drop(done.send(outcome)));
+        async { result.await.map_err(io::Error::other)? }
+    }
+
+    /// Queues steps that nothing waits for. After a failure the database refuses the next write too.
+    fn write_behind(&self, steps: Vec<Step>) {
+        self.disk.write(self.rack, steps, drop);
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+        let image = self.image();
+        let from_start = image.entries.range((range.start_bound().cloned(), std::ops::Bound::Unbounded));
+        Ok(from_start.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.image().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let image = self.image();
+        Ok(LogState { last_purged_log_id: image.purged, last_log_id: image.last_entry() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.image().vote = Some(*vote);
+        self.write(vec![Step::put(Slot::Vote, 0, &Some(vote))]).await
+    }
+
+    async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()> {
+        let mut image = self.image();
+        let mut steps = Vec::new();
+        for entry in entries {
+            steps.push(Step::put(Slot::Entry, entry.log_id.index, &entry));
+            image.entries.insert(entry.log_id.index, entry);
+        }
+        self.disk.write(self.rack, steps, |result| flushed.io_completed(result));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.image().entries.split_off(&last.next_index());
+        self.write(vec![Step::Clear(Slot::Entry, last.next_index()..=u64::MAX)]).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let mut image = self.image();
+        image.entries = image.entries.split_off(&(last.index + 1));
+        image.purged = Some(last);
+        self.write_behind(vec![Step::put(Slot::Purged, 0, &image.purged), Step::Clear(Slot::Entry, 0..=last.index)]);
+        Ok(())
+    }
+}

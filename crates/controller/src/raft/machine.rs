@@ -1,0 +1,183 @@
+//! The replicated state machine: a rack, fed by the log.
+//!
+//! There are two copies of the rack. One belongs to the apply path alone. The other is for queries and snapshots,
+//! and replays what it has missed when someone looks at it, so that a slow reader never delays a commit.
+
+use super::log::Log;
+use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
+use crate::front::{Mail, Outbox};
+use fatewire_rack::Rack;
+use fatewire_wire::RackId;
+use fatewire_wire::command::Outcome;
+use fatewire_wire::view::Update;
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::SnapshotMetaOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::Mutex;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// A rack at one point of the log.
+#[derive(Clone)]
+struct State {
+    rack: Rack,
+    meta: SnapshotMetaOf<Types>,
+}
+
+impl State {
+    fn apply(&mut self, entry: &Entry) -> (Option<Outcome>, Option<Update>) {
+        self.meta.last_log_id = Some(entry.log_id);
+        match &entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(members) => {
+                self.meta.last_membership = Membership::new(Some(entry.log_id), members.clone());
+            }
+            EntryPayload::Normal(record) => match &**record {
+                Record::Command { sender, id, command, unix_ns } => {
+                    let (outcome, update) = self.rack.apply(*unix_ns, *id, sender, command.clone());
+                    return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
+                }
+                Record::Leap => return (None, Some(self.rack.leap())),
+            },
+        }
+        (None, None)
+    }
+}
+
+/// The copy for queries and snapshots.
+pub struct Reader {
+    state: Mutex<State>,
+    /// Applied entries that `state` has yet to see. Each snapshot empties it.
+    backlog: Mutex<Vec<Entry>>,
+    caught_up: AtomicBool,
+    wants_tick: AtomicBool,
+}
+
+impl Reader {
+    /// A reader of a rack that has yet to apply anything.
+    pub fn new(rack: Rack) -> Arc<Self> {
+        let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
+        Arc::new(Self { state, backlog: Mutex::default(), caught_up: false.into(), wants_tick: false.into() })
+    }
+
+    /// Whether this replica has applied all that it could have applied in an earlier life.
+    pub fn caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::Acquire)
+    }
+
+    /// Whether the rack waits for time to pass.
+    pub fn wants_tick(&self) -> bool {
+        self.wants_tick.load(Ordering::Relaxed)
+    }
+
+    /// Looks at the rack as of the last applied entry.
+    pub async fn read<T: Send + 'static>(self: &Arc<Self>, look: impl FnOnce(&Rack) -> T + Send + 'static) -> T {
+        self.with(|state| look(&state.rack)).await
+    }
+
+    async fn with<T: Send + 'static>(self: &Arc<Self>, act: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
+        let reader = self.clone();
+        let work = tokio::task::spawn_blocking(move || {
+            let mut state = reader.state.lock();
+            let backlog = std::mem::take(&mut *reader.backlog.lock());
+            backlog.iter().for_each(|entry| drop(state.apply(entry)));
+            act(&mut state)
+        });
+        work.await.expect("a panic ends the process")
+    }
+}
+
+/// The apply path.
+pub struct StateMachine {
+    id: RackId,
+    state: State,
+    /// Nothing leaves for the front before this much has been applied.
+    goal: Option<LogId>,
+    snapshots: Snapshots,
+    outbox: Outbox,
+}
+
+impl StateMachine {
+    /// A machine that has caught up once it has applied what `log` holds now.
+    pub fn new(id: RackId, reader: Arc<Reader>, log: Log, outbox: Outbox) -> Self {
+        let (state, goal) = (reader.state.lock().clone(), log.image().last());
+        Self { id, state, goal, snapshots: Snapshots { reader, log }, outbox }
+    }
+
+    fn publish_rows(&self) {
+        if self.state.meta.last_log_id >= self.goal {
+            (self.outbox)(Mail::Rows(self.id, Box::new(self.state.rack.view().clone())));
+            self.snapshots.reader.caught_up.store(true, Ordering::Release);
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Arc<Rows>;
+    type SnapshotBuilder = Snapshots;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        Ok((self.state.meta.last_log_id, self.state.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let (outcome, update) = self.state.apply(&entry);
+            let reader = &self.snapshots.reader;
+            // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
+            let caught_up = reader.caught_up();
+            if let Some(update) = update.filter(|_| caught_up) {
+                (self.outbox)(Mail::Update(self.id, update));
+            }
+            reader.backlog.lock().push(entry);
+            if !caught_up {
+                self.publish_rows();
+            }
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        self.snapshots.reader.wants_tick.store(self.state.rack.wants_tick(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Snapshots {
+        self.snapshots.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<Rows>) -> io::Result<()> {
+        self.state = State { rack: postcard::from_bytes(&rows).map_err(io::Error::other)?, meta: meta.clone() };
+        let copy = self.state.clone();
+        self.snapshots.reader.with(|state| *state = copy).await;
+        self.snapshots.log.save_snapshot(&Snapshot { meta: meta.clone(), snapshot: rows }).await?;
+        self.publish_rows();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshots.log.snapshot())
+    }
+}
+
+/// Builds snapshots from the reader's copy.
+#[derive(Clone)]
+pub struct Snapshots {
+    reader: Arc<Reader>,
+    log: Log,
+}
+
+impl RaftSnapshotBuilder<Types> for Snapshots {
+    type SnapshotData = Arc<Rows>;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (meta, rows) = self.reader.with(|state| (state.meta.clone(), postcard::to_stdvec(&state.rack))).await;
+        let snapshot = Snapshot { meta, snapshot: Arc::new(rows.map_err(io::Error::other)?.into()) };
+        self.log.save_snapshot(&snapshot).await?;
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,240 @@
+//! Calls to the other replicas, and Raft's network on top of them.
+
+use super::{LogId, ReplicaId, Rows, Snapshot, Types, Vote};
+use crate::calls::{self, Call};
+use crate::front::{Mail, Outbox};
+use fatewire_wire::{RackId, Timing};
+use openraft::alias::SnapshotMetaOf;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+/// How long a call may take, a whole log or snapshot included.
+pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
+
+/// What one replica asks of another about one rack.
+#[derive(Serialize, Deserialize)]
+pub enum PeerCall {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Install(Vote, SnapshotMetaOf<Types>, Arc<Rows>),
+    /// How far its log reaches.
+    Standing,
+    /// All of its log.
+    Image,
+}
+
+/// Why a follower turned entries down. The library's own type cannot be sent.
+#[derive(Serialize, Deserialize)]
+pub enum Rejection {
+    Conflict(LogId),
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for Rejection {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, .. } => Self::Conflict(log_id),
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Waiting {
+    serial: u64,
+    /// Bounded by [`CALL_DEADLINE`], and by the few calls that a group makes to a peer at once.
+    calls: BTreeMap<(ReplicaId, u64), oneshot::Sender<Vec<u8>>>,
+    /// Replicas whose link has closed since they last answered.
+    down: BTreeSet<ReplicaId>,
+}
+
+/// The cluster's replicas, as one of them sees them.
+pub struct Peers {
+    /// This replica.
+    pub me: ReplicaId,
+    /// The cluster's timeouts.
+    pub timing: Timing,
+    names: Vec<String>,
+    outbox: Outbox,
+    waiting: Mutex<Waiting>,
+}
+
+impl Peers {
+    /// Replica `me` among `names`, which calls the others through `outbox`.
+    pub fn new(me: ReplicaId, names: Vec<String>, timing: Timing, outbox: Outbox) -> Self {
+        Self { me, timing, names, outbox, waiting: Mutex::default() }
+    }
+
+    /// The number of replicas, this one included.
+    pub fn count(&self) -> u64 {
+        self.names.len() as u64
+    }
+
+    /// Every replica but this one.
+    pub fn others(&self) -> impl Iterator<Item = ReplicaId> {
+        (0..self.count()).filter(|id| *id != self.me)
+    }
+
+    /// The replica with this name.
+    pub fn named(&self, name: &str) -> Option<ReplicaId> {
+        (0..).zip(&self.names).find_map(|(id, known)| (known == name).then_some(id))
+    }
+
+    /// A replica's name.
+    pub fn name(&self, id: ReplicaId) -> &str {
+        usize::try_from(id).ok().and_then(|index| self.names.get(index)).map_or("an unknown replica", String::as_str)
+    }
+
+    /// Several names, for a sentence.
+    pub fn list(&self, ids: impl IntoIterator<Item = ReplicaId>) -> String {
+        ids.into_iter().map(|id| self.name(id)).collect::<Vec<_>>().join(" and ")
+    }
+
+    /// The replicas that are known to be out of reach.
+    pub fn down(&self) -> BTreeSet<ReplicaId> {
+        self.waiting.lock().down.clone()
+    }
+
+    /// How long after a campaign began its votes may still be counted.
+    ///
+    /// A replica that restarts may have forgotten a vote. After this long, that vote has either made a leader that
+    /// the others know of, or counts for nothing.
+    pub fn campaign(&self) -> Duration {
+        Duration::from_secs(1) + self.timing.slack()
+    }
+
+    /// Makes one call about a rack's group.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        to: ReplicaId,
+        rack: RackId,
+        call: PeerCall,
+        deadline: Instant,
+    ) -> Result<T, String> {
+        self.request(to, &Call::Peer(rack, call), deadline).await
+    }
+
+    /// Makes one call of any kind.
+    pub async fn request<T: DeserializeOwned>(&self, to: ReplicaId, call: &Call, deadline: Instant) -> Result<T, String> {
+        let (sender, answer) = oneshot::channel();
+        let serial = {
+            let mut waiting = self.waiting.lock();
+            waiting.calls.retain(|_, caller| !caller.is_closed());
+            waiting.serial += 1;
+            let serial = waiting.serial;
+            waiting.calls.insert((to, serial), sender);
+            serial
+        };
+        (self.outbox)(Mail::Call(to, calls::frame(serial, call)));
+        match timeout_at(deadline, answer).await {
+            // A process that was paused finds the answer and the deadline both waiting.
+            Ok(Ok(body)) if Instant::now() <= deadline => calls::answer(&body),
+            _ => Err(format!("{} does not answer", self.name(to))),
+        }
+    }
+
+    /// Hands a frame from `from` to whoever waits for it.
+    pub fn answered(&self, from: ReplicaId, frame: &[u8]) {
+        let mut waiting = self.waiting.lock();
+        waiting.down.remove(&from);
+        if let Ok((serial, body)) = calls::split(frame)
+            && let Some(caller) = waiting.calls.remove(&(from, serial))
+        {
+            drop(caller.send(body.to_vec()));
+        }
+    }
+
+    /// Fails the calls that were on a link that has closed.
+    pub fn lost(&self, peer: ReplicaId) {
+        let mut waiting = self.waiting.lock();
+        waiting.down.insert(peer);
+        waiting.calls.retain(|(to, _), _| *to != peer);
+    }
+}
+
+/// One group's path to one peer.
+#[derive(Clone)]
+pub struct Network {
+    peers: Arc<Peers>,
+    rack: RackId,
+    target: ReplicaId,
+    /// The group's latest campaign, and when its votes stop counting.
+    campaign: Arc<Mutex<Option<(Vote, Instant)>>>,
+}
+
+impl Network {
+    /// The factory for a group's paths.
+    pub fn new(peers: Arc<Peers>, rack: RackId) -> Self {
+        Self { target: peers.me, peers, rack, campaign: Arc::default() }
+    }
+
+    async fn call_by<T: DeserializeOwned>(&self, call: PeerCall, deadline: Instant) -> Result<T, Unreachable<Types>> {
+        self.peers.call(self.target, self.rack, call, deadline).await.map_err(Unreachable::from_string)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, call: PeerCall) -> Result<T, Unreachable<Types>> {
+        self.call_by(call, Instant::now() + CALL_DEADLINE).await
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Self;
+
+    async fn new_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Self {
+        Self { target, ..self.clone() }
+    }
+}
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Network {
+    type SnapshotData = Arc<Rows>;
+
+    async fn append_entries(&mut self, rpc: AppendEntriesRequest<Types>, _: RPCOption) -> Sent<AppendResult<Types>> {
+        let answer: Result<_, Rejection> = self.call(PeerCall::Append(rpc)).await?;
+        Ok(answer.map_err(|rejection| match rejection {
+            Rejection::Conflict(log_id) => AppendError::Conflict { log_id, hint: None },
+            Rejection::HigherVote(vote) => AppendError::HigherVote(vote),
+        }))
+    }
+
+    async fn vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        let deadline = {
+            let mut campaign = self.campaign.lock();
+            match *campaign {
+                Some((vote, _)) if vote > rpc.vote => Instant::now(),
+                Some((vote, deadline)) if vote == rpc.vote => deadline,
+                _ => campaign.insert((rpc.vote, Instant::now() + self.peers.campaign())).1,
+            }
+        };
+        Ok(self.call_by(PeerCall::Vote(rpc), deadline).await?)
+    }
+
+    async fn pre_vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        Ok(self.call_by(PeerCall::PreVote(rpc), Instant::now() + self.peers.campaign()).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            answer = self.call(PeerCall::Install(vote, snapshot.meta, snapshot.snapshot)) => Ok(answer?),
+        }
+    }
+}

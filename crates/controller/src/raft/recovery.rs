@@ -1,0 +1,248 @@
+//! What a replica does before it takes any part in Raft.
+//!
+//! A disk cannot prove that it is current, and Raft is unsafe if a voter forgets a vote or an entry. So at every
+//! start the replica asks the others how they stand, and adopts a vote and a log that cover whatever it may have
+//! promised in an earlier life. From then on it is an ordinary member.
+
+use super::log::{Image, Log};
+use super::peers::{CALL_DEADLINE, PeerCall, Peers};
+use super::{Entry, LogId, Record, ReplicaId, Vote};
+use fatewire_wire::RackId;
+use fatewire_wire::time::outlast;
+use futures_util::future::join_all;
+use openraft::vote::RaftLeaderId;
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// How long a round of questions waits for its answers.
+const ROUND: Duration = Duration::from_millis(250);
+const ROUND_GAP: Duration = Duration::from_millis(20);
+
+/// The terms that a leap skips, so that a lost log which turns up later is never the best.
+const LEAP_TERMS: u64 = 1 << 16;
+
+/// A replica's answer to one that recovers.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// It has recovered, so its vote and its log can be believed.
+    pub member: bool,
+    /// It leads, under `vote`.
+    pub leads: bool,
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+}
+
+impl Standing {
+    /// It holds nothing beyond the entry with which every log begins.
+    fn blank(&self) -> bool {
+        self.last.next_index() <= 1
+    }
+}
+
+/// What a replica knows after one round of questions.
+struct Round<'a> {
+    count: u64,
+    me: ReplicaId,
+    /// This replica's own standing, and that of each other that answered.
+    heard: BTreeMap<ReplicaId, Standing>,
+    excused: &'a BTreeSet<ReplicaId>,
+    /// No campaign that this replica voted in before it started can still succeed.
+    campaigns_over: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Plan {
+    /// Take this replica's log. With `leap`, committed entries may be missing even from that.
+    Adopt { from: ReplicaId, leap: bool },
+    /// These replicas have not answered.
+    Wait(Vec<ReplicaId>),
+}
+
+impl Round<'_> {
+    fn vote(&self) -> Option<Vote> {
+        self.heard.values().map(|standing| standing.vote).fold(None, later)
+    }
+
+    /// 1. If a majority of the others are members and the latest leader is one of them, its log holds all that this
+    ///    replica ever acknowledged and that can still be committed. Without the leader that does not follow, since
+    ///    it may yet count an acknowledgement that only it remembers.
+    /// 2. If every replica has answered, the best log wins.
+    /// 3. If all that are silent are excused, the best of the rest wins.
+    fn plan(&self) -> Plan {
+        let silent: Vec<_> = (0..self.count).filter(|id| !self.heard.contains_key(id)).collect();
+        let count = |wanted: fn(&Standing) -> bool| self.heard.values().filter(|it| wanted(it)).count() as u64;
+        let led = self.heard.values().any(|standing| standing.leads && standing.vote == self.vote());
+        let vouched = led && count(|standing| standing.member) > (self.count - 1) / 2;
+        let best = self.heard.iter().max_by_key(|(id, standing)| (standing.last, **id == self.me));
+        let (&from, best) = best.expect("a replica hears itself");
+        if vouched && (silent.is_empty() || self.campaigns_over) {
+            Plan::Adopt { from, leap: false }
+        } else if silent.is_empty() {
+            let most_are_blank = count(Standing::blank) > self.count / 2 && !best.blank();
+            Plan::Adopt { from, leap: most_are_blank || !self.excused.is_empty() }
+        } else if !vouched && silent.iter().all(|id| self.excused.contains(id)) {
+            Plan::Adopt { from, leap: true }
+        } else {
+            Plan::Wait(silent)
+        }
+    }
+}
+
+fn later(one: Option<Vote>, other: Option<Vote>) -> Option<Vote> {
+    if other > one { other } else { one }
+}
+
+/// One group's recovery, as the rest of the replica sees it.
+#[derive(Default)]
+pub struct Recovery {
+    excused: Mutex<BTreeSet<ReplicaId>>,
+    silent: Mutex<Vec<ReplicaId>>,
+}
+
+impl Recovery {
+    /// Stops waiting for a replica's log.
+    pub fn excuse(&self, replica: ReplicaId) {
+        self.excused.lock().insert(replica);
+    }
+
+    /// What it waits for, and what the operator can do.
+    pub fn reason(&self, peers: &Peers) -> String {
+        let (me, silent) = (peers.name(peers.me), self.silent.lock().clone());
+        let Some(first) = silent.first().map(|id| peers.name(*id)) else { return format!("{me} is catching up") };
+        format!(
+            "{me} has restarted and cannot catch up without {}; run `fatewire start {first}`, \
+             or if it is lost for good, `fatewire controller replace {first} --force`",
+            peers.list(silent.iter().copied())
+        )
+    }
+
+    /// Returns once `log` is safe to vote with.
+    pub async fn run(&self, peers: &Peers, rack: RackId, log: &Log) -> io::Result<()> {
+        let campaigns_end = Instant::now() + outlast(peers.campaign());
+        loop {
+            let campaigns_over = Instant::now() >= campaigns_end;
+            let mut heard = ask_around(peers, rack).await;
+            let mut image = log.image().clone();
+            heard.insert(peers.me, Standing { vote: image.vote, last: image.last(), ..Standing::default() });
+            let excused = self.excused.lock().clone();
+            let round = Round { count: peers.count(), me: peers.me, heard, excused: &excused, campaigns_over };
+            match round.plan() {
+                Plan::Wait(silent) => *self.silent.lock() = silent,
+                Plan::Adopt { from, leap } => {
+                    self.silent.lock().clear();
+                    if from != peers.me {
+                        let copy = peers.call::<Image>(from, rack, PeerCall::Image, Instant::now() + CALL_DEADLINE);
+                        match copy.await {
+                            Ok(copy) if copy.last() >= round.heard[&from].last => image = copy,
+                            _ => continue,
+                        }
+                    }
+                    image.vote = later(image.vote, round.vote());
+                    complete(&mut image, peers, leap);
+                    tracing::info!(%rack, from = peers.name(from), leap, entries = image.last().next_index(), "took the best log");
+                    return log.adopt(image).await;
+                }
+            }
+            sleep(ROUND_GAP).await;
+        }
+    }
+}
+
+async fn ask_around(peers: &Peers, rack: RackId) -> BTreeMap<ReplicaId, Standing> {
+    let deadline = Instant::now() + ROUND + peers.timing.slack() * 2;
+    let ask = |id| async move { Some((id, peers.call(id, rack, PeerCall::Standing, deadline).await.ok()?)) };
+    join_all(peers.others().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Gives an empty log its first entry, which is the same on every replica, and ends it with a leap if asked.
+fn complete(image: &mut Image, peers: &Peers, leap: bool) {
+    let push = |image: &mut Image, term, leader, payload| {
+        let log_id = LogId::new(RaftLeaderId::new(term, leader), image.last().next_index());
+        image.entries.insert(log_id.index, Entry { log_id, payload });
+    };
+    image.trim();
+    if image.last().is_none() {
+        let voters = openraft::Membership::new_with_defaults(vec![(0..peers.count()).collect()], []);
+        push(image, 0, 0, EntryPayload::Membership(voters));
+    }
+    if leap {
+        let term = image.vote.map_or(0, |vote| vote.leader_id().term) + LEAP_TERMS;
+        push(image, term, peers.me, EntryPayload::Normal(Arc::new(Record::Leap)));
+        image.vote = Some(Vote::new_committed(term, peers.me));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A replica that voted for replica 1 in `term`, with `entries` from that term.
+    fn restarted(term: u64, entries: u64) -> Standing {
+        let last = entries.checked_sub(1).map(|index| LogId::new(RaftLeaderId::new(term, 1), index));
+        Standing { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last }
+    }
+
+    fn follower(term: u64, entries: u64) -> Standing {
+        Standing { member: true, ..restarted(term, entries) }
+    }
+
+    fn leader(term: u64, entries: u64) -> Standing {
+        Standing { leads: true, ..follower(term, entries) }
+    }
+
+    /// Replica 0's plan, when the first replicas of `count` answer.
+    fn plan(count: u64, heard: &[Standing], excused: &[ReplicaId], campaigns_over: bool) -> Plan {
+        let (heard, excused) = ((0..).zip(heard.iter().copied()).collect(), excused.iter().copied().collect());
+        Round { count, me: 0, heard, excused: &excused, campaigns_over }.plan()
+    }
+
+    const fn adopt(from: ReplicaId, leap: bool) -> Plan {
+        Plan::Adopt { from, leap }
+    }
+
+    #[test]
+    fn one_of_two_others_is_no_majority() {
+        assert_eq!(plan(3, &[restarted(2, 9), leader(2, 9)], &[], true), Plan::Wait(vec![2]));
+    }
+
+    #[test]
+    fn five_ride_out_a_death_and_a_restart_once_old_campaigns_are_over() {
+        let heard = [Standing::default(), leader(2, 9), follower(2, 8), follower(2, 8)];
+        assert_eq!(plan(5, &heard, &[], false), Plan::Wait(vec![4]));
+        assert_eq!(plan(5, &heard, &[], true), adopt(1, false));
+    }
+
+    #[test]
+    fn a_majority_without_the_latest_leader_is_not_enough() {
+        let leaderless = [restarted(1, 3), follower(2, 8), follower(2, 8), follower(2, 8)];
+        assert_eq!(plan(5, &leaderless, &[], true), Plan::Wait(vec![4]));
+        let deposed = [restarted(1, 3), leader(2, 8), follower(2, 8), follower(3, 9)];
+        assert_eq!(plan(5, &deposed, &[], true), Plan::Wait(vec![4]));
+    }
+
+    #[test]
+    fn replicas_that_recover_do_not_vouch_for_each_other() {
+        let heard = [restarted(1, 3), leader(2, 8), follower(2, 8), restarted(2, 8)];
+        assert_eq!(plan(5, &heard, &[], true), Plan::Wait(vec![4]));
+    }
+
+    #[test]
+    fn in_a_cold_start_the_later_term_beats_the_longer_log() {
+        assert_eq!(plan(3, &[restarted(2, 50), Standing::default(), restarted(3, 9)], &[], false), adopt(2, false));
+        assert_eq!(plan(3, &[Standing::default(); 3], &[], false), adopt(0, false));
+        assert_eq!(plan(1, &[restarted(2, 50)], &[], false), adopt(0, false));
+    }
+
+    #[test]
+    fn a_recovery_that_may_lose_entries_leaps() {
+        assert_eq!(plan(3, &[restarted(2, 8), restarted(2, 9)], &[2], false), adopt(1, true));
+        assert_eq!(plan(3, &[Standing::default(), Standing::default(), follower(2, 9)], &[], false), adopt(2, true));
+        assert_eq!(plan(3, &[restarted(2, 8)], &[2], true), Plan::Wait(vec![1, 2]));
+    }
+}

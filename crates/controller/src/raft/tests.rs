@@ -1,0 +1,80 @@
+//! The log and the state machine, against the library's own suite and against damage.
+
+use super::disk::{Disk, DiskError, Slot, Step};
+use super::log::{Image, Log};
+use super::machine::{Reader, StateMachine};
+use super::{Entry, LogId, Types, Vote};
+use fatewire_rack::{Rack, Settings};
+use fatewire_wire::RackId;
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::vote::RaftLeaderId;
+use openraft::{EntryPayload, StorageError};
+use std::sync::Arc;
+use tempfile::TempDir;
+
+const RACK: RackId = RackId(7);
+
+fn disk() -> (TempDir, Disk) {
+    let dir = TempDir::new().unwrap();
+    let disk = Disk::open(&dir.path().join("log"), 3).unwrap();
+    (dir, disk)
+}
+
+/// Opens a copy of the file as it is now, which is what a crash would leave.
+fn reopen(dir: &TempDir, replicas: u64) -> Result<Disk, DiskError> {
+    let copy = tempfile::NamedTempFile::new_in(dir.path()).unwrap().keep().unwrap().1;
+    std::fs::copy(dir.path().join("log"), &copy).unwrap();
+    Disk::open(&copy, replicas)
+}
+
+fn image(term: u64, entries: u64) -> Image {
+    let entry = |index| (index, Entry { log_id: LogId::new(RaftLeaderId::new(term, 1), index), payload: EntryPayload::Blank });
+    Image { vote: Some(Vote::new_committed(term, 1)), entries: (0..entries).map(entry).collect(), ..Image::default() }
+}
+
+struct Stores;
+
+impl StoreBuilder<Types, Log, StateMachine, TempDir> for Stores {
+    async fn build(&self) -> Result<(TempDir, Log, StateMachine), StorageError<Types>> {
+        let (dir, disk) = disk();
+        let log = Log::load(&disk, RACK).unwrap();
+        let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+        Ok((dir, log.clone(), StateMachine::new(RACK, Reader::new(rack), log, Arc::new(drop))))
+    }
+}
+
+#[tokio::test]
+async fn passes_the_librarys_storage_suite() {
+    Suite::test_all(Stores).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_adopted_log_replaces_a_longer_one_and_leaves_other_racks_alone() {
+    let (dir, disk) = disk();
+    Log::load(&disk, RackId(8)).unwrap().adopt(image(1, 4)).await.unwrap();
+    let log = Log::load(&disk, RACK).unwrap();
+    log.adopt(image(1, 9)).await.unwrap();
+    log.adopt(image(2, 5)).await.unwrap();
+
+    let disk = reopen(&dir, 3).unwrap();
+    for (rack, wanted) in [(RACK, image(2, 5)), (RackId(8), image(1, 4))] {
+        let found = Log::load(&disk, rack).unwrap().image().clone();
+        assert_eq!((found.vote, found.last(), found.entries.len()), (wanted.vote, wanted.last(), wanted.entries.len()));
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_found() {
+    let (_dir, disk) = disk();
+    let Step::Put(slot, index, mut bytes) = Step::put(Slot::Vote, 0, &image(1, 0).vote) else { unreachable!() };
+    bytes[1] ^= 2;
+    let (done, written) = std::sync::mpsc::channel();
+    disk.write(RACK, vec![Step::Put(slot, index, bytes)], move |result| done.send(result).unwrap());
+    written.recv().unwrap().unwrap();
+    assert!(matches!(Log::load(&disk, RACK), Err(DiskError::Damaged(RACK))));
+}
+
+#[test]
+fn a_log_from_a_cluster_of_another_size_is_refused() {
+    assert!(matches!(reopen(&disk().0, 5), Err(DiskError::Replicas(3))));
+}

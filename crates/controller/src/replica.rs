@@ -1,0 +1,215 @@
+//! A replica's groups, and who may ask what of them.
+
+use crate::calls::{self, Call, Report};
+use crate::front::{Backend, Mail, Outbox, Proposal};
+use crate::raft::ReplicaId;
+use crate::raft::disk::{Disk, DiskError};
+use crate::raft::group::Group;
+use crate::raft::peers::Peers;
+use crate::{Error, LOG_FILE, switch};
+use fatewire_config::{Config, Part};
+use fatewire_net::Credentials;
+use fatewire_rack::query::{Answer, Query};
+use fatewire_rack::{Rack, Settings};
+use fatewire_wire::command::{Command, Join, Outcome, Refusal};
+use fatewire_wire::controller::{FromController, RequestId};
+use fatewire_wire::switch::{self as to_switch, Question};
+use fatewire_wire::{Identity, LinkId, Malformed, RackId, encode};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+/// Queries that are being answered at once. More are refused, and their clients ask again.
+const READS_MAX: usize = 64;
+const JOIN_RETRY: Duration = Duration::from_millis(20);
+
+/// One controller process.
+pub struct Replica {
+    /// The description as it was at the start. Only the list of racks is read again.
+    pub config: Config,
+    pub credentials: Credentials,
+    pub peers: Arc<Peers>,
+    join: Join,
+    disk: Disk,
+    outbox: Outbox,
+    groups: Mutex<BTreeMap<RackId, Arc<Group>>>,
+    reads: Semaphore,
+}
+
+impl Replica {
+    /// Opens the log, and starts a group for each rack.
+    pub fn start(config: &Config, part: &Part, credentials: &Credentials, outbox: Outbox) -> Result<Arc<Self>, Error> {
+        let names: Vec<_> = config.controllers().into_iter().map(|endpoint| endpoint.name).collect();
+        let me = names.iter().take_while(|name| **name != part.name).count() as u64;
+        let peers = Arc::new(Peers::new(me, names, config.timing, outbox.clone()));
+        let path = config.data_dir(part).join(LOG_FILE);
+        let unusable = |cause| Error::Log { path: path.clone(), cause, name: part.name.clone() };
+        let replica = Arc::new(Self {
+            config: config.clone(),
+            credentials: credentials.clone(),
+            join: config.join(part, part.bind),
+            disk: Disk::open(&path, peers.count()).map_err(unusable)?,
+            peers,
+            outbox,
+            groups: Mutex::default(),
+            reads: Semaphore::new(READS_MAX),
+        });
+        replica.start_groups(config).map_err(unusable)?;
+        Ok(replica)
+    }
+
+    fn start_groups(self: &Arc<Self>, config: &Config) -> Result<(), DiskError> {
+        let mut groups = self.groups.lock();
+        for rack in config.racks() {
+            if let std::collections::btree_map::Entry::Vacant(place) = groups.entry(rack) {
+                let empty = Rack::new(Settings { rack, pipelines: config.pipelines, tables: config.tables });
+                let group = Group::start(rack, empty, self.peers.clone(), &self.disk, self.outbox.clone())?;
+                tokio::spawn(self.clone().tend(rack, place.insert(group).clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The groups that run now.
+    pub fn groups(&self) -> BTreeMap<RackId, Arc<Group>> {
+        self.groups.lock().clone()
+    }
+
+    /// A rack's group. A rack that is new to this process may have been added to the description since it started.
+    pub fn group(self: &Arc<Self>, rack: RackId) -> Result<Arc<Group>, String> {
+        let find = || self.groups.lock().get(&rack).cloned();
+        if let Some(group) = find() {
+            return Ok(group);
+        }
+        let config = Config::load(self.config.folder.root()).map_err(|error| error.to_string())?;
+        self.start_groups(&config).map_err(|error| error.to_string())?;
+        let Join { name, host, .. } = &self.join;
+        find().ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
+    }
+
+    /// Joins the rack, so that this life has an epoch, and then tells the rack when time passes.
+    async fn tend(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
+        let me = self.credentials.identity();
+        let id = |serial| RequestId { client: self.join.boot.0, serial };
+        loop {
+            let join = Command::Join(self.join.clone());
+            let joined = match group.propose(me.clone(), id(1), join.clone(), None).await {
+                Err(Ok(leader)) if let Some(leader) = self.peers.named(&leader) => {
+                    let deadline = Instant::now() + self.peers.campaign();
+                    self.peers.request(leader, &Call::Propose(rack, id(1), join), deadline).await.ok()
+                }
+                outcome => outcome.ok(),
+            };
+            match joined {
+                None | Some(Err(Refusal::Busy(_))) => sleep(JOIN_RETRY).await,
+                Some(Err(refusal)) => break tracing::warn!(%rack, %refusal, "the rack does not list this replica"),
+                Some(Ok(_)) => break,
+            }
+        }
+        for serial in 2.. {
+            sleep(fatewire_rack::TICK).await;
+            if group.wants_tick() {
+                drop(group.propose(Identity::Operator, id(serial), Command::Tick, None).await);
+            }
+        }
+    }
+
+    /// Answers from what this replica has applied, and for a status adds what the switch knows.
+    pub async fn query(&self, group: &Group, caller: Identity, query: Query) -> Result<Answer, String> {
+        let _permit = self.reads.try_acquire().map_err(|_| format!("{READS_MAX} queries are being answered"))?;
+        let (mut answer, active) = group.read(move |rack| (rack.query(&caller, query), switch::active(rack.view()))).await?;
+        if let Answer::Status(status) = &mut answer {
+            match switch::ask(&self.credentials, self.config.timing, active, Question::Health).await {
+                Some(to_switch::Answer::Health(health)) => status.merge_health(Some(&health)),
+                _ => status.merge_health(None),
+            }
+        }
+        Ok(answer)
+    }
+
+    /// How this replica stands in each rack.
+    pub fn report(&self) -> Report {
+        let racks = self.groups().values().map(|group| group.report()).collect();
+        Report { pid: self.join.pid, data_dir: self.join.data_dir.clone(), racks }
+    }
+
+    fn excuse(&self, name: &str) -> Result<(), String> {
+        let replica = self.peers.named(name).ok_or_else(|| format!("{name:?} is not a controller replica"))?;
+        tracing::warn!(replica = name, "the operator has given up on a replica's log");
+        self.groups().values().for_each(|group| group.excuse(replica));
+        Ok(())
+    }
+
+    async fn answer(self: &Arc<Self>, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let (serial, body) = calls::split(frame)?;
+        let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
+        let words = |hint: Result<String, String>| hint.map_or_else(|why| why, |_| String::new());
+        Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
+            Call::Peer(..) if !from_peer => return Err(Malformed),
+            Call::Peer(rack, call) => match self.group(rack) {
+                Ok(group) => group.answer(serial, call).await,
+                Err(why) => calls::frame(serial, &Err::<(), _>(why)),
+            },
+            Call::Propose(rack, id, command) => {
+                let outcome = async { self.group(rack)?.propose(caller, id, command, None).await.map_err(words) };
+                calls::frame(serial, &outcome.await as &Result<Outcome, String>)
+            }
+            Call::Read { rack, query, fresh } => {
+                let answer = async {
+                    let group = self.group(rack)?;
+                    if fresh {
+                        group.confirm().await.map_err(words)?;
+                    }
+                    self.query(&group, caller, query).await
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::Report => calls::frame(serial, &Ok::<_, String>(self.report())),
+            Call::Excuse(name) if caller == Identity::Operator => calls::frame(serial, &self.excuse(&name)),
+            Call::Excuse(_) => calls::frame(serial, &Err::<(), _>("that needs the operator's credential")),
+        })
+    }
+}
+
+impl Backend for Arc<Replica> {
+    fn open(&self, rack: RackId) {
+        let replica = self.clone();
+        tokio::spawn(async move { drop(replica.group(rack)) });
+    }
+
+    fn propose(&self, Proposal { link, rack, sender, id, command, refusal }: Proposal) {
+        let replica = self.clone();
+        tokio::spawn(async move {
+            let outcome = async { replica.group(rack).map_err(Err)?.propose(sender, id, command, refusal).await };
+            let answer = match outcome.await {
+                Ok(outcome) => FromController::Outcome(id, outcome),
+                Err(hint) => FromController::NotLeader(id, hint),
+            };
+            (replica.outbox)(Mail::Send(link, encode(&answer)));
+        });
+    }
+
+    fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>) {
+        let replica = self.clone();
+        tokio::spawn(async move {
+            let answer = replica.answer(caller, &frame).await;
+            (replica.outbox)(answer.map_or(Mail::Close(link), |frame| Mail::Send(link, frame)));
+        });
+    }
+
+    fn answered(&self, peer: ReplicaId, frame: &[u8]) {
+        self.peers.answered(peer, frame);
+    }
+
+    fn lost(&self, peer: ReplicaId, crashed: bool) {
+        self.peers.lost(peer);
+        if crashed {
+            let replica = self.clone();
+            let tell = move |group: Arc<Group>| async move { group.crashed(peer).await };
+            tokio::spawn(async move { futures_util::future::join_all(replica.groups().into_values().map(tell)).await });
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! Questions to a rack's active switch, which knows what the log does not: touches, load and suspects.
+
+use fatewire_net::{Connection, Credentials};
+use fatewire_wire::switch::{Answer, Question, ToSwitch};
+use fatewire_wire::view::View;
+use fatewire_wire::{Endpoint, Lane, Timing};
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_millis(700);
+
+/// Where the active switch listens, if one is alive.
+pub fn active(view: &View) -> Option<Endpoint> {
+    view.reigning().map(|(_, row)| row.endpoint(Lane::Control))
+}
+
+/// The switch's answer, if there is a switch and it answers in time.
+pub async fn ask(credentials: &Credentials, timing: Timing, to: Option<Endpoint>, question: Question) -> Option<Answer> {
+    let (credentials, to, patience) = (credentials.clone(), to?, PATIENCE + timing.slack() * 2);
+    let call = move || Connection::open(&credentials, &to)?.call(&ToSwitch::Ask(question), patience);
+    tokio::task::spawn_blocking(call).await.ok()?.ok()
+}
