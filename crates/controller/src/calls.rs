@@ -9,6 +9,7 @@ use fatewire_wire::controller::RequestId;
 use fatewire_wire::{Malformed, RackId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 
 /// The first byte of a call and of its answer.
 pub const CALL_TAG: u8 = 1;
@@ -44,6 +45,8 @@ pub struct Report {
 pub struct RackReport {
     /// The rack.
     pub rack: RackId,
+    /// It has yet to settle on a log, and takes no part in Raft.
+    pub recovering: bool,
     /// It has caught up since it started.
     pub caught_up: bool,
     /// It leads, and hears from a majority.
@@ -56,6 +59,19 @@ pub struct RackReport {
     pub compacted: u64,
     /// Why it knows of no leader with a majority, if it does not.
     pub trouble: Option<String>,
+}
+
+impl fmt::Display for RackReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rack, term, applied, compacted, .. } = self;
+        let role = match (self.leads, self.caught_up) {
+            (true, _) => "leader",
+            (_, true) => "follower",
+            _ => "joining",
+        };
+        write!(f, "rack {rack}  {role:8}  term {term}  applied {applied}  compacted {compacted}")?;
+        self.trouble.iter().try_for_each(|trouble| write!(f, "  ({trouble})"))
+    }
 }
 
 /// The frame for a call or an answer.

@@ -2,14 +2,14 @@
 //!
 //! It asks every replica at once and takes the first good answer, so a dead or paused replica costs no time.
 
-use crate::calls::{self, Call, Report};
+use crate::calls::{self, Call};
+use crate::roster::{self, Reports};
 use fatewire_config::Config;
 use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_rack::query::{Answer, Event as RackEvent, Query};
-use fatewire_rack::status::{PartHealth, PartStatus, Role, Status};
+use fatewire_rack::status::Status;
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::PartKind;
 use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -99,19 +99,21 @@ impl Client {
     }
 
     /// These racks' status, with their switches' health and each controller replica's own word on itself.
+    ///
+    /// A rack that no replica can speak for is listed empty and stale. It is an error only if no replica answers.
     pub fn status(&mut self, racks: &[RackId], tasks: bool) -> Result<Status, Refusal> {
-        let mut all = Status::default();
-        for rack in racks {
-            let Reading { answer: Answer::Status(mut status), stale } = self.query(*rack, Query::Status { tasks })?
-            else {
-                return Err(Refusal::Invalid("the controller answered another question".into()));
-            };
-            stale.inspect(|why| status.mark_stale(why));
-            all.append(status);
-        }
+        let read = |rack: &RackId| match self.query(*rack, Query::Status { tasks }) {
+            Ok(Reading { answer: Answer::Status(status), stale }) => (*rack, Some(status), stale),
+            other => (*rack, None, other.err().map(|refusal| refusal.to_string())),
+        };
+        let racks: Vec<_> = racks.iter().map(read).collect();
         let reports = self.reports();
-        for part in all.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
-            reports.get(&part.name).into_iter().for_each(|report| describe(part, report));
+        if reports.values().all(Result::is_err) {
+            return Err(Refusal::NoMajority(why_not(&reports.into_values().collect())));
+        }
+        let mut all = Status::default();
+        for (rack, status, stale) in racks {
+            all.append(roster::complete(&self.config, &reports, rack, status, stale));
         }
         Ok(all)
     }
@@ -136,7 +138,7 @@ impl Client {
     }
 
     /// Each replica's account of itself, by name.
-    pub fn reports(&mut self) -> BTreeMap<String, Result<Report, Unreached>> {
+    pub fn reports(&mut self) -> Reports {
         let heard = self.gather(&Call::Report, self.patience(), false, |_| false);
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
     }
@@ -210,19 +212,4 @@ fn why_not<T>(heard: &Heard<T>) -> String {
         Unreached::Down(_) => (2, 0),
     };
     heard.iter().filter_map(|it| it.as_ref().err()).min_by_key(rank).map(Unreached::to_string).unwrap_or_default()
-}
-
-/// No switch watches a replica, so the rack's row for it says nothing about its health.
-fn describe(part: &mut PartStatus, report: &Result<Report, Unreached>) {
-    (part.state, part.role) = match report {
-        Ok(report) => {
-            part.pid = report.pid;
-            match report.racks.iter().find(|it| it.rack == part.rack && it.caught_up) {
-                Some(rack) => (PartHealth::Live, Some(if rack.leads { Role::Leader } else { Role::Follower })),
-                None => (PartHealth::Joining, None),
-            }
-        }
-        Err(Unreached::Down(_)) => (PartHealth::Dead, None),
-        Err(_) => (PartHealth::Suspect, None),
-    };
 }

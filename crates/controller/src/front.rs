@@ -40,10 +40,15 @@ pub type Outbox = Arc<dyn Fn(Mail) + Send + Sync>;
 
 /// A command on its way to a rack's group.
 pub struct Proposal {
+    /// Where the answer goes.
     pub link: LinkId,
+    /// The rack.
     pub rack: RackId,
+    /// Who proved to have sent it.
     pub sender: Identity,
+    /// Its name.
     pub id: RequestId,
+    /// What it asks.
     pub command: Command,
     /// The answer, if this replica turns out to lead.
     pub refusal: Option<Refusal>,
@@ -142,8 +147,9 @@ impl<B: Backend> Front<B> {
             }
             (ToController::Propose(id, command), Some(rack)) => {
                 let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
-                let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease());
-                let hasty = matches!((&command, leased), (Command::Promote { replacing, urgent: false, .. }, Some((reign, _))) if *replacing == reign);
+                let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease()).map(|it| it.0);
+                let hasty =
+                    matches!(command, Command::Promote { replacing, urgent: false, .. } if leased == Some(replacing));
                 let refusal = hasty.then(|| Refusal::Busy("the active switch still renews its lease".into()));
                 self.backend.propose(Proposal { link, rack, sender: client.identity.clone(), id, command, refusal });
             }
@@ -240,3 +246,6 @@ impl<B: Backend> Machine for Front<B> {
         self.exit.clone()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,17 +5,20 @@
 
 mod calls;
 mod client;
-mod front;
+pub mod front;
 mod raft;
 mod replica;
+mod roster;
 mod switch;
 
 pub use calls::{RackReport, Report};
 pub use client::{Client, Reading, Unreached};
+pub use raft::ReplicaId;
 pub use raft::disk::DiskError;
+pub use roster::Reports;
 
 use fatewire_config::Config;
-use fatewire_net::{Credentials, Driver, Listener};
+use fatewire_net::{Driver, Listener};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Machine, Time};
 use front::Front;
@@ -56,8 +59,9 @@ pub enum Error {
 }
 
 /// Runs the replica called `name` until it cannot go on.
-pub fn run(config: &Config, name: &str, credentials: &Credentials) -> Result<Exit, Error> {
+pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let part = config.part(name)?;
+    let credentials = &config.authority()?.part(name);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(WORKERS).thread_name("raft").enable_all().build()?;
     let _entered = runtime.enter();

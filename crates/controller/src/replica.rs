@@ -120,7 +120,8 @@ impl Replica {
     /// Answers from what this replica has applied, and for a status adds what the switch knows.
     pub async fn query(&self, group: &Group, caller: Identity, query: Query) -> Result<Answer, String> {
         let _permit = self.reads.try_acquire().map_err(|_| format!("{READS_MAX} queries are being answered"))?;
-        let (mut answer, active) = group.read(move |rack| (rack.query(&caller, query), switch::active(rack.view()))).await?;
+        let (mut answer, active) =
+            group.read(move |rack| (rack.query(&caller, query), switch::active(rack.view()))).await?;
         if let Answer::Status(status) = &mut answer {
             match switch::ask(&self.credentials, self.config.timing, active, Question::Health).await {
                 Some(to_switch::Answer::Health(health)) => status.merge_health(Some(&health)),

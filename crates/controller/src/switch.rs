@@ -14,7 +14,12 @@ pub fn active(view: &View) -> Option<Endpoint> {
 }
 
 /// The switch's answer, if there is a switch and it answers in time.
-pub async fn ask(credentials: &Credentials, timing: Timing, to: Option<Endpoint>, question: Question) -> Option<Answer> {
+pub async fn ask(
+    credentials: &Credentials,
+    timing: Timing,
+    to: Option<Endpoint>,
+    question: Question,
+) -> Option<Answer> {
     let (credentials, to, patience) = (credentials.clone(), to?, PATIENCE + timing.slack() * 2);
     let call = move || Connection::open(&credentials, &to)?.call(&ToSwitch::Ask(question), patience);
     tokio::task::spawn_blocking(call).await.ok()?.ok()

@@ -41,6 +41,7 @@ commands! {
     Restart(launch::restart::Args) => launch::restart::run,
     Export(export::Args) => export::run,
     Run(run::Args) => run::run,
+    Controller(launch::controller::Args) => launch::controller::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,

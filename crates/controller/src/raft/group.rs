@@ -234,6 +234,7 @@ impl Group {
         let image = self.log.image();
         RackReport {
             rack: self.rack,
+            recovering: self.raft.get().is_none(),
             caught_up: self.reader.caught_up(),
             leads: leading.is_ok(),
             term: image.vote.map_or(0, |vote| vote.leader_id().term),
@@ -265,7 +266,9 @@ impl Group {
                 frame(serial, Ok::<_, String>(image))
             }
             (_, Err(reason)) => frame(serial, Err::<(), _>(reason)),
-            (PeerCall::Append(rpc), Ok(raft)) => frame(serial, raft.append_entries(rpc).await.map(|answer| answer.map_err(Rejection::from))),
+            (PeerCall::Append(rpc), Ok(raft)) => {
+                frame(serial, raft.append_entries(rpc).await.map(|answer| answer.map_err(Rejection::from)))
+            }
             (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
             (PeerCall::PreVote(rpc), Ok(raft)) => frame(serial, raft.pre_vote(rpc).await),
             (PeerCall::Install(vote, meta, snapshot), Ok(raft)) => {

@@ -126,7 +126,12 @@ impl Peers {
     }
 
     /// Makes one call of any kind.
-    pub async fn request<T: DeserializeOwned>(&self, to: ReplicaId, call: &Call, deadline: Instant) -> Result<T, String> {
+    pub async fn request<T: DeserializeOwned>(
+        &self,
+        to: ReplicaId,
+        call: &Call,
+        deadline: Instant,
+    ) -> Result<T, String> {
         let (sender, answer) = oneshot::channel();
         let serial = {
             let mut waiting = self.waiting.lock();

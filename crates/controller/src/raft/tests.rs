@@ -28,7 +28,8 @@ fn reopen(dir: &TempDir, replicas: u64) -> Result<Disk, DiskError> {
 }
 
 fn image(term: u64, entries: u64) -> Image {
-    let entry = |index| (index, Entry { log_id: LogId::new(RaftLeaderId::new(term, 1), index), payload: EntryPayload::Blank });
+    let entry =
+        |index| (index, Entry { log_id: LogId::new(RaftLeaderId::new(term, 1), index), payload: EntryPayload::Blank });
     Image { vote: Some(Vote::new_committed(term, 1)), entries: (0..entries).map(entry).collect(), ..Image::default() }
 }
 

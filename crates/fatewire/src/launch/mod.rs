@@ -3,6 +3,7 @@
 //! There is no supervisor: parts run on their own, and each command finds them by their locks.
 
 pub mod bundle;
+pub mod controller;
 pub mod down;
 mod loopback;
 mod process;

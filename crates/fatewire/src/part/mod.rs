@@ -64,7 +64,7 @@ pub fn command(program: &std::path::Path, config: &Config, name: &str) -> Comman
 /// Runs one life of the part.
 fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     match part.kind {
-        PartKind::Controller => bail!("controllers are not built yet"),
+        PartKind::Controller => Ok(fatewire_controller::run(config, &part.name)?),
 
         PartKind::Processor => Ok(fatewire_processor::run(config, &part.name)?),
 

@@ -1,0 +1,142 @@
+use super::*;
+use fatewire_wire::view::{Active, Change, PartKind, PartRow, PartState};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+const RACK: RackId = RackId(3);
+const SWITCH: LinkId = LinkId(100);
+const LIFE: Incarnation = Incarnation { part: PartId(1), epoch: Epoch(1) };
+
+#[derive(Default)]
+struct Asked {
+    refusals: Vec<Option<Refusal>>,
+    crashes: Vec<bool>,
+}
+
+impl Backend for Rc<RefCell<Asked>> {
+    fn open(&self, _: RackId) {}
+    fn propose(&self, proposal: Proposal) {
+        self.borrow_mut().refusals.push(proposal.refusal);
+    }
+    fn call(&self, _: LinkId, _: Identity, _: Vec<u8>) {}
+    fn answered(&self, _: ReplicaId, _: &[u8]) {}
+    fn lost(&self, _: ReplicaId, crashed: bool) {
+        self.borrow_mut().crashes.push(crashed);
+    }
+}
+
+#[derive(Default)]
+struct Links {
+    dialled: u64,
+    said: Vec<FromController>,
+    closed: Vec<LinkId>,
+}
+
+impl Io<Mail> for Links {
+    fn dial(&mut self, _: &Endpoint) -> LinkId {
+        self.dialled += 1;
+        LinkId(self.dialled)
+    }
+    fn send(&mut self, link: LinkId, head: &[u8], _: &[u8]) {
+        self.said.extend((link == SWITCH).then(|| decode::<FromController>(head).unwrap()));
+    }
+    fn close(&mut self, link: LinkId) {
+        self.closed.push(link);
+    }
+    fn post(&mut self, _: Lane, _: Mail) {}
+}
+
+struct Scene {
+    front: Front<Rc<RefCell<Asked>>>,
+    links: Links,
+    now: Time,
+}
+
+fn switch_row(state: PartState) -> PartRow {
+    let (name, address) = ("switch".to_owned(), ([127, 0, 0, 1], 1).into());
+    let (kind, detect) = (PartKind::Switch, Default::default());
+    PartRow { name, kind, epoch: LIFE.epoch, boot: Boot(1), address, state, drained: false, detect }
+}
+
+impl Scene {
+    fn new(caller: Identity) -> Self {
+        let peer = (1, switch_row(PartState::Live).endpoint(Lane::Control));
+        let front = Front::new(Rc::default(), Timing::LOOPBACK, [peer]);
+        let mut scene = Self { front, links: Links::default(), now: Time(0) };
+        scene.event(Event::Accepted(SWITCH, caller));
+        scene.say(&ToController::Attach(RACK));
+        scene.say(&ToController::Subscribe(Interest::Everything));
+        scene
+    }
+
+    fn reigning() -> Self {
+        let mut scene = Self::new(Identity::Part("switch".into()));
+        assert!(!scene.grants(1), "it has not caught up");
+        let active = Some(Active { switch: LIFE, epoch: SwitchEpoch(1) });
+        let view = View { active, parts: [(LIFE.part, switch_row(PartState::Live))].into(), ..View::default() };
+        let said = scene.event(Event::Mail(Mail::Rows(RACK, Box::new(view.clone()))));
+        assert_eq!(said, [FromController::Snapshot(view)]);
+        scene
+    }
+
+    fn event(&mut self, event: Event<'_, Mail>) -> Vec<FromController> {
+        self.front.handle(self.now, event, &mut self.links);
+        self.front.tick(self.now, &mut self.links);
+        std::mem::take(&mut self.links.said)
+    }
+
+    fn say(&mut self, message: &ToController) -> Vec<FromController> {
+        self.event(Event::Frame(SWITCH, &encode(message)))
+    }
+
+    fn grants(&mut self, reign: u32) -> bool {
+        self.say(&ToController::Lease(SwitchEpoch(reign), Time(7)))
+            == [FromController::Granted(SwitchEpoch(reign), Time(7))]
+    }
+
+    fn refuses_promotion(&mut self, urgent: bool) -> bool {
+        let command = Command::Promote { switch: LIFE, replacing: SwitchEpoch(1), urgent };
+        self.say(&ToController::Propose(RequestId { client: 1, serial: 1 }, command));
+        self.front.backend.borrow_mut().refusals.pop().unwrap().is_some()
+    }
+}
+
+#[test]
+fn a_reign_gets_no_lease_once_the_update_that_ends_it_has_left() {
+    let promotion = Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2) });
+    for end in [promotion, Change::Part(LIFE.part, Some(switch_row(PartState::Dead)))] {
+        let mut scene = Scene::reigning();
+        assert!(scene.grants(1) && !scene.grants(2));
+        let update = Update { version: Version(1), last_id: 0, changes: vec![end] };
+        assert_eq!(scene.event(Event::Mail(Mail::Update(RACK, update.clone()))), [FromController::Update(update)]);
+        assert!(!scene.grants(1));
+    }
+}
+
+#[test]
+fn only_an_urgent_promotion_overrides_a_fresh_lease() {
+    let mut scene = Scene::reigning();
+    assert!(!scene.refuses_promotion(false));
+    assert!(scene.grants(1));
+    assert!(scene.refuses_promotion(false) && !scene.refuses_promotion(true));
+    scene.now = scene.now + Timing::LOOPBACK.switch_lease();
+    assert!(!scene.refuses_promotion(false));
+}
+
+#[test]
+fn a_tenant_gets_no_feed_and_a_bad_frame_closes_only_its_link() {
+    assert!(Scene::new(Identity::Tenant("a".into())).links.closed.contains(&SWITCH));
+    let mut scene = Scene::reigning();
+    scene.event(Event::Frame(SWITCH, &[0, 99]));
+    assert_eq!(scene.links.closed, [SWITCH]);
+}
+
+#[test]
+fn a_peer_has_crashed_only_when_a_new_dial_is_refused() {
+    let mut scene = Scene::reigning();
+    scene.event(Event::Frame(LinkId(1), &encode(&FromController::Pong)));
+    scene.event(Event::Closed { link: LinkId(1), refused: false });
+    scene.event(Event::Closed { link: LinkId(2), refused: true });
+    assert_eq!(scene.links.dialled, 2, "the next dial waits");
+    assert_eq!(scene.front.backend.borrow().crashes, [false, true]);
+}

@@ -1,0 +1,130 @@
+//! `fatewire controller`.
+
+use super::{process, ready};
+use crate::cli::{self, Global};
+use anyhow::{Context, bail};
+use fatewire_config::Config;
+use fatewire_controller::{Client, LOG_FILE, Report, Reports};
+use fatewire_wire::Identity;
+use fatewire_wire::view::PartKind;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+/// How long the other replicas get to act on `--force`. They may still be waiting for another that is missing.
+const EXCUSE_PATIENCE: Duration = Duration::from_secs(3);
+const JOIN_PATIENCE: Duration = Duration::from_secs(10);
+
+const LOSS: &str = "changes that no remaining replica stored would be lost, such as recent regions, volumes and deaths";
+
+/// Look at the controller's replicas, or replace one
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire controller list
+  fatewire controller replace ctl2")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show each replica's place in each rack's Raft group, and what it waits for
+    List,
+    /// Swap a replica for a fresh one, which catches up from the others
+    Replace {
+        /// The replica
+        #[arg(value_name = "PART")]
+        name: String,
+        /// Go on without a majority, from the best log that is left
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let config = global.config()?;
+    match args.action {
+        Action::List => list(global, Client::new(&config, &config.caller(global.tenant.as_deref())?)?.reports()),
+        Action::Replace { name, force } => replace(global, &config, &name, force),
+    }
+}
+
+fn list(global: &Global, mut reports: Reports) -> anyhow::Result<()> {
+    let (mut rows, mut lines) = (Vec::new(), Vec::new());
+    for (name, report) in &mut reports {
+        match report {
+            Ok(report) => {
+                report.racks.retain(|it| global.rack.is_none_or(|rack| rack == it.rack));
+                lines.extend(report.racks.iter().map(|rack| format!("{name}  {rack}")));
+                rows.push(serde_json::json!({ "name": name, "pid": report.pid, "racks": report.racks }));
+            }
+            Err(why) => {
+                lines.push(why.to_string());
+                rows.push(serde_json::json!({ "name": name, "error": why.to_string(), "racks": [] }));
+            }
+        }
+    }
+    global.print(&rows, || lines.join("\n"))
+}
+
+/// Whether a majority of the replicas other than `name` have caught up in every rack.
+fn others_suffice(config: &Config, reports: &Reports, name: &str) -> bool {
+    let others = || reports.iter().filter(|(other, _)| *other != name).flat_map(|(_, report)| report);
+    config.racks().into_iter().all(|rack| {
+        let caught_up = others().filter(|report| report.racks.iter().any(|it| it.rack == rack && it.caught_up));
+        caught_up.count() > (reports.len() - 1) / 2
+    })
+}
+
+fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow::Result<()> {
+    let part = config.part(name)?;
+    if part.kind != PartKind::Controller {
+        bail!("{name} is not a controller replica; `fatewire controller list` shows them");
+    }
+    let credentials = config.caller(global.tenant.as_deref())?;
+    if *credentials.identity() != Identity::Operator {
+        bail!("only the operator may replace a controller replica");
+    }
+    let mut client = Client::new(config, &credentials)?;
+    let reports = client.reports();
+    let lossy = !others_suffice(config, &reports, name);
+    if !reports.iter().any(|(other, report)| other != name && report.is_ok()) {
+        bail!("no other replica is running, so a fresh {name} would have nothing to catch up from; start one first");
+    } else if lossy && !force {
+        bail!(
+            "too few other replicas have caught up to vouch for a fresh {name}, so {LOSS}; start them, or add --force"
+        );
+    }
+    if !lossy {
+        super::local_parts(config, &[name.to_owned()])?;
+    } else {
+        cli::complain(&format!("going on without the log of {name}: {}", LOSS.replace("would be", "are")));
+        // The others decide first. A blank replica that met them sooner would hide from them that a log is missing.
+        client.excuse(name)?;
+        let recovered = |report: &Report| report.racks.iter().all(|rack| !rack.recovering);
+        ready::wait(EXCUSE_PATIENCE, || {
+            let waiting = client.reports().into_iter().find(|(_, it)| it.as_ref().is_ok_and(|it| !recovered(it)));
+            Ok(waiting.map(|(other, _)| format!("{other} is recovering")))
+        })?;
+    }
+    let result = |joined: bool| serde_json::json!({ "replaced": name, "forced": lossy, "joined": joined });
+    if part.host != config.host {
+        let next = format!("the others no longer wait for {name}; run this again on host {} to start it", part.host);
+        return global.print(&result(false), || next);
+    }
+
+    let turn = super::take_turn(&config.folder)?;
+    process::stop_all(&config.folder, [name])?;
+    let log = config.data_dir(part).join(LOG_FILE);
+    match std::fs::rename(&log, log.with_extension("replaced")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        moved => moved.with_context(|| format!("cannot set {log:?} aside"))?,
+    }
+    process::spawn_all(config, &[part])?;
+    drop(turn);
+    let lack = ready::wait(JOIN_PATIENCE, || ready::joined_and(config, &[part], |_| None))?;
+    global.print(&result(lack.is_none()), || match &lack {
+        None => format!("replaced {name}, and it has caught up"),
+        Some(lack) => format!("replaced {name}; {lack}"),
+    })
+}
