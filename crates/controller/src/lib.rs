@@ -10,6 +10,7 @@ mod raft;
 mod replica;
 mod roster;
 mod switch;
+mod web;
 
 pub use calls::{RackReport, Report};
 pub use client::{Client, Reading, Unreached};
@@ -70,6 +71,12 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let mailbox = driver.mailbox();
     let replica = Replica::start(config, part, credentials, Arc::new(move |mail| mailbox.post(mail)))?;
     driver.listen(Listener::bind(part.bind).map_err(|error| Error::Listen(part.bind, error))?)?;
+    if let Some(address) = part.http
+        && let Err(error) = web::start(replica.clone(), address)
+    {
+        // The racks need this replica more than anyone needs its page.
+        tracing::error!(%address, %error, "cannot serve the page and the metrics");
+    }
 
     let others = (0..).zip(config.controllers()).filter(|(_, endpoint)| endpoint.name != name);
     let mut front = Front::new(replica, config.timing, others);

@@ -4,18 +4,21 @@ use crate::calls::{self, Call, Report};
 use crate::front::{Backend, Mail, Outbox, Proposal};
 use crate::raft::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
-use crate::raft::group::Group;
+use crate::raft::group::{Group, NotLeader};
 use crate::raft::peers::Peers;
-use crate::{Error, LOG_FILE, switch};
+use crate::{Error, LOG_FILE, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
 use fatewire_net::Credentials;
-use fatewire_rack::query::{Answer, Query};
+use fatewire_rack::query::{Answer, Description, Query};
 use fatewire_rack::{Rack, Settings};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, RequestId};
+use fatewire_wire::domain::{Seeds, Verdict};
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, encode};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +35,7 @@ pub struct Replica {
     pub config: Config,
     pub credentials: Credentials,
     pub peers: Arc<Peers>,
+    pub commit_seconds: Histogram,
     join: Join,
     disk: Disk,
     outbox: Outbox,
@@ -54,6 +58,7 @@ impl Replica {
             disk: Disk::open(&path, peers.count()).map_err(unusable)?,
             peers,
             outbox,
+            commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
             groups: Mutex::default(),
             reads: Semaphore::new(READS_MAX),
         });
@@ -80,14 +85,18 @@ impl Replica {
 
     /// A rack's group. A rack that is new to this process may have been added to the description since it started.
     pub fn group(self: &Arc<Self>, rack: RackId) -> Result<Arc<Group>, String> {
-        let find = || self.groups.lock().get(&rack).cloned();
-        if let Some(group) = find() {
+        if let Ok(group) = self.running(rack) {
             return Ok(group);
         }
         let config = Config::load(self.config.folder.root()).map_err(|error| error.to_string())?;
         self.start_groups(&config).map_err(|error| error.to_string())?;
+        self.running(rack)
+    }
+
+    fn running(&self, rack: RackId) -> Result<Arc<Group>, String> {
         let Join { name, host, .. } = &self.join;
-        find().ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
+        let group = self.groups.lock().get(&rack).cloned();
+        group.ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
     }
 
     /// Joins the rack, so that this life has an epoch, and then tells the rack when time passes.
@@ -118,17 +127,56 @@ impl Replica {
     }
 
     /// Answers from what this replica has applied, and for a status adds what the switch knows.
-    pub async fn query(&self, group: &Group, caller: Identity, query: Query) -> Result<Answer, String> {
-        let _permit = self.reads.try_acquire().map_err(|_| format!("{READS_MAX} queries are being answered"))?;
-        let (mut answer, active) =
-            group.read(move |rack| (rack.query(&caller, query), switch::active(rack.view()))).await?;
+    pub async fn query(&self, rack: RackId, caller: Identity, query: Query) -> Result<Answer, String> {
+        let look = move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()));
+        let (mut answer, active) = self.running(rack)?.read(look).await?;
         if let Answer::Status(status) = &mut answer {
-            match switch::ask(&self.credentials, self.config.timing, active, Question::Health).await {
-                Some(to_switch::Answer::Health(health)) => status.merge_health(Some(&health)),
-                _ => status.merge_health(None),
-            }
+            status.merge_health(switch::health(&self.credentials, self.config.timing, active).await.as_ref());
         }
         Ok(answer)
+    }
+
+    /// The answer of a rack's active switch, if it gives one.
+    pub async fn ask_switch(&self, rack: RackId, question: Question) -> Option<to_switch::Answer> {
+        let active = self.running(rack).ok()?.read(|rack| switch::active(rack.view())).await.ok()?;
+        switch::ask(&self.credentials, self.config.timing, active, question).await
+    }
+
+    /// What `caller` may see of the domain that a part's death would have now.
+    pub async fn what_if(&self, rack: RackId, caller: Identity, part: String) -> Result<Description, String> {
+        let missing = format!("rack {rack} has no live part named {part:?}; `fatewire status` lists the parts");
+        let life = self.running(rack)?.read(move |rack| rack.view().life(rack.view().part_named(&part)?.0)).await?;
+        let seeds = Seeds { parts: [(life.ok_or(missing)?, Verdict::Operator)].into(), ..Seeds::default() };
+        let Some(to_switch::Answer::WhatIf(domain)) = self.ask_switch(rack, Question::WhatIf(seeds.clone())).await
+        else {
+            return Err(format!("only the active switch of rack {rack} knows who touched what, and none answers"));
+        };
+        match self.query(rack, caller, Query::Describe { seeds, domain }).await? {
+            Answer::Describe(description) => Ok(description),
+            _ => unreachable!("each query has its own answer"),
+        }
+    }
+
+    /// Every replica's account of itself.
+    pub async fn reports(&self) -> Reports {
+        let (peers, deadline) = (&self.peers, Instant::now() + self.peers.campaign());
+        let ask = async |id| {
+            let name = peers.name(id).to_owned();
+            let report =
+                if id == peers.me { Ok(self.report()) } else { peers.request(id, &Call::Report, deadline).await };
+            let why = if Instant::now() < deadline { Unreached::Down } else { Unreached::Silent };
+            (name.clone(), report.map_err(|_| why(name)))
+        };
+        join_all((0..peers.count()).map(ask)).await.into_iter().collect()
+    }
+
+    /// Commits a command, if this replica leads the rack.
+    async fn commit(self: &Arc<Self>, proposal: Proposal) -> Result<Outcome, NotLeader> {
+        let Proposal { rack, sender, id, command, refusal, .. } = proposal;
+        let start = Instant::now();
+        let outcome = self.group(rack).map_err(Err)?.propose(sender, id, command, refusal).await?;
+        self.commit_seconds.observe(start.elapsed().as_secs_f64());
+        Ok(outcome)
     }
 
     /// How this replica stands in each rack.
@@ -144,10 +192,11 @@ impl Replica {
         Ok(())
     }
 
-    async fn answer(self: &Arc<Self>, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
+    async fn answer(self: &Arc<Self>, link: LinkId, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
         let (serial, body) = calls::split(frame)?;
         let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
-        let words = |hint: Result<String, String>| hint.map_or_else(|why| why, |_| String::new());
+        let permit = || self.reads.try_acquire().map_err(|_| format!("{READS_MAX} queries are being answered"));
+        let words = |hint: NotLeader| hint.map_or_else(|why| why, |_| String::new());
         Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
             Call::Peer(..) if !from_peer => return Err(Malformed),
             Call::Peer(rack, call) => match self.group(rack) {
@@ -155,16 +204,16 @@ impl Replica {
                 Err(why) => calls::frame(serial, &Err::<(), _>(why)),
             },
             Call::Propose(rack, id, command) => {
-                let outcome = async { self.group(rack)?.propose(caller, id, command, None).await.map_err(words) };
-                calls::frame(serial, &outcome.await as &Result<Outcome, String>)
+                let proposal = Proposal { link, rack, sender: caller, id, command, refusal: None };
+                calls::frame(serial, &self.commit(proposal).await.map_err(words))
             }
             Call::Read { rack, query, fresh } => {
                 let answer = async {
-                    let group = self.group(rack)?;
+                    let (_permit, group) = (permit()?, self.group(rack)?);
                     if fresh {
                         group.confirm().await.map_err(words)?;
                     }
-                    self.query(&group, caller, query).await
+                    self.query(rack, caller, query).await
                 };
                 calls::frame(serial, &answer.await)
             }
@@ -181,11 +230,10 @@ impl Backend for Arc<Replica> {
         tokio::spawn(async move { drop(replica.group(rack)) });
     }
 
-    fn propose(&self, Proposal { link, rack, sender, id, command, refusal }: Proposal) {
-        let replica = self.clone();
+    fn propose(&self, proposal: Proposal) {
+        let (replica, link, id) = (self.clone(), proposal.link, proposal.id);
         tokio::spawn(async move {
-            let outcome = async { replica.group(rack).map_err(Err)?.propose(sender, id, command, refusal).await };
-            let answer = match outcome.await {
+            let answer = match replica.commit(proposal).await {
                 Ok(outcome) => FromController::Outcome(id, outcome),
                 Err(hint) => FromController::NotLeader(id, hint),
             };
@@ -196,7 +244,7 @@ impl Backend for Arc<Replica> {
     fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>) {
         let replica = self.clone();
         tokio::spawn(async move {
-            let answer = replica.answer(caller, &frame).await;
+            let answer = replica.answer(link, caller, &frame).await;
             (replica.outbox)(answer.map_or(Mail::Close(link), |frame| Mail::Send(link, frame)));
         });
     }
@@ -210,7 +258,7 @@ impl Backend for Arc<Replica> {
         if crashed {
             let replica = self.clone();
             let tell = move |group: Arc<Group>| async move { group.crashed(peer).await };
-            tokio::spawn(async move { futures_util::future::join_all(replica.groups().into_values().map(tell)).await });
+            tokio::spawn(async move { join_all(replica.groups().into_values().map(tell)).await });
         }
     }
 }

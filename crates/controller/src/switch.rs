@@ -1,7 +1,7 @@
 //! Questions to a rack's active switch, which knows what the log does not: touches, load and suspects.
 
 use fatewire_net::{Connection, Credentials};
-use fatewire_wire::switch::{Answer, Question, ToSwitch};
+use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
 use fatewire_wire::view::View;
 use fatewire_wire::{Endpoint, Lane, Timing};
 use std::time::Duration;
@@ -23,4 +23,12 @@ pub async fn ask(
     let (credentials, to, patience) = (credentials.clone(), to?, PATIENCE + timing.slack() * 2);
     let call = move || Connection::open(&credentials, &to)?.call(&ToSwitch::Ask(question), patience);
     tokio::task::spawn_blocking(call).await.ok()?.ok()
+}
+
+/// What the switch knows of its rack's health.
+pub async fn health(credentials: &Credentials, timing: Timing, to: Option<Endpoint>) -> Option<Health> {
+    match ask(credentials, timing, to, Question::Health).await? {
+        Answer::Health(health) => Some(health),
+        _ => None,
+    }
 }

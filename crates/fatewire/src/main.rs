@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod export;
 mod launch;
+mod page;
 mod part;
 mod run;
 mod units;
@@ -42,6 +43,7 @@ commands! {
     Export(export::Args) => export::run,
     Run(run::Args) => run::run,
     Controller(launch::controller::Args) => launch::controller::run,
+    Page(page::Args) => page::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,

@@ -59,6 +59,7 @@ pub(crate) enum Purpose<'a> {
     Token,
     Listener(&'a [u8]),
     Dialler(&'a [u8]),
+    ViewingToken,
 }
 
 /// The public half of the TLS key that the cluster's parts answer with.
@@ -113,8 +114,17 @@ impl Authority {
 
     /// Whose [`Credentials::token`] this is, if it is genuine.
     pub fn check_token(&self, token: &str) -> Option<Identity> {
+        self.bearer(token, &Purpose::Token)
+    }
+
+    /// Whose [`Credentials::viewing_token`] this is, if it is genuine.
+    pub fn check_viewing_token(&self, token: &str) -> Option<Identity> {
+        self.bearer(token, &Purpose::ViewingToken)
+    }
+
+    fn bearer(&self, token: &str, purpose: &Purpose<'_>) -> Option<Identity> {
         let (identity, proof) = decode(&hex::decode(token).ok()?).ok()?;
-        self.key_of(&identity).derives(&Purpose::Token, &proof).then_some(identity)
+        self.key_of(&identity).derives(purpose, &proof).then_some(identity)
     }
 
     pub(crate) fn key_of(&self, identity: &Identity) -> Key {
@@ -155,9 +165,18 @@ impl Credentials {
         self.authority.as_ref()
     }
 
-    /// A bearer token, for a Unix socket or a browser. It opens no link.
+    /// A bearer token, for a processor blade's socket. It opens no link.
     pub fn token(&self) -> String {
-        hex::encode(encode(&(&self.identity, self.key.derive(&Purpose::Token))))
+        self.token_for(&Purpose::Token)
+    }
+
+    /// A bearer token for a browser. It only shows things, so one that leaks cannot start a task.
+    pub fn viewing_token(&self) -> String {
+        self.token_for(&Purpose::ViewingToken)
+    }
+
+    fn token_for(&self, purpose: &Purpose<'_>) -> String {
+        hex::encode(encode(&(&self.identity, self.key.derive(purpose))))
     }
 
     /// Writes them to a file that only its owner can read, in one step.

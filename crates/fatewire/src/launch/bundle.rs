@@ -38,7 +38,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             global.print(&serde_json::json!({ "bundles": paths }), || paths.join("\n"))
         }
         (None, tenant, _) if args.token => {
-            let token = global.config()?.caller(tenant.as_deref())?.token();
+            let token = global.config()?.caller(tenant.as_deref())?.viewing_token();
             global.print(&serde_json::json!({ "token": token }), || token.clone())
         }
         (None, Some(tenant), Some(out)) => {
