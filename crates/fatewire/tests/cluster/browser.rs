@@ -1,0 +1,98 @@
+//! Headless Chromium, driven through its debugging pipe.
+
+use crate::harness::{Cluster, wait_until};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdout, Stdio};
+
+/// The sandbox refuses root, as whom the tests may run. No name resolves, so the browser reaches only the cluster.
+const LAUNCH: &str = "exec chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage --no-first-run \
+    --no-proxy-server --disable-background-networking --disable-component-update --window-size=1440,1200 \
+    --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' --user-data-dir=browser --remote-debugging-pipe \
+    3<&0 4>&1 >/dev/null 2>&1";
+
+/// A browser with one tab.
+pub struct Browser {
+    child: Child,
+    answers: BufReader<ChildStdout>,
+    tab: Option<Value>,
+    serial: u64,
+}
+
+impl Browser {
+    pub fn start(cluster: &Cluster) -> Self {
+        let mut shell = cluster.program("sh");
+        let mut child = shell.args(["-c", LAUNCH]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
+        let answers = BufReader::new(child.stdout.take().unwrap());
+        let mut browser = Self { child, answers, tab: None, serial: 0 };
+        let target = browser.call("Target.createTarget", json!({ "url": "about:blank" }))["targetId"].take();
+        let mut attached = browser.call("Target.attachToTarget", json!({ "targetId": target, "flatten": true }));
+        browser.tab = Some(attached["sessionId"].take());
+        browser.call("Runtime.enable", json!({}));
+        browser
+    }
+
+    /// Calls a method of the debugging protocol. An exception in the page fails the test.
+    fn call(&mut self, method: &str, params: Value) -> Value {
+        self.serial += 1;
+        let mut request = json!({ "id": self.serial, "method": method, "params": params });
+        self.tab.iter().for_each(|tab| request["sessionId"] = tab.clone());
+        let sent = write!(self.child.stdin.as_ref().unwrap(), "{request}\0");
+        loop {
+            let mut bytes = Vec::new();
+            self.answers.read_until(0, &mut bytes).unwrap();
+            assert!(sent.is_ok() && bytes.pop() == Some(0), "chromium has ended, or is not installed; see .ci/run");
+            let mut message: Value = serde_json::from_slice(&bytes).unwrap();
+            assert_ne!(message["method"], "Runtime.exceptionThrown", "{message}");
+            if message["id"] == self.serial {
+                return message["result"].take();
+            }
+        }
+    }
+
+    /// Loads a page afresh.
+    pub fn open(&mut self, url: &str) {
+        for url in ["about:blank", url] {
+            self.call("Page.navigate", json!({ "url": url }));
+        }
+    }
+
+    /// The value of a JavaScript expression, or null if it has none yet.
+    pub fn evaluate(&mut self, expression: &str) -> Value {
+        self.call("Runtime.evaluate", json!({ "expression": expression, "returnByValue": true }))["result"]["value"].take()
+    }
+
+    /// The text of the first element that matches, once it contains `wanted`.
+    #[track_caller]
+    pub fn wait_text(&mut self, selector: &str, wanted: &str) -> String {
+        let mut text = String::new();
+        wait_until(&format!("{selector} to say {wanted:?}"), || {
+            let found = self.evaluate(&format!("document.querySelector({}).textContent", json!(selector)));
+            text = found.as_str().unwrap_or_default().to_owned();
+            text.contains(wanted)
+        });
+        text
+    }
+
+    /// Clicks with the mouse, on the middle of an element.
+    #[track_caller]
+    pub fn click(&mut self, selector: &str) {
+        let script = "(it => (it.scrollIntoView(), it.getBoundingClientRect().toJSON()))";
+        let area = crate::harness::wait_for(selector, || {
+            Some(self.evaluate(&format!("{script}(document.querySelector({}))", json!(selector)))).filter(|it| it["x"].is_number())
+        });
+        let middle = |start: &str, size: &str| area[start].as_f64().unwrap() + area[size].as_f64().unwrap() / 2.0;
+        for kind in ["mousePressed", "mouseReleased"] {
+            let (x, y) = (middle("x", "width"), middle("y", "height"));
+            self.call("Input.dispatchMouseEvent", json!({ "type": kind, "x": x, "y": y, "button": "left", "clickCount": 1 }));
+        }
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        let _ = rustix::process::kill_process_group(rustix::process::Pid::from_child(&self.child), rustix::process::Signal::KILL);
+        let _ = self.child.wait();
+    }
+}

@@ -1,0 +1,412 @@
+//! The controller's replicas die, pause, forget and come back, under tenants that check what they read.
+
+use crate::harness::{Cluster, PATIENCE, wait_for, wait_until};
+use fatewire_client::{Event, Options, Task};
+use fatewire_config::Config;
+use fatewire_controller::{Client, LOG_FILE, RackReport};
+use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use fatewire_wire::command::{Command, Quota};
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{PAGE_SIZE, RackId};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+const NO_MAJORITY: &str = "no controller majority";
+
+fn open(cluster: &Cluster, name: &str, class: &str, region: &str) -> Result<Task, fatewire_client::Error> {
+    let (name, class) = (Some(name.to_owned()), Some(class.to_owned()));
+    Task::open(cluster.dir(), &Options { name, class, maps: vec![region.to_owned()], ..Options::default() })
+}
+
+/// A task that writes a page and reads it back, over and over, and must never see an error.
+struct Tenant {
+    rounds: Arc<AtomicU64>,
+    stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Tenant {
+    fn start(cluster: &Cluster) -> Self {
+        cluster.ok(&["region", "create", "steady", "--size", "1MiB", "--on", "r0-mem0,r0-mem1"]);
+        let task = open(cluster, "bystander", "mirrored", "steady").unwrap();
+        let (rounds, stop) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicBool::new(false)));
+        let (count, stopped) = (rounds.clone(), stop.clone());
+        let thread = std::thread::spawn(move || {
+            let (mut port, region, mut found) = (task.port().unwrap(), &task.maps()[0], [0; 8]);
+            while !stopped.load(Relaxed) {
+                let round = count.load(Relaxed);
+                let offset = round % 256 * PAGE_SIZE as u64;
+                port.write(region, offset, &round.to_le_bytes()).unwrap();
+                port.read(region, offset, &mut found).unwrap();
+                assert_eq!(u64::from_le_bytes(found), round);
+                count.fetch_add(1, Relaxed);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        Self { rounds, stop, thread: Some(thread) }
+    }
+
+    #[track_caller]
+    fn carries_on(&self) {
+        let goal = self.rounds.load(Relaxed) + 50;
+        wait_until("the bystander to do more", || {
+            assert!(!self.thread.as_ref().unwrap().is_finished(), "the bystander has failed");
+            self.rounds.load(Relaxed) >= goal
+        });
+    }
+}
+
+impl Drop for Tenant {
+    fn drop(&mut self) {
+        self.stop.store(true, Relaxed);
+        if !std::thread::panicking() {
+            self.thread.take().unwrap().join().unwrap();
+        }
+    }
+}
+
+fn client(cluster: &Cluster) -> Client {
+    let config = Config::load(cluster.dir()).unwrap();
+    Client::new(&config, &config.authority().unwrap().operator()).unwrap()
+}
+
+/// A replica's share in the first rack's group, if it answers.
+fn report(cluster: &Cluster, replica: &str) -> Option<RackReport> {
+    client(cluster).reports().remove(replica)?.ok()?.racks.into_iter().next()
+}
+
+/// The replicas, with the leader first.
+fn replicas(cluster: &Cluster) -> Vec<String> {
+    let leader = cluster.with_role(Role::Leader).name;
+    let mut names = cluster.parts(PartKind::Controller);
+    names.sort_by_key(|name| *name != leader);
+    names
+}
+
+fn three(cluster: &Cluster) -> [String; 3] {
+    replicas(cluster).try_into().unwrap()
+}
+
+fn log_of(cluster: &Cluster, replica: &str) -> PathBuf {
+    let config = Config::load(cluster.dir()).unwrap();
+    config.data_dir(config.part(replica).unwrap()).join(LOG_FILE)
+}
+
+/// A copy of a replica's disk as it is now.
+fn back_up(cluster: &Cluster, replica: &str) -> Vec<u8> {
+    cluster.pause(replica);
+    let copy = std::fs::read(log_of(cluster, replica)).unwrap();
+    cluster.resume(replica);
+    copy
+}
+
+#[track_caller]
+fn create(cluster: &Cluster, region: &str) {
+    cluster.ok(&["region", "create", region, "--size", "1MiB"]);
+}
+
+/// Waits for a status that a majority has confirmed, and says whether it lists the region.
+#[track_caller]
+fn has_region(cluster: &Cluster, name: &str) -> bool {
+    cluster.wait_for("a majority", |status| (!status.stale).then(|| status.regions.iter().any(|it| it.name == name)))
+}
+
+fn events(cluster: &Cluster, kind: &str, part: &str) -> usize {
+    cluster.events().iter().filter(|event| event["event"] == kind && event["part"] == part).count()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    BeforeTheDeath,
+    BetweenHoldAndNotice,
+    AfterTheNotice,
+}
+
+/// A memory blade dies under a task that shares its fate, and the leader is lost at `step`.
+fn lose_the_leader(step: Step, for_good: bool) {
+    let cluster = Cluster::up();
+    let bystander = Tenant::start(&cluster);
+    cluster.ok(&["region", "create", "frail", "--size", "1MiB", "--on", "r0-mem1,r0-mem2"]);
+    let victim = open(&cluster, "victim", "process", "frail").unwrap();
+    let (mut port, mut notices) = (victim.port().unwrap(), victim.events().unwrap());
+    port.write(&victim.maps()[0], 0, b"kept").unwrap();
+    let [leader, ..] = three(&cluster);
+    let lose = || if for_good { cluster.kill(&leader) } else { cluster.pause(&leader) };
+
+    match step {
+        Step::BeforeTheDeath => lose(),
+        // A frozen leader takes the proposal and cannot commit it, which keeps the hold in place.
+        Step::BetweenHoldAndNotice => cluster.pause(&leader),
+        Step::AfterTheNotice => {}
+    }
+    cluster.kill("r0-mem2");
+    if step == Step::BetweenHoldAndNotice {
+        wait_until("the hold", || victim.gate().state() != fatewire_port::gate::State::Open);
+        lose();
+    }
+    let cause = wait_for("the notice", || match notices.next(Some(PATIENCE))? {
+        Event::Failed(cause) => Some(cause),
+        _ => None,
+    });
+    assert!(cause.contains("r0-mem2"), "{cause}");
+    if step == Step::AfterTheNotice {
+        lose();
+    }
+    assert!(port.write(&victim.maps()[0], 0, b"late").is_err());
+    bystander.carries_on();
+    cluster.wait_region("frail", RegionHealth::Healthy);
+
+    if for_good { cluster.start(&leader) } else { cluster.resume(&leader) }
+    cluster.wait_part(&leader, PartHealth::Live);
+    let (reader, mut found) = (open(&cluster, "reader", "mirrored", "frail").unwrap(), [0; 4]);
+    reader.port().unwrap().read(&reader.maps()[0], 0, &mut found).unwrap();
+    assert_eq!(&found, b"kept");
+    let declared: Vec<_> = cluster.events().into_iter().filter(|event| event["event"] == "declared").collect();
+    assert_eq!(declared.len(), 1, "{declared:?}");
+    assert_eq!(declared[0]["tasks"], serde_json::json!(["victim"]));
+    bystander.carries_on();
+}
+
+#[test]
+fn the_leader_dies_just_before_a_blade() {
+    lose_the_leader(Step::BeforeTheDeath, true);
+}
+
+#[test]
+fn the_leader_dies_between_hold_and_notice() {
+    lose_the_leader(Step::BetweenHoldAndNotice, true);
+}
+
+#[test]
+fn the_leader_is_paused_between_hold_and_notice() {
+    lose_the_leader(Step::BetweenHoldAndNotice, false);
+}
+
+#[test]
+fn the_leader_dies_after_the_notice() {
+    lose_the_leader(Step::AfterTheNotice, true);
+}
+
+#[test]
+fn a_minority_refuses_new_things_and_recoveries_while_tasks_carry_on() {
+    let cluster = Cluster::up();
+    let tenant = Tenant::start(&cluster);
+    cluster.ok(&["region", "create", "other", "--size", "1MiB", "--on", "r0-mem2,r0-mem3"]);
+    let [_, second, third] = three(&cluster);
+    cluster.kill(&second);
+    cluster.pause(&third);
+    wait_until("the status to be marked stale", || cluster.status().stale);
+
+    cluster.run(&["region", "create", "refused", "--size", "1MiB"]).refused(NO_MAJORITY);
+    let refusal = open(&cluster, "late", "mirrored", "steady").err().unwrap().to_string();
+    assert!(refusal.contains(NO_MAJORITY), "{refusal}");
+    cluster.kill("r0-mem3");
+    cluster.wait_part("r0-mem3", PartHealth::Suspect);
+    tenant.carries_on();
+    let status = cluster.status();
+    assert!(status.stale && status.regions.iter().any(|it| it.name == "other" && it.blades.len() == 2), "{status:?}");
+    assert_eq!(events(&cluster, "declared", "r0-mem3"), 0);
+
+    cluster.resume(&third);
+    cluster.wait_part("r0-mem3", PartHealth::Dead);
+    cluster.wait_region("other", RegionHealth::Healthy);
+    assert!(!has_region(&cluster, "refused"));
+    tenant.carries_on();
+}
+
+#[test]
+fn no_switch_takes_over_without_a_majority() {
+    let cluster = Cluster::up();
+    let tenant = Tenant::start(&cluster);
+    let (active, standby) = (cluster.with_role(Role::Active).name, cluster.with_role(Role::Standby).name);
+    let [_, second, third] = three(&cluster);
+    cluster.kill_all(&[&second, &third]);
+    cluster.kill(&active);
+    cluster.run(&["region", "create", "refused", "--size", "1MiB"]).refused(NO_MAJORITY);
+    assert_eq!(cluster.part(&standby).role, Some(Role::Standby));
+
+    cluster.ok(&["start", &second, &third]);
+    wait_until("the takeover", || cluster.with_role(Role::Active).name == standby);
+    tenant.carries_on();
+}
+
+/// Two replicas commit a region, and one of them forgets it. With the third, that one must not form a majority.
+fn forget(old_copy: bool) {
+    let cluster = Cluster::up();
+    let [keeper, forgetful, absent] = three(&cluster);
+    let copy = back_up(&cluster, &forgetful);
+    cluster.kill(&absent);
+    create(&cluster, "promised");
+    cluster.kill(&forgetful);
+    let log = log_of(&cluster, &forgetful);
+    if old_copy { std::fs::write(log, copy) } else { std::fs::remove_dir_all(log.parent().unwrap()) }.unwrap();
+    cluster.pause(&keeper);
+    cluster.ok(&["start", &forgetful, &absent, "--no-wait"]);
+
+    let advice = format!("fatewire controller replace {keeper} --force");
+    wait_until("both to ask for the keeper", || {
+        [&forgetful, &absent].iter().all(|it| report(&cluster, it).and_then(|it| it.trouble).is_some_and(|why| why.contains(&advice)))
+    });
+    cluster.run(&["region", "create", "promised", "--size", "2MiB"]).refused(&advice);
+    let status = cluster.status();
+    assert!(status.stale && status.parts.iter().all(|part| part.state != PartHealth::Live), "{status:?}");
+
+    cluster.resume(&keeper);
+    cluster.wait_part(&forgetful, PartHealth::Live);
+    cluster.wait_part(&absent, PartHealth::Live);
+    cluster.kill(&keeper);
+    assert!(has_region(&cluster, "promised"));
+}
+
+#[test]
+fn a_replica_with_a_wiped_disk_does_not_vote_until_it_has_caught_up() {
+    forget(false);
+}
+
+#[test]
+fn a_replica_with_an_old_disk_does_not_vote_until_it_has_caught_up() {
+    forget(true);
+}
+
+#[test]
+fn in_a_cold_start_the_best_log_wins_over_two_old_ones() {
+    let cluster = Cluster::up();
+    let tenant = Tenant::start(&cluster);
+    let names = three(&cluster);
+    let copies = names[1..].iter().map(|name| (log_of(&cluster, name), back_up(&cluster, name))).collect::<Vec<_>>();
+    create(&cluster, "latest");
+    // Once a follower has applied it, a majority has stored it. The leader's own write may still be on its way.
+    create(&cluster, "later-still");
+    cluster.kill_all(&names);
+    tenant.carries_on();
+    copies.into_iter().for_each(|(log, copy)| std::fs::write(log, copy).unwrap());
+    cluster.ok(&["up", "--detach"]);
+    assert!(has_region(&cluster, "latest"));
+    tenant.carries_on();
+}
+
+#[test]
+fn five_replicas_ride_out_a_death_and_a_wiped_restart() {
+    let cluster = Cluster::up_with(&["--controllers", "5"]);
+    create(&cluster, "before");
+    let names = replicas(&cluster);
+    cluster.kill_all(&names[..2]);
+    std::fs::remove_file(log_of(&cluster, &names[1])).unwrap();
+    cluster.start(&names[1]);
+    cluster.kill(&names[2]);
+    create(&cluster, "after");
+    assert!(has_region(&cluster, "before"));
+}
+
+#[test]
+fn a_damaged_log_stops_its_replica_and_replace_brings_it_back() {
+    let cluster = Cluster::up();
+    let tenant = Tenant::start(&cluster);
+    let [first, second, _] = three(&cluster);
+    let epoch = cluster.part(&second).epoch;
+    cluster.kill(&second);
+    std::fs::write(log_of(&cluster, &second), "not a log").unwrap();
+    cluster.run(&["start", &second]).refused(&format!("fatewire controller replace {second}"));
+    cluster.run(&["controller", "replace", &first]).refused("--force");
+    cluster.run(&["controller", "replace", "r0-mem0"]).refused("not a controller replica");
+    cluster.run(&["controller", "replace", &second, "--tenant", "guest"]).refused("only the operator");
+
+    cluster.ok(&["controller", "replace", &second]);
+    assert!(cluster.wait_part(&second, PartHealth::Live).epoch > epoch);
+    cluster.kill(&first);
+    create(&cluster, "after");
+    tenant.carries_on();
+}
+
+#[test]
+fn after_a_forced_recovery_that_loses_commands_numbers_still_only_rise() {
+    let cluster = Cluster::up();
+    create(&cluster, "old");
+    let names = three(&cluster);
+    let applied = report(&cluster, &names[0]).unwrap().applied;
+    wait_until("the followers to have it", || names.iter().all(|it| report(&cluster, it).unwrap().applied >= applied));
+    let copies = names[1..].iter().map(|name| (log_of(&cluster, name), back_up(&cluster, name))).collect::<Vec<_>>();
+    create(&cluster, "lost");
+    let orphan = open(&cluster, "orphan", "mirrored", "lost").unwrap();
+    orphan.port().unwrap().write(&orphan.maps()[0], 0, b"secret").unwrap();
+    let version = cluster.status().racks[0].version;
+    cluster.kill_all(&names);
+    copies.into_iter().for_each(|(log, copy)| std::fs::write(log, copy).unwrap());
+    cluster.ok(&["start", &names[1], &names[2], "--no-wait"]);
+    wait_until("both to run", || names[1..].iter().all(|it| report(&cluster, it).is_some()));
+
+    cluster.run(&["controller", "replace", &names[0]]).refused("would be lost");
+    let forced = cluster.run(&["controller", "replace", &names[0], "--force"]);
+    assert!(forced.stderr.contains("are lost"), "{forced:?}");
+    forced.ok();
+    assert!(has_region(&cluster, "old") && !has_region(&cluster, "lost"));
+    assert!(cluster.status().racks[0].version > version);
+    create(&cluster, "new");
+    let (fresh, mut found) = (open(&cluster, "fresh", "mirrored", "new").unwrap(), [1; 6]);
+    assert!(fresh.admission().task > orphan.admission().task && fresh.maps()[0].region > orphan.maps()[0].region);
+    fresh.port().unwrap().read(&fresh.maps()[0], 0, &mut found).unwrap();
+    assert_eq!(found, [0; 6]);
+    assert!(orphan.port().and_then(|mut port| port.write(&orphan.maps()[0], 0, b"late")).is_err());
+}
+
+#[test]
+fn a_compacted_log_refills_a_follower_and_survives_a_cold_start() {
+    let cluster = Cluster::up();
+    let tenant = Tenant::start(&cluster);
+    let [leader, _, laggard] = three(&cluster);
+    let behind = report(&cluster, &laggard).unwrap().applied;
+    cluster.pause(&laggard);
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            let mut client = client(&cluster);
+            scope.spawn(move || {
+                for tasks in 0..200 {
+                    let quota = Quota { tasks: Some(tasks), ..Quota::default() };
+                    client.propose(RackId(0), Command::SetQuota { tenant: "churn".into(), quota }).unwrap();
+                }
+            });
+        }
+    });
+    create(&cluster, "after");
+    wait_until("the leader to compact", || report(&cluster, &leader).unwrap().compacted > behind + 1000);
+    let goal = report(&cluster, &leader).unwrap().applied;
+    cluster.resume(&laggard);
+    wait_until("the laggard to catch up", || report(&cluster, &laggard).is_some_and(|it| it.applied >= goal));
+    assert!(report(&cluster, &laggard).unwrap().compacted > behind);
+
+    // Only the replica that took a snapshot in place of the entries keeps its disk.
+    let names = three(&cluster);
+    cluster.kill_all(&names);
+    names.iter().filter(|it| **it != laggard).for_each(|it| std::fs::remove_file(log_of(&cluster, it)).unwrap());
+    cluster.ok(&["up", "--detach"]);
+    assert!(has_region(&cluster, "steady") && has_region(&cluster, "after"));
+    tenant.carries_on();
+}
+
+#[test]
+fn a_single_replica_serves_and_restarts() {
+    let cluster = Cluster::up_with(&["--controllers", "1"]);
+    let tenant = Tenant::start(&cluster);
+    cluster.kill("ctl0");
+    cluster.run(&["region", "create", "refused", "--size", "1MiB"]).refused("ctl0 is not running");
+    cluster.run(&["controller", "replace", "ctl0", "--force"]).refused("nothing to catch up from");
+    tenant.carries_on();
+    cluster.start("ctl0");
+    cluster.wait_task("bystander", |task| task.state == TaskHealth::Running);
+    create(&cluster, "after");
+}
+
+#[test]
+fn a_rack_is_added_to_running_replicas() {
+    let cluster = Cluster::up();
+    let tenant = Tenant::start(&cluster);
+    let pids = ["ctl0", "ctl1", "ctl2"].map(|name| cluster.pid(name));
+    cluster.ok(&["up", "--racks", "2", "--detach"]);
+    cluster.ok(&["region", "create", "far", "--size", "1MiB", "--rack", "1"]);
+    assert_eq!(cluster.wait_region("far", RegionHealth::Healthy).rack, RackId(1));
+    assert_eq!(["ctl0", "ctl1", "ctl2"].map(|name| cluster.pid(name)), pids);
+    tenant.carries_on();
+}
