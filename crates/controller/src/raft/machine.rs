@@ -39,7 +39,7 @@ impl State {
                     let (outcome, update) = self.rack.apply(*unix_ns, *id, sender, command.clone());
                     return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
                 }
-                Record::Leap => return (None, Some(self.rack.leap())),
+                Record::Leap => self.rack.leap(),
             },
         }
         (None, None)
@@ -134,8 +134,9 @@ impl RaftStateMachine<Types> for StateMachine {
             if let Some(update) = update.filter(|_| caught_up) {
                 (self.outbox)(Mail::Update(self.id, update));
             }
+            let leapt = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
             reader.backlog.lock().push(entry);
-            if !caught_up {
+            if leapt || !caught_up {
                 self.publish_rows();
             }
             if let Some(responder) = responder {

@@ -1,5 +1,8 @@
 //! Tests on real processes. Each starts a cluster of its own through [`harness::Cluster`].
 
+mod browser;
 mod harness;
 
+mod controller;
 mod launch;
+mod page;
