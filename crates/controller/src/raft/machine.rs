@@ -39,7 +39,8 @@ impl State {
                     let (outcome, update) = self.rack.apply(*unix_ns, *id, sender, command.clone());
                     return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
                 }
-                Record::Leap => self.rack.leap(),
+                // A subscriber may hold rows from the lost commands, so it needs a snapshot and not an update.
+                Record::Leap => drop(self.rack.leap()),
             },
         }
         (None, None)

@@ -55,7 +55,7 @@ fn incident(events: &[Event], earlier: &[Event]) -> Incident {
     let already_rebuilding = !parts.is_empty() && pace.is_some_and(|it| it.event == EventKind::Rebuilding);
 
     let mut steps = Vec::new();
-    steps.extend(None::<u64>.filter(|ns| *ns > 0).map(|ns| ("last heard", Some(-millis(ns)))));
+    steps.extend(declared.silent_ns.filter(|ns| *ns > 0).map(|ns| ("last heard", Some(-millis(ns)))));
     steps.push(("declared", Some(0.0)));
     if together(EventKind::Promoted) {
         steps.push(("standby promoted", Some(0.0)));

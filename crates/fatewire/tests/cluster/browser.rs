@@ -23,7 +23,8 @@ pub struct Browser {
 impl Browser {
     pub fn start(cluster: &Cluster) -> Self {
         let mut shell = cluster.program("sh");
-        let mut child = shell.args(["-c", LAUNCH]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
+        let mut child =
+            shell.args(["-c", LAUNCH]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
         let answers = BufReader::new(child.stdout.take().unwrap());
         let mut browser = Self { child, answers, tab: None, serial: 0 };
         let target = browser.call("Target.createTarget", json!({ "url": "about:blank" }))["targetId"].take();
@@ -60,7 +61,8 @@ impl Browser {
 
     /// The value of a JavaScript expression, or null if it has none yet.
     pub fn evaluate(&mut self, expression: &str) -> Value {
-        self.call("Runtime.evaluate", json!({ "expression": expression, "returnByValue": true }))["result"]["value"].take()
+        self.call("Runtime.evaluate", json!({ "expression": expression, "returnByValue": true }))["result"]["value"]
+            .take()
     }
 
     /// The text of the first element that matches, once it contains `wanted`.
@@ -80,19 +82,26 @@ impl Browser {
     pub fn click(&mut self, selector: &str) {
         let script = "(it => (it.scrollIntoView(), it.getBoundingClientRect().toJSON()))";
         let area = crate::harness::wait_for(selector, || {
-            Some(self.evaluate(&format!("{script}(document.querySelector({}))", json!(selector)))).filter(|it| it["x"].is_number())
+            Some(self.evaluate(&format!("{script}(document.querySelector({}))", json!(selector))))
+                .filter(|it| it["x"].is_number())
         });
         let middle = |start: &str, size: &str| area[start].as_f64().unwrap() + area[size].as_f64().unwrap() / 2.0;
         for kind in ["mousePressed", "mouseReleased"] {
             let (x, y) = (middle("x", "width"), middle("y", "height"));
-            self.call("Input.dispatchMouseEvent", json!({ "type": kind, "x": x, "y": y, "button": "left", "clickCount": 1 }));
+            self.call(
+                "Input.dispatchMouseEvent",
+                json!({ "type": kind, "x": x, "y": y, "button": "left", "clickCount": 1 }),
+            );
         }
     }
 }
 
 impl Drop for Browser {
     fn drop(&mut self) {
-        let _ = rustix::process::kill_process_group(rustix::process::Pid::from_child(&self.child), rustix::process::Signal::KILL);
+        let _ = rustix::process::kill_process_group(
+            rustix::process::Pid::from_child(&self.child),
+            rustix::process::Signal::KILL,
+        );
         let _ = self.child.wait();
     }
 }

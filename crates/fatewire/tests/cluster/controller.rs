@@ -159,7 +159,11 @@ fn lose_the_leader(step: Step, for_good: bool) {
     bystander.carries_on();
     cluster.wait_region("frail", RegionHealth::Healthy);
 
-    if for_good { cluster.start(&leader) } else { cluster.resume(&leader) }
+    if for_good {
+        cluster.start(&leader)
+    } else {
+        cluster.resume(&leader)
+    }
     cluster.wait_part(&leader, PartHealth::Live);
     let (reader, mut found) = (open(&cluster, "reader", "mirrored", "frail").unwrap(), [0; 4]);
     reader.port().unwrap().read(&reader.maps()[0], 0, &mut found).unwrap();
@@ -248,7 +252,9 @@ fn forget(old_copy: bool) {
 
     let advice = format!("fatewire controller replace {keeper} --force");
     wait_until("both to ask for the keeper", || {
-        [&forgetful, &absent].iter().all(|it| report(&cluster, it).and_then(|it| it.trouble).is_some_and(|why| why.contains(&advice)))
+        [&forgetful, &absent]
+            .iter()
+            .all(|it| report(&cluster, it).and_then(|it| it.trouble).is_some_and(|why| why.contains(&advice)))
     });
     cluster.run(&["region", "create", "promised", "--size", "2MiB"]).refused(&advice);
     let status = cluster.status();
