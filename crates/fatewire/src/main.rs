@@ -5,6 +5,9 @@ mod background;
 mod cli;
 mod completions;
 mod demo;
+mod doctor;
+#[cfg(test)]
+mod examples;
 mod export;
 mod launch;
 mod page;
@@ -45,6 +48,7 @@ commands! {
     Controller(launch::controller::Args) => launch::controller::run,
     Page(page::Args) => page::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
+    Doctor(doctor::Args) => doctor::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,
 }

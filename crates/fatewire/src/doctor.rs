@@ -1,0 +1,207 @@
+//! `fatewire doctor`.
+
+use crate::cli::Global;
+use crate::launch::ready;
+use crate::units::show_size;
+use fatewire_config::Config;
+use fatewire_pager::{Failure, OwnPrivilege};
+use fatewire_rack::status::PartHealth;
+use fatewire_sys::priority::{self, Priority};
+use fatewire_sys::uffd::Watch;
+use fatewire_wire::view::PartKind;
+use rustix::process::{Resource, getrlimit};
+use std::process::{Command, ExitCode};
+
+/// The first kernel with `epoll_pwait2`, on which every part waits.
+const KERNEL_MIN: (u32, u32) = (5, 11);
+
+/// A switch has a descriptor for each port of each task, and a full rack has 10,000 tasks.
+const DESCRIPTORS_WANTED: u64 = 16_384;
+
+/// Check this host's kernel, privileges and limits, and its cluster if it has one
+///
+/// Each finding says what to do. The status is 1 if something does not work at all.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire doctor
+  sudo fatewire doctor --json")]
+pub struct Args {}
+
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Verdict {
+    Ok,
+    /// Something works less well, or a lesser feature does not.
+    Warning,
+    Failed,
+}
+
+type Finding = (Verdict, String);
+
+#[derive(serde::Serialize)]
+struct Check {
+    name: &'static str,
+    verdict: Verdict,
+    detail: String,
+}
+
+pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
+    let mut findings = vec![
+        ("kernel", kernel(&rustix::system::uname().release().to_string_lossy())),
+        ("paging", paging()),
+        ("files", files()),
+        ("descriptors", descriptors()),
+        ("priority", priority()),
+    ];
+    let mut serves = false;
+    match Config::load(&global.dir) {
+        Ok(config) => {
+            let cluster = cluster(&config, &mut serves);
+            findings.extend([("memory", memory(&config)), ("cluster", cluster)]);
+        }
+        Err(error @ fatewire_config::Error::NoCluster(_)) => {
+            findings.push(("cluster", (Verdict::Ok, error.to_string())))
+        }
+        Err(error) => findings.push(("cluster", (Verdict::Failed, error.to_string()))),
+    }
+    findings.push(("run", if serves { trial(global)? } else { privilege() }));
+
+    let checks: Vec<_> =
+        findings.into_iter().map(|(name, (verdict, detail))| Check { name, verdict, detail }).collect();
+    global.print(&serde_json::json!({ "checks": checks }), || {
+        let line = |check: &Check| {
+            let verdict = ["ok", "warning", "FAILED"][check.verdict as usize];
+            format!("{verdict:8} {:12} {}\n", check.name, check.detail)
+        };
+        checks.iter().map(line).collect()
+    })?;
+    Ok(u8::from(checks.iter().any(|check| check.verdict == Verdict::Failed)).into())
+}
+
+fn kernel(release: &str) -> Finding {
+    let mut numbers = release.split(|letter: char| !letter.is_ascii_digit()).map_while(|number| number.parse().ok());
+    match numbers.next().zip(numbers.next()) {
+        Some(version) if version >= KERNEL_MIN => (Verdict::Ok, format!("Linux {release}")),
+        _ => (
+            Verdict::Failed,
+            format!("Linux {release} is too old; parts need {}.{} or later", KERNEL_MIN.0, KERNEL_MIN.1),
+        ),
+    }
+}
+
+fn sysctl(name: &str) -> Option<u64> {
+    std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok()?.trim().parse().ok()
+}
+
+/// What `run` needs of the kernel.
+fn paging() -> Finding {
+    let failed = |why: &dyn ToString| (Verdict::Failed, why.to_string());
+    match Watch::supported() {
+        Err(error) => failed(&Failure::NoUserfaultfd(error)),
+        Ok(None) => failed(&Failure::OldKernel),
+        _ if sysctl("kernel.io_uring_disabled") == Some(2) => {
+            failed(&"`run` needs io_uring; set kernel.io_uring_disabled to 0")
+        }
+        _ if sysctl("kernel.yama.ptrace_scope") == Some(3) => {
+            failed(&"`run` needs ptrace; boot with kernel.yama.ptrace_scope below 3")
+        }
+        Ok(Some(Watch::Accesses)) => (Verdict::Ok, "userfaultfd can move pages, and see which are in use".into()),
+        Ok(Some(Watch::Writes)) => (
+            Verdict::Warning,
+            "userfaultfd sees writes but not reads, so `run` evicts less wisely than on Linux 7.3".into(),
+        ),
+    }
+}
+
+/// Whether `run` would work, as far as that can be told without a cluster.
+fn privilege() -> Finding {
+    match OwnPrivilege::new() {
+        Ok(_) => (Verdict::Ok, "this user may open /dev/userfaultfd".into()),
+        Err(why) => (Verdict::Failed, why.to_string()),
+    }
+}
+
+/// Whether `run` does work.
+fn trial(global: &Global) -> anyhow::Result<Finding> {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg("--dir").arg(&global.dir).args(global.tenant.iter().flat_map(|tenant| ["--tenant", tenant]));
+    let output = command.args(["run", "--local", "16MiB", "--", "true"]).output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("fatewire: ").to_owned();
+    Ok(if output.status.success() {
+        (Verdict::Ok, "`true` ran as a task".into())
+    } else {
+        (Verdict::Failed, complaint)
+    })
+}
+
+fn files() -> Finding {
+    let closed = |device: &str| std::fs::File::options().read(true).write(true).open(device).err();
+    match (closed("/dev/fuse"), closed("/dev/loop-control")) {
+        (Some(error), _) => (Verdict::Warning, format!("`run --map` and `volume mount` need /dev/fuse: {error}")),
+        (_, Some(error)) => (Verdict::Warning, format!("`volume mount` needs root, for /dev/loop-control: {error}")),
+        (None, None) => (Verdict::Ok, "FUSE and loop devices can be used".into()),
+    }
+}
+
+fn descriptors() -> Finding {
+    match getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) {
+        most @ DESCRIPTORS_WANTED.. => (Verdict::Ok, format!("a process may have {most}")),
+        most => {
+            (Verdict::Warning, format!("{most} will not carry a full rack; raise `ulimit -Hn` to {DESCRIPTORS_WANTED}"))
+        }
+    }
+}
+
+fn priority() -> Finding {
+    match std::thread::spawn(|| priority::set(Priority::RealTime)).join().expect("it does not panic") {
+        Ok(()) => (Verdict::Ok, "leases and heartbeats can run ahead of tenants".into()),
+        Err(error) => {
+            (Verdict::Warning, format!("a busy host may delay leases ({error}); raise `ulimit -r`, or use root"))
+        }
+    }
+}
+
+/// Blades are sparse, so they may promise more than the host has. That is harmless until tenants fill them.
+fn memory(config: &Config) -> Finding {
+    let system = rustix::system::sysinfo();
+    let ram = system.totalram * u64::from(system.mem_unit);
+    let blades = config.local().filter(|part| part.kind == PartKind::Memory);
+    let promised = blades.fold(0, |sum: u64, part| sum.saturating_add(part.capacity));
+    let sizes = format!("this host's memory blades offer {}, and it has {}", show_size(promised), show_size(ram));
+    match promised <= ram {
+        true => (Verdict::Ok, sizes),
+        false => {
+            (Verdict::Warning, format!("{sizes}; to have the rack refuse what cannot fit, set a blade size or quotas"))
+        }
+    }
+}
+
+fn cluster(config: &Config, serves: &mut bool) -> Finding {
+    let status = match ready::status(config) {
+        Ok(status) => status,
+        Err(error) => return (Verdict::Warning, format!("{error:#}")),
+    };
+    if let Some(rack) = status.racks.iter().find(|rack| rack.stale.is_some() || !rack.serving) {
+        let why = rack.stale.as_deref().unwrap_or("it has no active switch");
+        return (Verdict::Failed, format!("rack {} takes no new tasks: {why}", rack.rack));
+    }
+    *serves = true;
+    match status.parts.iter().find(|part| part.state != PartHealth::Live) {
+        Some(part) => (Verdict::Warning, format!("it serves, but {} is not live; see `fatewire status`", part.name)),
+        None => (Verdict::Ok, format!("it serves, and all {} parts are live", status.parts.len())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kernels_are_compared_by_number() {
+        for (release, works) in
+            [("5.11.0", true), ("6.8.0-45-generic", true), ("5.4.0", false), ("4.19", false), ("", false)]
+        {
+            assert_eq!(kernel(release).0 == Verdict::Ok, works, "{release}");
+        }
+    }
+}
