@@ -2,6 +2,7 @@
 
 #[allow(dead_code, reason = "until export lands")]
 mod background;
+mod bench;
 mod cli;
 mod completions;
 mod demo;
@@ -49,6 +50,7 @@ commands! {
     Page(page::Args) => page::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Doctor(doctor::Args) => doctor::run,
+    Bench(bench::Args) => bench::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,
 }

@@ -1,0 +1,210 @@
+//! One client of the benchmark: a task's port, kept full of checked requests.
+
+use super::ledger::{Ledger, Write};
+use fatewire_check::stamp;
+use fatewire_client::Task;
+use fatewire_client::pipelined::{Completion, Error, Op};
+use fatewire_net::now;
+use fatewire_wire::{MapId, PAGE_SIZE, Time};
+use hdrhistogram::Histogram;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+/// A prime above any count of pages. Multiplying by it deals the popular pages over the whole region.
+const SHUFFLE: u64 = 11_400_714_819_323_198_549;
+
+/// The shape of the load, and when it is measured.
+pub struct Load {
+    pub uniform: bool,
+    pub start: Time,
+    pub end: Time,
+}
+
+/// One client's share of a fixed rate: every `step`th request of the whole schedule.
+pub struct Pace {
+    pub begin: Time,
+    pub rate: u64,
+    pub next: u64,
+    pub step: u64,
+}
+
+impl Pace {
+    fn due(&self) -> Time {
+        self.begin
+            + Duration::from_secs(self.next / self.rate)
+            + Duration::from_nanos(self.next % self.rate * 1_000_000_000 / self.rate)
+    }
+}
+
+/// What happened to some requests.
+pub struct Tally {
+    /// Nanoseconds, of every request that ended after the measurement began.
+    pub latencies: Histogram<u64>,
+    /// Those that also ended before it was over.
+    pub in_time: u64,
+    pub wrong: u64,
+    pub errors: u64,
+    pub first_trouble: Option<String>,
+}
+
+impl Tally {
+    pub fn new() -> Self {
+        let latencies = Histogram::new(2).expect("two digits are allowed");
+        Self { latencies, in_time: 0, wrong: 0, errors: 0, first_trouble: None }
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            latencies: self.latencies + other.latencies,
+            in_time: self.in_time + other.in_time,
+            wrong: self.wrong + other.wrong,
+            errors: self.errors + other.errors,
+            first_trouble: self.first_trouble.or(other.first_trouble),
+        }
+    }
+
+    fn fail(&mut self, error: &Error) {
+        self.errors += 1;
+        self.first_trouble.get_or_insert_with(|| error.to_string());
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Intent {
+    /// With the oldest value that it may return.
+    Read(u64),
+    Write(Write),
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    place: u64,
+    due: Time,
+    intent: Intent,
+}
+
+/// What a schedule has to offer.
+enum Next {
+    Now { place: u64, writes: bool, due: Time },
+    At(Time),
+    Finished,
+}
+
+pub struct Client<'a> {
+    port: fatewire_client::Port,
+    mapping: MapId,
+    ledger: &'a Ledger,
+    /// The ledger's entries for the pages of its region.
+    places: Range<u64>,
+    depth: usize,
+    stop: &'a AtomicBool,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(
+        task: &Task,
+        ledger: &'a Ledger,
+        places: Range<u64>,
+        depth: u64,
+        stop: &'a AtomicBool,
+    ) -> anyhow::Result<Self> {
+        let region = task.private().or(task.maps().first()).expect("the task was opened with a region");
+        let mut port = task.port()?;
+        port.pipelined().attach(region)?;
+        Ok(Self { port, mapping: region.mapping, ledger, places, depth: depth.try_into()?, stop })
+    }
+
+    /// Writes each of `places` once.
+    pub fn fill(&mut self, mut places: Range<u64>) -> Tally {
+        let next = |due| places.next().map_or(Next::Finished, |place| Next::Now { place, writes: true, due });
+        self.run(Time::NEVER..Time::NEVER, next)
+    }
+
+    /// Offers the load: at `pace`, or else as fast as it is answered.
+    pub fn load(&mut self, load: &Load, mut pace: Option<Pace>) -> Tally {
+        let (first, pages) = (self.places.start, self.places.end - self.places.start);
+        let (mut random, zipf) = (SmallRng::from_os_rng(), Zipf::new(pages as f64, 0.99).expect("there is a page"));
+        let stride = SHUFFLE % pages;
+        self.run(load.start..load.end, |now| {
+            let due = pace.as_ref().map_or(now, Pace::due);
+            if due >= load.end || now >= load.end + load.end.since(load.start) {
+                return Next::Finished;
+            } else if due > now {
+                return Next::At(due);
+            }
+            pace.iter_mut().for_each(|pace| pace.next += pace.step);
+            #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a rank is a whole number")]
+            let (page, writes) = match load.uniform {
+                true => (random.random_range(0..pages), random.random_ratio(1, 2)),
+                false => ((random.sample(zipf) as u64).wrapping_mul(stride) % pages, random.random_ratio(3, 10)),
+            };
+            Next::Now { place: first + page, writes, due }
+        })
+    }
+
+    /// Sends what `next` offers until it finishes or something fails, and then waits for what is in flight.
+    fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Tally {
+        let (port, ledger) = (self.port.pipelined(), self.ledger);
+        let mut requests = vec![Request { place: 0, due: Time::NEVER, intent: Intent::Read(0) }; self.depth];
+        let (mut free, mut tally, mut image) = (Vec::from_iter(0..self.depth), Tally::new(), [0; PAGE_SIZE]);
+        loop {
+            let (time, mut until) = (now(), Time::NEVER);
+            while let Some(&index) = free.last().filter(|_| tally.errors == 0 && !self.stop.load(Relaxed)) {
+                let (place, writes, due) = match next(time) {
+                    Next::Now { place, writes, due } => (place, writes, due),
+                    Next::At(due) => {
+                        until = due;
+                        break;
+                    }
+                    Next::Finished => break,
+                };
+                let page = place - self.places.start;
+                let (intent, op) = if writes {
+                    let write = ledger.begin_write(place);
+                    stamp::fill(&mut image, place, write.round);
+                    (Intent::Write(write), Op::Write { page, offset: 0, data: &image })
+                } else {
+                    (Intent::Read(ledger.floor(place)), Op::Read { page })
+                };
+                requests[index] = Request { place, due, intent };
+                match port.submit(index as u64, self.mapping, op) {
+                    Ok(()) => free.truncate(free.len() - 1),
+                    Err(error) => tally.fail(&error),
+                }
+            }
+            if port.outstanding() == 0 && until == Time::NEVER {
+                return tally;
+            }
+            port.poll(until, |completion| {
+                let index = usize::try_from(completion.token).expect("tokens are indices");
+                free.push(index);
+                judge(requests[index], completion, ledger, &measured, &mut tally);
+            });
+        }
+    }
+}
+
+fn judge(request: Request, completion: Completion<'_>, ledger: &Ledger, measured: &Range<Time>, tally: &mut Tally) {
+    let Request { place, due, intent } = request;
+    match (completion.result, intent) {
+        (Err(error), _) => return tally.fail(&error),
+        (Ok(_), Intent::Write(write)) => ledger.end_write(place, write),
+        (Ok(image), Intent::Read(floor)) => {
+            let (value, allowed) = (stamp::read(image, place), floor..=ledger.ceiling(place));
+            if !allowed.contains(&value) {
+                tally.wrong += 1;
+                let found =
+                    if value == stamp::GARBAGE { "torn or foreign bytes".into() } else { format!("write {value}") };
+                tally.first_trouble.get_or_insert_with(|| format!("page {place} held {found}, not one of {allowed:?}"));
+            }
+        }
+    }
+    if completion.at >= measured.start {
+        tally.latencies.record(completion.at.0.saturating_sub(due.0)).expect("the histogram grows as needed");
+        tally.in_time += u64::from(completion.at < measured.end);
+    }
+}
