@@ -1,0 +1,198 @@
+//! The cast of one run: which regions there are, and who maps and touches which.
+//!
+//! ```text
+//!  doomed blade                      other blades
+//!  source ── direct dependents ──▶ hop1 ── relays ──▶ hop2 ── relays ──▶ hop3 ── relays ──▶ hop4
+//! ```
+//!
+//! Every member maps a source, but relays never touch it, so they die by taint alone.
+
+use super::board::Board;
+use anyhow::{Context, bail, ensure};
+use fatewire_client::{Options, PAGE_SIZE, Task};
+use fatewire_config::Config;
+use fatewire_controller::Client;
+use fatewire_rack::status::{PartHealth, PartStatus, RegionHealth, Status, TaskHealth};
+use fatewire_wire::RackId;
+use fatewire_wire::command::{Command, NewRegion, RegionName};
+use fatewire_wire::view::PartKind;
+use std::collections::BTreeSet;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Stdio};
+
+pub const TAINTED: &str = "tainted";
+const PROCESS: &str = "process";
+const MIRRORED: &str = "mirrored";
+
+const TENANT: &str = "bench-fate";
+const NEIGHBOUR: &str = "bench-neighbour";
+
+/// The pages of each region that members write. Bystanders use those after them.
+pub const MEMBER_PAGES: u64 = 1024;
+const REGION_BYTES: u64 = 2 * MEMBER_PAGES * PAGE_SIZE as u64;
+
+/// Separate chains of regions, which spread the writes over pipelines.
+const CHAINS: usize = 8;
+
+/// Hops of taint that end in a task's death. The last relays taint one more region.
+const HOPS: usize = 3;
+
+/// One member in this many is a relay.
+const RELAY_SHARE: usize = 10;
+
+pub struct Scene {
+    pub config: Config,
+    pub rack: RackId,
+    /// The blade that dies.
+    pub victim: PartStatus,
+    /// Tasks of the library, and then programs under `fatewire run`.
+    pub writers: usize,
+    pub programs: usize,
+    writes_per_second: u64,
+    others: Vec<String>,
+    /// Starts every name, and is new for each run.
+    prefix: String,
+    regions: Vec<RegionName>,
+}
+
+impl Scene {
+    /// Picks the memory blade with the fewest copies, provided that its death would end nobody else's task.
+    pub fn plan(config: Config, rack: RackId, status: &Status, args: &super::Args) -> anyhow::Result<Self> {
+        let usable = |part: &&PartStatus| part.state == PartHealth::Live && !part.drained;
+        let blades: Vec<_> = status.parts.iter().filter(|part| part.kind == PartKind::Memory).filter(usable).collect();
+        ensure!(blades.len() >= 3, "this needs three live memory blades in rack {rack}; see `fatewire up --memory`");
+        let fragile = |blade: &String| {
+            let running = || status.tasks.iter().filter(|task| task.state == TaskHealth::Running);
+            let mut regions = status.regions.iter().chain(running().filter_map(|task| task.private.as_ref()));
+            running().any(|task| task.class != MIRRORED && task.blades.contains(blade))
+                || regions.any(|it| it.blades.contains(blade) && (it.state != RegionHealth::Healthy || it.class != MIRRORED))
+        };
+        let expendable = blades.iter().filter(|part| part.host == config.host && !fragile(&part.name));
+        let Some(&victim) = expendable.min_by_key(|part| (part.groups, part.epoch)) else {
+            bail!("this kills a memory blade, and each on this host has users who might die; use a cluster of its own");
+        };
+        let (writers, programs) = if args.programs { (args.tasks.div_ceil(RELAY_SHARE), args.tasks) } else { (args.tasks, 0) };
+        Ok(Self {
+            victim: victim.clone(),
+            others: blades.iter().map(|part| part.name.clone()).filter(|name| *name != victim.name).collect(),
+            config,
+            rack,
+            writers,
+            programs,
+            writes_per_second: args.rate,
+            prefix: format!("fate{:04x}", rand::random::<u16>()),
+            regions: Vec::new(),
+        })
+    }
+
+    pub fn members(&self) -> usize {
+        self.writers + self.programs
+    }
+
+    pub fn member_name(&self, row: usize) -> String {
+        format!("{}-{row}", self.prefix)
+    }
+
+    /// The regions that must break.
+    pub fn doomed_regions(&self) -> BTreeSet<String> {
+        (0..self.writers).map(|row| self.region(self.chain(row), self.hop(row) + 1)).collect()
+    }
+
+    fn region(&self, chain: usize, hop: usize) -> String {
+        format!("{}-chain{chain}-hop{hop}", self.prefix)
+    }
+
+    fn chains(&self) -> usize {
+        (self.writers / (HOPS * RELAY_SHARE)).clamp(1, CHAINS)
+    }
+
+    fn chain(&self, row: usize) -> usize {
+        row % self.chains()
+    }
+
+    /// Zero for a direct dependent. Each chain starts with one member at every hop, so that it has no gaps.
+    fn hop(&self, row: usize) -> usize {
+        Some(row / self.chains() % (HOPS * RELAY_SHARE)).filter(|place| *place <= HOPS).unwrap_or(0)
+    }
+
+    pub fn create_regions(&mut self, client: &mut Client) -> anyhow::Result<()> {
+        let other = |index: usize| self.others[index % self.others.len()].clone();
+        let touched = |index| vec![self.victim.name.clone(), other(index)];
+        let untouched = |index| vec![other(index), other(index + 1)];
+        let mut wanted = vec![
+            (NEIGHBOUR, format!("{}-near", self.prefix), MIRRORED, touched(0)),
+            (NEIGHBOUR, format!("{}-far", self.prefix), MIRRORED, untouched(0)),
+            (TENANT, format!("{}-apart", self.prefix), TAINTED, untouched(0)),
+        ];
+        for chain in 0..self.chains() {
+            wanted.push((TENANT, self.region(chain, 0), PROCESS, touched(chain)));
+            wanted.extend((1..=HOPS + 1).map(|hop| (TENANT, self.region(chain, hop), TAINTED, untouched(chain + hop))));
+        }
+        for (tenant, name, class, on) in wanted {
+            let name = RegionName { tenant: tenant.into(), name };
+            let region = NewRegion { name: name.clone(), class: Some(class.into()), on, ..NewRegion::new("", REGION_BYTES) };
+            client.propose(self.rack, Command::Create(region)).context("cannot create the scene's regions")?;
+            self.regions.push(name);
+        }
+        Ok(())
+    }
+
+    /// Deletes what it can of the regions, and says whether all have gone.
+    pub fn delete_regions(&mut self, client: &mut Client) -> bool {
+        let delete = |name: &RegionName| Command::Delete { name: name.clone(), durable: false };
+        self.regions.retain(|name| client.propose(self.rack, delete(name)).is_err());
+        self.regions.is_empty()
+    }
+
+    /// Another tenant on the doomed blade and away from it, and two near misses of the dying tenant's own: one
+    /// that uses a source and outlives a copy, and one that maps a source and a hop and touches neither.
+    pub fn open_bystanders(&self) -> anyhow::Result<Vec<Task>> {
+        let named = |suffix| format!("{}-{suffix}", self.prefix);
+        let cast = [
+            (NEIGHBOUR, MIRRORED, vec![named("near")]),
+            (NEIGHBOUR, TAINTED, vec![named("far")]),
+            (TENANT, MIRRORED, vec![self.region(0, 0)]),
+            (TENANT, TAINTED, vec![named("apart"), self.region(0, 0), self.region(0, 1)]),
+        ];
+        let open = |(tenant, class, maps): (&str, &str, _)| {
+            let (tenant, class, rack) = (Some(tenant.into()), Some(class.into()), Some(self.rack));
+            Task::open_in(&self.config, &Options { tenant, class, rack, maps, ..Options::default() })
+        };
+        Ok(cast.into_iter().map(open).collect::<Result<_, _>>()?)
+    }
+
+    /// Starts the process of one row of the [`Board`].
+    pub fn spawn(&self, row: usize, board: &OwnedFd) -> anyhow::Result<Child> {
+        let program = std::env::current_exe()?;
+        let mut command = std::process::Command::new(&program);
+        command.arg0("fatewire").arg("--dir").arg(self.config.folder.root());
+        command.args(["--tenant", TENANT, "--rack", &self.rack.to_string()]).stdin(board.try_clone()?);
+        let (name, member) = (self.member_name(row), ["bench", "fate-member", &row.to_string()].map(String::from));
+        if row < self.writers {
+            let (chain, hop) = (self.chain(row), self.hop(row));
+            let interval = 1_000_000 * self.writers as u64 / self.writes_per_second;
+            command.args(member).arg(name).args([0, hop, hop + 1].map(|hop| self.region(chain, hop)));
+            command.args(["--interval", &interval.to_string()]);
+        } else {
+            command.args(["run", "--local", "4MiB", "--fate", PROCESS, "--name", &name]);
+            command.args(["--memory-on", &self.victim.name, "--"]).arg(program).args(member);
+            // Each would print its cause of death. The first speaks for all, in case they cannot start.
+            command.stderr(if row == self.writers { Stdio::inherit() } else { Stdio::null() });
+        }
+        command.spawn().with_context(|| format!("cannot start process {row}; use fewer --tasks, or raise the limits"))
+    }
+}
+
+/// Ends the members that are left when a run ends, however it does.
+pub struct Cast<'a> {
+    pub board: &'a Board,
+    pub children: Vec<Child>,
+}
+
+impl Drop for Cast<'_> {
+    fn drop(&mut self) {
+        self.board.end();
+        self.children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
