@@ -4,6 +4,7 @@ mod error;
 mod events;
 mod options;
 mod port;
+mod service;
 mod session;
 mod task;
 
@@ -14,6 +15,7 @@ pub use fatewire_wire::command::{Attachment, Refusal, TaskKind};
 pub use fatewire_wire::domain::Cause;
 pub use options::Options;
 pub use port::Port;
+pub use service::detach;
 pub use task::Task;
 
 /// Many requests in flight at once, through [`Port::pipelined`].

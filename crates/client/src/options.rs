@@ -36,6 +36,8 @@ pub struct Options {
     pub kind: TaskKind,
     /// The first size of its private region. Zero for none.
     pub private_bytes: u64,
+    /// Memory blades that must each hold a copy of its private region. The controller picks the rest.
+    pub memory_on: Vec<String>,
     /// Regions and volumes to map in the same step.
     pub maps: Vec<String>,
 }
@@ -49,6 +51,7 @@ impl Options {
             group: self.group.clone(),
             kind: self.kind,
             private_pages: self.private_bytes.div_ceil(PAGE_SIZE as u64),
+            memory_on: self.memory_on.clone(),
             maps: self.maps.clone(),
         }
     }

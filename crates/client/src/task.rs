@@ -164,6 +164,6 @@ impl Task {
     }
 }
 
-fn garbled(session: &Session) -> Error {
+pub(crate) fn garbled(session: &Session) -> Error {
     Error::Unreachable(format!("{} gave no usable answer; is this process out of descriptors?", session.processor))
 }

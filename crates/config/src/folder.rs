@@ -7,6 +7,8 @@
 //! parts/NAME/      what each part stores
 //! locks/NAME       held by the part's process, and kept apart so that wiping parts/NAME frees no lock
 //! logs/NAME.log    what each part logs
+//! logs/tasks/      what detached tasks print
+//! services/NAME/   credentials for each processor blade's detached tasks, each readable by its own user
 //! ```
 
 use crate::Error;
@@ -90,6 +92,11 @@ impl Folder {
     /// A part's log.
     pub fn log(&self, part: &str) -> PathBuf {
         self.0.join("logs").join(format!("{part}.log"))
+    }
+
+    /// The folder of detached tasks' output.
+    pub fn task_logs(&self) -> PathBuf {
+        self.0.join("logs").join("tasks")
     }
 
     pub(crate) fn data(&self, part: &str) -> PathBuf {

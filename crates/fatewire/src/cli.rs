@@ -86,8 +86,8 @@ impl TaskArgs {
             on,
             rack: global.rack,
             kind,
-            private_bytes: 0,
             maps,
+            ..Options::default()
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The `fatewire` command.
 
-#[allow(dead_code, reason = "until export lands")]
 mod background;
 mod bench;
 mod cli;
@@ -14,6 +13,7 @@ mod launch;
 mod page;
 mod part;
 mod run;
+mod tasks;
 mod units;
 
 use clap::Parser;
@@ -46,6 +46,9 @@ commands! {
     Restart(launch::restart::Args) => launch::restart::run,
     Export(export::Args) => export::run,
     Run(run::Args) => run::run,
+    Logs(tasks::logs::Args) => tasks::logs::run,
+    Stop(tasks::stop::Args) => tasks::stop::run,
+    Attempt(tasks::detach::Args) => tasks::detach::attempt,
     Controller(launch::controller::Args) => launch::controller::run,
     Page(page::Args) => page::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,

@@ -19,7 +19,8 @@ const ENDED_BY_FATE: u8 = 123;
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:
   fatewire run --local 64MiB -- redis-server
-  fatewire run --local 1G --fate process --name build -- make -j8")]
+  fatewire run --local 1G --fate process --name build -- make -j8
+  fatewire run --local 256MiB --detach --name cache -- redis-server")]
 pub struct Args {
     /// The most of its private anonymous memory to keep local, over all its processes
     #[arg(long, value_name = "SIZE", value_parser = local_size)]
@@ -27,11 +28,24 @@ pub struct Args {
     /// Show the program a region or volume as a file, whose reads and writes are touches of this task
     #[arg(long = "map", value_name = "NAME:PATH")]
     maps: Vec<Map>,
+    /// Memory blades that must each hold a copy of its memory
+    #[arg(long, value_name = "BLADE[,BLADE]", value_delimiter = ',')]
+    memory_on: Vec<String>,
+    /// Run it as a service and print its name. `logs` shows its output, and its class may restart it
+    #[arg(long)]
+    detach: bool,
     #[command(flatten)]
     task: TaskArgs,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
+}
+
+impl Args {
+    /// The same program in the foreground, as one attempt of the service that it was detached as.
+    pub fn attached(self, name: String, processor: String) -> Self {
+        Self { detach: false, task: TaskArgs { name: Some(name), on: Some(processor), ..self.task }, ..self }
+    }
 }
 
 fn local_size(text: &str) -> Result<u64, String> {
@@ -40,9 +54,15 @@ fn local_size(text: &str) -> Result<u64, String> {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    if args.detach {
+        return crate::tasks::detach::start(global, &args.task.options(global, TaskKind::Run, Vec::new()));
+    }
     let maps = Maps::prepare(&args.maps)?;
-    let options =
-        Options { private_bytes: Job::PRIVATE_BYTES, ..args.task.options(global, TaskKind::Run, maps.names()) };
+    let options = Options {
+        private_bytes: Job::PRIVATE_BYTES,
+        memory_on: args.memory_on,
+        ..args.task.options(global, TaskKind::Run, maps.names())
+    };
     let task = Task::open(&global.dir, &options)?;
     fatewire_sys::tenant::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;

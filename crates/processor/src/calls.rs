@@ -9,8 +9,9 @@ use fatewire_port::gate::{Gate, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
+use fatewire_wire::service::Account;
 use fatewire_wire::view::PartState;
-use fatewire_wire::{MapId, PROTOCOL_VERSION, TaskId, Time};
+use fatewire_wire::{Incarnation, MapId, PROTOCOL_VERSION, TaskId, Time};
 
 /// The most that a task may say about its own crash.
 const CAUSE_CHARACTERS_MAX: usize = 300;
@@ -28,6 +29,9 @@ impl<H: Host> Processor<H> {
             Local::Message(client, message) => (client, message),
             Local::Gone(client) => return self.on_gone(now, client),
             Local::Shutdown => return self.shut_down(now),
+            Local::Exited { service, attempt, status } => return self.services.on_exit(service, attempt, status),
+            Local::Reply(link, answer) => return self.replies.push((link, answer)),
+            Local::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
         };
         match (message, self.clients.get(&client).copied()) {
             // A second call before the answer is ignored, which bounds what one client can have in flight.
@@ -57,7 +61,8 @@ impl<H: Host> Processor<H> {
     fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
         let id = match (id, &call) {
             (None, Call::Open { version, credential, task }) => {
-                return self.open(now, client, *version, credential, task);
+                let processor = self.greet(client, *version, &task.tenant, credential)?;
+                return self.open(now, client, processor, task);
             }
             (None, _) => return Err(Refusal::Invalid("open a task first".into())),
             (Some(id), _) => id,
@@ -73,7 +78,9 @@ impl<H: Host> Processor<H> {
             (Stage::Closing | Stage::Ended, _) => return Err(Refusal::Fenced("the task has ended".into())),
         }
         match call {
-            Call::Open { .. } => return Err(Refusal::Invalid("a connection carries one task".into())),
+            Call::Open { .. } | Call::Detach { .. } => {
+                return Err(Refusal::Invalid("a connection carries one task".into()));
+            }
             Call::Map(_) if !self.tasks[&id].has_free_cell() => return Err(too_many_mappings()),
             Call::Map(name) => self.propose(now, Command::Map { task: id, name }, Errand::Attach(id)),
             Call::Grow(pages) => self.propose(now, Command::Grow { task: id, pages }, Errand::Attach(id)),
@@ -86,22 +93,21 @@ impl<H: Host> Processor<H> {
         Ok(())
     }
 
-    /// `Busy` and `Fenced` tell the client that another processor may do better.
-    fn open(
+    /// Checks a client's first call, and returns this life. `Busy` and `Fenced` say that another processor may do better.
+    fn greet(
         &mut self,
-        now: Time,
         client: ClientId,
         version: u16,
+        tenant: &str,
         credential: &[u8],
-        task: &NewTask,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Incarnation, Refusal> {
         let name = &self.name;
         if version != PROTOCOL_VERSION {
             return Err(Refusal::Invalid(format!(
                 "this client speaks version {version} and {name} speaks {PROTOCOL_VERSION}; use the cluster's release"
             )));
         }
-        self.host.authenticate(client, &task.tenant, credential).map_err(Refusal::Invalid)?;
+        self.host.authenticate(client, tenant, credential).map_err(Refusal::Invalid)?;
         let Some((processor, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
             return Err(Refusal::Busy(format!("{name} has yet to reach a controller majority; see `fatewire status`")));
         };
@@ -114,6 +120,29 @@ impl<H: Host> Processor<H> {
         if row.drained {
             return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
         }
+        Ok(processor)
+    }
+
+    fn on_detach(&mut self, now: Time, client: ClientId, caller: Account, call: Call) {
+        let Call::Detach { version, credential, service } = call else { return };
+        if self.callers.insert(client) {
+            match self.greet(client, version, &service.tenant, &credential) {
+                Ok(processor) => {
+                    self.propose(now, Command::AddService { processor, caller, service }, Errand::Detach(client))
+                }
+                Err(refusal) => self.answer(client, Err(refusal)),
+            }
+        }
+    }
+
+    pub(crate) fn detach_answered(&mut self, client: ClientId, outcome: Outcome) {
+        match outcome {
+            Ok(Reply::Placed(placed)) => self.answer(client, Ok(Answer::Placed(placed))),
+            other => self.answer(client, Err(refusal_in(other))),
+        }
+    }
+
+    fn open(&mut self, now: Time, client: ClientId, processor: Incarnation, task: &NewTask) -> Result<(), Refusal> {
         if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
             return Err(too_many_mappings());
         }
@@ -136,6 +165,7 @@ impl<H: Host> Processor<H> {
             // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
             return self.ends.add(now, (id, FAILED_STATUS));
         }
+        let withdrawn = self.services.adopt(id, &asked);
         let mut task = Task {
             client: Some(client),
             tenant: asked.tenant,
@@ -160,7 +190,7 @@ impl<H: Host> Processor<H> {
         } else if self.held.contains(&id) {
             self.hold(now, id);
         }
-        if self.leave_by.is_some() {
+        if withdrawn || self.leave_by.is_some() {
             self.stop(now, id);
         }
         let welcome = Welcome { admission, rack: self.rack, ticket: self.host.ticket(id), timing: self.timing };
@@ -192,6 +222,7 @@ impl<H: Host> Processor<H> {
             task.gate.set_state(State::Ended);
             self.unfrozen.remove(&id);
             self.to_ring.push(id);
+            self.services.task_ended(id, self.leave_by.is_some());
             self.ends.add(now, (id, status));
         }
     }

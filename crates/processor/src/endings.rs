@@ -5,7 +5,6 @@ use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
 use fatewire_wire::command::{Command, Refusal};
-use fatewire_wire::domain::Cause;
 use fatewire_wire::local::Answer;
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
@@ -34,7 +33,16 @@ impl<T> Batch<T> {
         self.due = self.due.min(by);
     }
 
-    fn take(&mut self, now: Time) -> Option<Vec<T>> {
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// Takes back items that were refused.
+    pub fn retry(&mut self, now: Time, items: impl IntoIterator<Item = T>) {
+        items.into_iter().for_each(|item| self.add(now + RETRY_DELAY, item));
+    }
+
+    pub fn take(&mut self, now: Time) -> Option<Vec<T>> {
         (self.due <= now).then(|| std::mem::replace(self, Self::new()).items)
     }
 }
@@ -59,14 +67,10 @@ impl<H: Host> Processor<H> {
         self.crashes.due.min(self.ends.due)
     }
 
-    pub(crate) fn condemn_refused(&mut self, now: Time, tasks: Vec<(TaskId, Cause)>) {
-        tasks.into_iter().for_each(|crash| self.crashes.add(now + RETRY_DELAY, crash));
-    }
-
     pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, refusal: Option<&Refusal>) {
         for (id, status) in tasks {
             if refusal.is_some() {
-                self.ends.add(now + RETRY_DELAY, (id, status));
+                self.ends.retry(now, [(id, status)]);
             }
             let Some(task) = self.tasks.get_mut(&id) else { continue };
             let answer = match (&task.stage, refusal) {

@@ -70,6 +70,7 @@ impl<H: Host> Processor<H> {
         task.gate.fail(&cause);
         (task.stage, task.forgotten) = (Stage::Failed(cause), false);
         self.unfrozen.remove(&id);
+        self.services.task_ended(id, true);
         self.to_ring.push(id);
         if signals {
             self.unsignalled.insert(id);
@@ -81,6 +82,7 @@ impl<H: Host> Processor<H> {
 
     pub(crate) fn on_signalled(&mut self, now: Time, id: TaskId) {
         if self.unsignalled.remove(&id) {
+            self.last_signal = now;
             self.confirm_notice(now, id);
         }
     }

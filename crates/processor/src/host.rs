@@ -1,8 +1,10 @@
 //! What a processor blade needs from the machine that its tasks run on.
 
 use fatewire_port::gate::Gate;
-use fatewire_wire::TaskId;
-use fatewire_wire::local::{FromProcessor, FromTask};
+use fatewire_wire::local::{Call, FromProcessor, FromTask};
+use fatewire_wire::processor::{Answer, LogRange};
+use fatewire_wire::service::{Account, ServiceRow};
+use fatewire_wire::{LinkId, ServiceId, TaskId};
 
 /// One connection from a local process. A processor never sees the same id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,6 +19,28 @@ pub enum Local {
     Gone(ClientId),
     /// The processor is to stop every task cleanly, and then exit.
     Shutdown,
+    /// A client has asked for [`Call::Detach`], and the kernel says that it is this user.
+    Detach(ClientId, Account, Call),
+    /// The process of a [`Chore::Launch`] has ended, or could not start.
+    Exited {
+        /// The service.
+        service: ServiceId,
+        /// Which of its attempts.
+        attempt: u32,
+        /// The status of its `fatewire run`.
+        status: i32,
+    },
+    /// The result of a [`Chore::ReadLog`].
+    Reply(LinkId, Answer),
+}
+
+/// Work that may block, which the processor leaves to its host. Each ends in one [`Local`].
+#[derive(Debug)]
+pub enum Chore {
+    /// Runs an attempt of a service.
+    Launch(ServiceId, ServiceRow),
+    /// Reads a service's output for whoever asked on this link.
+    ReadLog(LinkId, LogRange),
 }
 
 /// What a processor may do to a client's process.

@@ -9,12 +9,13 @@ mod fate;
 mod host;
 mod machine;
 mod questions;
+mod services;
 mod shell;
 mod stops;
 mod strays;
 mod switch_link;
 mod task;
 
-pub use host::{ClientId, Host, Local, Signal};
+pub use host::{Chore, ClientId, Host, Local, Signal};
 pub use machine::Processor;
 pub use shell::{Error, run};

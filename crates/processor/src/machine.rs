@@ -2,7 +2,8 @@
 
 use crate::calls::Admitting;
 use crate::endings::Batch;
-use crate::host::{ClientId, Host, Local};
+use crate::host::{Chore, ClientId, Host, Local};
+use crate::services::{Over, Services};
 use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
@@ -25,6 +26,8 @@ pub(crate) enum Errand {
     Unmap(TaskId, MapId),
     Condemn(Vec<(TaskId, Cause)>),
     End(Vec<(TaskId, i32)>),
+    Detach(ClientId),
+    EndAttempts(Vec<Over>),
 }
 
 /// One life of a processor blade.
@@ -51,6 +54,7 @@ pub struct Processor<H> {
     pub(crate) unfrozen: BTreeSet<TaskId>,
     /// Failed programs that may not have had their signal.
     pub(crate) unsignalled: BTreeSet<TaskId>,
+    pub(crate) last_signal: Time,
 
     pub(crate) tasks: BTreeMap<TaskId, Task>,
     /// No task's timer runs out before this.
@@ -61,6 +65,9 @@ pub struct Processor<H> {
     pub(crate) callers: BTreeSet<ClientId>,
     /// Those of them whose call was a close.
     pub(crate) closers: BTreeSet<ClientId>,
+
+    pub(crate) services: Services,
+    pub(crate) chores: Vec<Chore>,
 
     askers: BTreeMap<LinkId, Identity>,
     pub(crate) replies: Vec<(LinkId, Answer)>,
@@ -92,6 +99,9 @@ impl<H: Host> Processor<H> {
             clients: BTreeMap::new(),
             callers: BTreeSet::new(),
             closers: BTreeSet::new(),
+            last_signal: Time(0),
+            services: Services::new(),
+            chores: Vec::new(),
             askers: BTreeMap::new(),
             replies: Vec::new(),
         }
@@ -100,6 +110,11 @@ impl<H: Host> Processor<H> {
     /// Its host.
     pub fn host(&mut self) -> &mut H {
         &mut self.host
+    }
+
+    /// Takes the work that it wants done, after a turn.
+    pub fn take_chores(&mut self) -> Vec<Chore> {
+        std::mem::take(&mut self.chores)
     }
 
     /// How many tasks it has a record of, including those whose end is not yet committed.
@@ -130,12 +145,15 @@ impl<H: Host> Processor<H> {
 
     fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<Local>) {
         for change in update.changes {
-            let Change::Task(id, Some(row)) = change else { continue };
-            match row.state {
-                TaskState::Failed(cause) => self.notify(now, id, cause),
-                TaskState::Running if !self.tasks.contains_key(&id) => self.strays.saw(id, None),
-                // Only a declaration ends a condemned task, and that will name it again.
-                TaskState::Running | TaskState::Condemned(_) => {}
+            match change {
+                Change::Task(id, Some(row)) => match row.state {
+                    TaskState::Failed(cause) => self.notify(now, id, cause),
+                    TaskState::Running if !self.tasks.contains_key(&id) => self.strays.saw(id, None),
+                    // Only a declaration ends a condemned task, and that will name it again.
+                    TaskState::Running | TaskState::Condemned(_) => {}
+                },
+                Change::Service(id, row) => self.on_service_row(now, id, row),
+                _ => {}
             }
         }
         self.uplink.forget_tasks();
@@ -157,9 +175,11 @@ impl<H: Host> Processor<H> {
             }
             Some(Errand::Attach(id)) => self.mapping_answered(id, None, outcome),
             Some(Errand::Unmap(id, mapping)) => self.mapping_answered(id, Some(mapping), outcome),
-            Some(Errand::Condemn(tasks)) if outcome.is_err() => self.condemn_refused(now, tasks),
+            Some(Errand::Condemn(tasks)) if outcome.is_err() => self.crashes.retry(now, tasks),
+            Some(Errand::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
+            Some(Errand::Detach(client)) => self.detach_answered(client, outcome),
             Some(Errand::End(tasks)) => self.ends_answered(now, tasks, outcome.as_ref().err()),
-            Some(Errand::Condemn(_)) | None => {}
+            Some(Errand::Condemn(_) | Errand::EndAttempts(_)) | None => {}
         }
     }
 
@@ -245,7 +265,7 @@ impl<H: Host> Machine for Processor<H> {
         if self.has_shut_down(now) {
             self.exit = Some(Exit::Stopped);
         }
-        let due = self.propose_endings(now).min(self.keep_switch_link(now, io));
+        let due = self.propose_endings(now).min(self.keep_services(now)).min(self.keep_switch_link(now, io));
         due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.leave_by.unwrap_or(Time::NEVER))
     }
 

@@ -1,7 +1,7 @@
 //! What operators and tenants ask of a processor: how its tasks are doing, and to stop one.
 
 use crate::Processor;
-use crate::host::Host;
+use crate::host::{Chore, Host};
 use crate::task::{Stage, Task};
 use fatewire_port::gate::Gauge;
 use fatewire_wire::processor::{Answer, Question, Usage};
@@ -18,6 +18,12 @@ impl<H: Host> Processor<H> {
                 let visible = self.tasks.iter().filter(|(_, task)| acts_for(asker, &task.tenant) || is_part(asker));
                 Answer::Tasks(visible.filter_map(|(id, task)| self.usage(now, *id, task)).collect())
             }
+            Question::Progress(service) => Answer::Progress(self.progress(service, asker)),
+            Question::Log(range) if acts_for(asker, &range.tenant) => {
+                return self.chores.push(Chore::ReadLog(link, range));
+            }
+            Question::LastSignal if *asker == Identity::Operator => Answer::LastSignal(self.last_signal),
+            Question::Log(_) | Question::LastSignal => Answer::Refused("these credentials may not ask that".into()),
             // Another tenant's task gets the same answer as one that has gone.
             Question::Stop(id) => match self.tasks.get_mut(&id).filter(|task| acts_for(asker, &task.tenant)) {
                 Some(task) if task.stoppers.len() >= STOPPERS_MAX => {
@@ -56,7 +62,7 @@ impl<H: Host> Processor<H> {
     }
 }
 
-fn acts_for(asker: &Identity, tenant: &str) -> bool {
+pub(crate) fn acts_for(asker: &Identity, tenant: &str) -> bool {
     matches!(asker, Identity::Operator) || matches!(asker, Identity::Tenant(name) if name == tenant)
 }
 

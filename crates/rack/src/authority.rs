@@ -24,7 +24,9 @@ impl Rack {
         let reigns = || view.reigning().is_some_and(|(active, _)| is(active.switch.part));
         let allowed = match command {
             Command::Join(join) => is_named(&join.name),
-            Command::Promote { switch: life, .. } | Command::AddTask { processor: life, .. } => {
+            Command::Promote { switch: life, .. }
+            | Command::AddTask { processor: life, .. }
+            | Command::AddService { processor: life, .. } => {
                 view.parts.get(&life.part).map_or(is_part, |row| is_named(&row.name))
             }
             Command::Declare { switch, .. } | Command::Whole { switch, .. } | Command::Settle { switch, .. } => {
@@ -38,6 +40,13 @@ impl Rack {
             }
             Command::Condemn { tasks } => reigns() || (is_part && tasks.iter().all(|(task, _)| runs(task))),
             Command::EndTasks { tasks } => is_part && tasks.iter().all(|(task, _)| runs(task)),
+            Command::EndAttempts(ends) => {
+                is_part
+                    && ends.iter().all(|(id, attempt, _)| {
+                        view.services.get(id).is_none_or(|row| row.attempt != *attempt || is(row.processor.part))
+                    })
+            }
+            Command::RemoveService { tenant, .. } => matches!(sender, Identity::Tenant(sender) if sender == tenant),
             Command::Tick => is_part,
             Command::Move { .. } => reigns(),
             Command::Create(NewRegion { name, .. })
@@ -46,6 +55,7 @@ impl Rack {
             | Command::Reset(name) => matches!(sender, Identity::Tenant(tenant) if *tenant == name.tenant),
             Command::ApplySpec { .. }
             | Command::SetQuota { .. }
+            | Command::SetUser { .. }
             | Command::Drain(_)
             | Command::Undrain(_)
             | Command::Remove(_)

@@ -220,6 +220,7 @@ impl Rack {
     }
 
     pub(crate) fn put_part(&mut self, id: PartId, row: Option<PartRow>) {
+        self.state.services.unsettled = true;
         self.reconsidering(&self.index.groups_on.list(id), |rack| rack.record(Change::Part(id, row)));
     }
 

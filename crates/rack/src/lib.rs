@@ -16,6 +16,7 @@ pub mod query;
 mod rebuild;
 mod regions;
 mod report;
+mod services;
 mod state;
 pub mod status;
 mod story;
@@ -111,6 +112,7 @@ impl Rack {
         self.authorise(sender, &command)?;
         let reply = self.execute(command);
         self.start_rebuilds();
+        self.settle_services();
         self.refresh_detect();
         if !self.changes.is_empty() {
             self.state.view.version.0 += 1;
@@ -126,6 +128,9 @@ impl Rack {
             }
             Command::Map { task, name } => return self.map(task, &name).map(Reply::Attached).map(Some),
             Command::Grow { task, pages } => return self.grow(task, pages).map(Reply::Attached).map(Some),
+            Command::AddService { processor, caller, service } => {
+                return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
+            }
             Command::Promote { switch, replacing, urgent: _ } => self.promote(switch, replacing)?,
             Command::Declare { proposal, .. } => self.declare(proposal)?,
             Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
@@ -135,6 +140,9 @@ impl Rack {
             Command::Unmap { task, mapping } => self.unmap(task, mapping)?,
             Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),
             Command::EndTasks { tasks } => tasks.into_iter().for_each(|(task, status)| self.end_task(task, status)),
+            Command::EndAttempts(ends) => ends.into_iter().for_each(|(id, nth, how)| self.end_attempt(id, nth, how)),
+            Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
+            Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
             Command::Tick => self.tick(),
             Command::Create(region) => self.create(region)?,
             Command::Delete { name, durable } => self.delete(&name, durable)?,

@@ -4,6 +4,7 @@ use crate::Settings;
 use crate::declare::Contested;
 use crate::history::History;
 use crate::rebuild::Repairs;
+use crate::services::Services;
 use fatewire_wire::class::{Class, Spec};
 use fatewire_wire::command::{Outcome, Quota, TaskKind};
 use fatewire_wire::controller::RequestId;
@@ -27,6 +28,7 @@ pub(crate) struct State {
     /// Tasks that have not failed.
     pub tasks: BTreeMap<TaskId, TaskInfo>,
     pub last_team: TeamId,
+    pub services: Services,
     pub regions: BTreeMap<RegionId, RegionInfo>,
     pub spec: Spec,
     pub spec_version: u64,
@@ -158,6 +160,7 @@ impl State {
             removed: BTreeSet::new(),
             tasks: BTreeMap::new(),
             last_team: TeamId(0),
+            services: Services::default(),
             regions: BTreeMap::new(),
             spec: fatewire_spec::builtin(),
             spec_version: 0,

@@ -21,7 +21,7 @@ pub(crate) fn one_line(text: &str) -> String {
 
 impl Rack {
     pub(crate) fn add_task(&mut self, processor: Incarnation, new: NewTask) -> Step<Admission> {
-        let NewTask { name, tenant, class, group, kind, private_pages, maps } = new;
+        let NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps } = new;
         self.check_processor(processor)?;
         check_name("tenant", &tenant)?;
         let name = self.task_name(&tenant, name)?;
@@ -32,7 +32,7 @@ impl Rack {
         self.check_mappings(&info, maps.len() + usize::from(private_pages > 0))?;
         self.check_task_quota(&info.tenant)?;
         let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
-        let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages)).transpose()?;
+        let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages, &memory_on)).transpose()?;
 
         let task = TaskId(self.state.next_id());
         let (name, mitigation) = (info.name.clone(), self.state.class(&info.class).mitigation);
@@ -43,7 +43,7 @@ impl Rack {
         Ok(Admission { task, name, mitigation, private, maps })
     }
 
-    fn check_processor(&self, processor: Incarnation) -> Step {
+    pub(crate) fn check_processor(&self, processor: Incarnation) -> Step {
         match self.view().alive(processor).filter(|row| row.kind == PartKind::Processor) {
             None => Err(Refusal::Fenced("this life of the processor blade was declared dead".to_owned())),
             Some(row) if row.drained => invalid(format!("{} is drained and takes no new tasks; use another", row.name)),
@@ -54,7 +54,7 @@ impl Rack {
         }
     }
 
-    fn task_name(&self, tenant: &str, name: Option<String>) -> Step<String> {
+    pub(crate) fn task_name(&self, tenant: &str, name: Option<String>) -> Step<String> {
         let taken = |name: &String| self.index.task_names.get(tenant, name);
         let Some(name) = name else {
             let mut names = (self.view().last_id + 1..).map(|id| format!("task-{}-{id}", self.state.settings.rack));
@@ -100,10 +100,10 @@ impl Rack {
         Ok((id, compile::shared(class, self.state.class(&region.class), region.shelf == Shelf::Volume)))
     }
 
-    fn plan_private(&self, task: &TaskInfo, pages: u64) -> Step<(RegionInfo, Vec<Planned>)> {
+    fn plan_private(&self, task: &TaskInfo, pages: u64, on: &[String]) -> Step<(RegionInfo, Vec<Planned>)> {
         let region = self.blank_region(Shelf::Private, &task.tenant, &task.name, &task.class)?;
         self.check_quota(&region, pages)?;
-        let plan = self.plan(&region, &[], pages, &[])?;
+        let plan = self.plan(&region, &[], pages, &self.named_blades(&region, on)?)?;
         Ok((region, plan))
     }
 
@@ -158,7 +158,7 @@ impl Rack {
         let info = self.running(task)?;
         let Some(mapping) = info.private else {
             self.check_mappings(info, 1)?;
-            let (region, plan) = self.plan_private(info, pages.max(1))?;
+            let (region, plan) = self.plan_private(info, pages.max(1), &[])?;
             return Ok(self.add_private(task, region, plan));
         };
         let id = self.view().mappings[&mapping].region;

@@ -1,6 +1,7 @@
 //! Kernel interfaces behind safe types. This is the one host-side crate that may use `unsafe`.
 #![allow(unsafe_code)]
 
+pub mod account;
 pub mod inherit;
 pub mod mount;
 pub mod packet;

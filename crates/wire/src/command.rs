@@ -4,6 +4,7 @@
 
 use crate::class::Spec;
 use crate::domain::{Cause, Domain, Seeds, Touch};
+use crate::service::{Account, Ending, NewService, Placed};
 use crate::view::{Extent, PartKind};
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct NewTask {
     pub kind: TaskKind,
     /// The first size of its private region, in pages. Zero for none.
     pub private_pages: u64,
+    /// Memory blades that must each hold a copy of its private region. The controller picks the rest.
+    pub memory_on: Vec<String>,
     /// Regions and volumes to map in the same step.
     pub maps: Vec<String>,
 }
@@ -213,6 +216,14 @@ pub enum Command {
     /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.
     /// A condemned task stays until it has been declared.
     EndTasks { tasks: Vec<(TaskId, i32)> },
+    /// Places a detached task. The sender vouches that `caller`, on its host, asked. Answers [`Reply::Placed`].
+    AddService { processor: Incarnation, caller: Account, service: Box<NewService> },
+    /// These attempts of the sender's are over. Each names its service, its number, and how it ended.
+    EndAttempts(Vec<(ServiceId, u32, Ending)>),
+    /// The tenant's detached task of this name is not to run any more. Refused as invalid if there is none.
+    RemoveService { tenant: String, name: String },
+    /// Names the user that runs a tenant's detached tasks on hosts other than their caller's, or takes that away.
+    SetUser { tenant: String, user: Option<String> },
     /// Time has passed. The leader proposes this while the state machine asks for it.
     Tick,
     /// Creates a region or a volume.
@@ -250,6 +261,8 @@ pub enum Reply {
     Admitted(Admission),
     /// The mapping as it is now.
     Attached(Attachment),
+    /// The new service.
+    Placed(Placed),
 }
 
 /// Why a command did not take effect. Each text is one line that names the cause and what to do.

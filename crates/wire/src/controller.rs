@@ -21,7 +21,7 @@ pub struct RequestId {
 pub enum Interest {
     /// Every row, for a switch.
     Everything,
-    /// For a blade: parts, the active switch, and the tasks that this part runs.
+    /// For a blade: parts, the active switch, and the tasks and services that this part runs.
     Part(PartId),
 }
 
@@ -30,7 +30,9 @@ impl Interest {
     pub fn snapshot(self, view: &View) -> View {
         let Self::Part(part) = self else { return view.clone() };
         let tasks = view.tasks.iter().filter(|(_, row)| row.processor == part);
+        let services = view.services.iter().filter(|(_, row)| row.processor.part == part);
         View {
+            services: services.map(|(id, row)| (*id, row.clone())).collect(),
             version: view.version,
             last_id: view.last_id,
             active: view.active,
@@ -42,12 +44,15 @@ impl Interest {
 
     /// The share of an update that this subscriber gets, if any. A blade does not hear that a task's row has gone.
     pub fn update(self, update: &Update) -> Option<Update> {
-        let wanted = |change: &&Change| match (self, change) {
-            (Self::Everything, _) | (_, Change::Active(_) | Change::Part(..)) => true,
-            (Self::Part(part), Change::Task(_, Some(row))) => row.processor == part,
-            _ => false,
+        let share = |change: &Change| match (self, change) {
+            (Self::Part(part), Change::Service(id, row)) => {
+                Some(Change::Service(*id, row.as_ref().filter(|row| row.processor.part == part).cloned()))
+            }
+            (Self::Everything, _) | (_, Change::Active(_) | Change::Part(..)) => Some(change.clone()),
+            (Self::Part(part), Change::Task(_, Some(row))) if row.processor == part => Some(change.clone()),
+            _ => None,
         };
-        let changes: Vec<_> = update.changes.iter().filter(wanted).cloned().collect();
+        let changes: Vec<_> = update.changes.iter().filter_map(share).collect();
         (self == Self::Everything || !changes.is_empty()).then_some(Update { changes, ..*update })
     }
 }

@@ -33,6 +33,8 @@ ids! {
     Version(u64);
     /// What dies as one.
     TaskId(u64);
+    /// A detached task, across its restarts.
+    ServiceId(u64);
     /// A declared group of tasks, which fail together.
     TeamId(u64);
     /// A region or a volume.

@@ -13,6 +13,7 @@ pub mod local;
 pub mod machine;
 pub mod page;
 pub mod processor;
+pub mod service;
 pub mod switch;
 #[cfg(test)]
 mod tests;

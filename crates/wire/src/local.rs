@@ -6,6 +6,7 @@
 
 use crate::command::{Admission, Attachment, NewTask, Refusal};
 use crate::domain::Cause;
+use crate::service::{NewService, Placed};
 use crate::{MapId, RackId, Timing};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -35,6 +36,8 @@ pub enum FromTask {
 pub enum Call {
     /// The first message, with [`crate::PROTOCOL_VERSION`] and the tenant's credential. Answered by `Welcome`.
     Open { version: u16, credential: Vec<u8>, task: NewTask },
+    /// In place of `Open`: has a program run as a service. Answered by `Placed`.
+    Detach { version: u16, credential: Vec<u8>, service: Box<NewService> },
     /// Maps a named region or volume. Answered by `Attached`.
     Map(String),
     /// Ends a mapping and its edges. Answered by `Done`.
@@ -63,6 +66,8 @@ pub enum Answer {
     Welcome(Box<Welcome>),
     /// The mapping as it is now. It has a cell in the gate.
     Attached(Attachment),
+    /// Where the service went.
+    Placed(Placed),
     /// It took effect.
     Done,
 }

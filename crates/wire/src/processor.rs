@@ -2,7 +2,8 @@
 //!
 //! Each [`Question`] gets one [`Answer`]. A tenant sees only its own tasks.
 
-use crate::TaskId;
+use crate::service::{Output, Progress};
+use crate::{ServiceId, TaskId, Time};
 use serde::{Deserialize, Serialize};
 
 /// To a processor blade.
@@ -12,6 +13,23 @@ pub enum Question {
     Tasks,
     /// Ends a task cleanly. Answered by `Stopped` once it has ended.
     Stop(TaskId),
+    /// How far a service's attempt has come. Answered by `Progress`.
+    Progress(ServiceId),
+    /// What a detached task has printed on this host. Answered by `Output`.
+    Log(LogRange),
+    /// For the operator: when a `run` task last confirmed the signal of its notice. Answered by `LastSignal`.
+    LastSignal,
+}
+
+/// Some of a detached task's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRange {
+    /// Whose it is.
+    pub tenant: String,
+    /// Its name.
+    pub name: String,
+    /// The first byte wanted.
+    pub from: u64,
 }
 
 /// From a processor blade.
@@ -21,6 +39,12 @@ pub enum Answer {
     Tasks(Vec<Usage>),
     /// The task is no longer running.
     Stopped,
+    /// The attempt's progress.
+    Progress(Progress),
+    /// `None` if no detached task of that name has run on this host.
+    Output(Option<Output>),
+    /// On the processor's own clock.
+    LastSignal(Time),
     /// One line that says why not.
     Refused(String),
 }

@@ -4,6 +4,7 @@
 //! same [`Version`]. A row that is absent, with an id at most [`View::last_id`], has gone for good.
 
 use crate::domain::{Cause, Edge, Verdict};
+use crate::service::ServiceRow;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -255,6 +256,8 @@ pub struct View {
     pub mappings: BTreeMap<MapId, MappingRow>,
     /// Mirror groups.
     pub groups: BTreeMap<GroupId, GroupRow>,
+    /// Detached tasks that have a processor to run on.
+    pub services: BTreeMap<ServiceId, ServiceRow>,
 }
 
 /// A row's new value, or `None` once it has gone.
@@ -267,6 +270,7 @@ pub enum Change {
     Region(RegionId, Option<RegionRow>),
     Mapping(MapId, Option<MappingRow>),
     Group(GroupId, Option<GroupRow>),
+    Service(ServiceId, Option<ServiceRow>),
 }
 
 /// The changes of one committed command, which take effect together.
@@ -296,6 +300,7 @@ impl View {
             Change::Region(id, row) => put(&mut self.regions, id, row),
             Change::Mapping(id, row) => put(&mut self.mappings, id, row),
             Change::Group(id, row) => put(&mut self.groups, id, row),
+            Change::Service(id, row) => put(&mut self.services, id, row),
         }
     }
 
@@ -321,7 +326,8 @@ impl View {
             .chain(rows(&self.tasks, &newer.tasks, Change::Task))
             .chain(rows(&self.regions, &newer.regions, Change::Region))
             .chain(rows(&self.mappings, &newer.mappings, Change::Mapping))
-            .chain(rows(&self.groups, &newer.groups, Change::Group));
+            .chain(rows(&self.groups, &newer.groups, Change::Group))
+            .chain(rows(&self.services, &newer.services, Change::Service));
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }
 

@@ -1,6 +1,8 @@
 //! `fatewire bench`: measurements on the running cluster.
 
+mod fate;
 mod pages;
+mod starts;
 
 use crate::cli::Global;
 use std::process::ExitCode;
@@ -15,11 +17,17 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Benchmark {
     Pages(pages::Args),
+    Fate(fate::Args),
+    Tasks(starts::Args),
+    FateMember(fate::member::Args),
 }
 
 /// Runs the chosen benchmark.
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match args.benchmark {
         Benchmark::Pages(args) => pages::run(global, args),
+        Benchmark::Fate(args) => fate::run(global, args),
+        Benchmark::Tasks(args) => starts::run(global, args).map(|()| ExitCode::SUCCESS),
+        Benchmark::FateMember(args) => fate::member::run(global, args).map(|()| ExitCode::SUCCESS),
     }
 }

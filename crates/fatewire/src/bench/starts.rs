@@ -36,8 +36,12 @@ struct Report {
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let config = global.config()?;
-    let options =
-        Options { tenant: global.tenant.clone(), rack: global.rack, private_bytes: PRIVATE_BYTES, ..Options::default() };
+    let options = Options {
+        tenant: global.tenant.clone(),
+        rack: global.rack,
+        private_bytes: PRIVATE_BYTES,
+        ..Options::default()
+    };
     fatewire_net::raise_descriptor_limit();
     let start = Instant::now();
     let client = || {
@@ -70,7 +74,11 @@ fn live_once(config: &Config, options: &Options, value: u64) -> anyhow::Result<D
     let private = task.private().expect("it asked for one");
     port.write(private, 8, &value.to_le_bytes())?;
     port.read(private, 0, &mut read)?;
-    ensure!(read == (u128::from(value) << 64).to_le_bytes(), "{} read back {read:?}, which it never wrote", task.name());
+    ensure!(
+        read == (u128::from(value) << 64).to_le_bytes(),
+        "{} read back {read:?}, which it never wrote",
+        task.name()
+    );
     task.close(0)?;
     Ok(opening)
 }

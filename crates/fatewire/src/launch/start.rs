@@ -53,3 +53,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let lack = lack.map(|lack| format!("; {lack}")).unwrap_or_default();
     global.print(&result, || format!("started {}{lack}", args.parts.join(", ")))
 }
+
+/// Starts one part again and waits until it has joined, for a command that has killed it.
+pub fn revive(config: &fatewire_config::Config, name: &str, patience: Duration) -> anyhow::Result<()> {
+    let parts = [config.part(name)?];
+    super::take_turn(&config.folder).and_then(|_turn| process::spawn_all(config, &parts))?;
+    match ready::wait(patience, || ready::joined_and(config, &parts, |_| None))? {
+        Some(lack) => bail!("after {patience:?}, {lack}"),
+        None => Ok(()),
+    }
+}

@@ -3,9 +3,11 @@
 use crate::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
 use fatewire_port::gate::Gate;
+use fatewire_sys::account::peer_groups;
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
-use fatewire_wire::local::{Answer, FromProcessor, PACKET_BYTES_MAX};
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
+use fatewire_wire::service::Account;
 use fatewire_wire::{Identity, RackId, TaskId, Time, decode, encode};
 use rustix::net::UCred;
 use rustix::process::{self, PidfdFlags, Resource};
@@ -31,6 +33,12 @@ struct Client {
     process: OwnedFd,
     /// Its gate, until that has been sent.
     gate: Option<OwnedFd>,
+}
+
+impl Client {
+    fn account(&self) -> io::Result<Account> {
+        Ok(Account { uid: self.peer.uid.as_raw(), gid: self.peer.gid.as_raw(), groups: peer_groups(&self.socket)? })
+    }
 }
 
 pub(super) struct Clients {
@@ -87,9 +95,13 @@ impl Clients {
             let Some(client) = self.clients.get(&id) else { return };
             match client.socket.receive(&mut self.buffer) {
                 Received::Nothing => return,
-                Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => {
-                    heard.push(Local::Message(id, message));
-                }
+                Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => match message {
+                    FromTask::Call(call @ Call::Detach { .. }) => match client.account() {
+                        Ok(account) => heard.push(Local::Detach(id, account, call)),
+                        Err(_) => self.remove(id, heard),
+                    },
+                    message => heard.push(Local::Message(id, message)),
+                },
                 Received::Packet(..) | Received::End => self.remove(id, heard),
             }
         }

@@ -1,6 +1,8 @@
 //! The processor on real sockets: one thread for its links and all its tasks' connections.
 
 mod clients;
+mod keeper;
+mod logs;
 
 use crate::{ClientId, Local, Processor};
 use clients::Clients;
@@ -9,6 +11,7 @@ use fatewire_net::{Driver, Interest, Listener, now, run_urgently};
 use fatewire_sys::packet::PacketListener;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Event, Machine};
+use keeper::Keeper;
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
@@ -51,11 +54,12 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let (termination, raised) = UnixStream::pair()?;
     signal_hook::low_level::pipe::register(signal_hook::consts::SIGTERM, raised)?;
     driver.watch(&termination, TERMINATION, Interest::Read)?;
+    let keeper = Keeper::new(config, part, authority.clone(), driver.mailbox())?;
     let clients = Clients::new(name, part.rack, authority);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
     run_urgently();
 
-    let mut heard = Vec::new();
+    let (mut heard, mut inherited) = (Vec::new(), true);
     loop {
         // After mail, a turn must not wait: its tick sends what the mail led to.
         let until = if heard.is_empty() { processor.host().resend(now()) } else { now() };
@@ -64,6 +68,8 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
         if let Some(exit) = processor.exit() {
             return Ok(exit);
         }
+        processor.take_chores().into_iter().for_each(|chore| keeper.start(chore));
+        inherited = inherited && keeper::reap_inherited();
         for ready in driver.take_ready() {
             match ready.token {
                 LISTENER => accept(&listener, processor.host(), &driver, &mut heard),

@@ -106,7 +106,7 @@ impl Loader {
                 Change::Task(id, _) => tasks.insert(*id),
                 Change::Region(id, _) => regions.insert(*id),
                 Change::Mapping(id, _) => mappings.insert(*id),
-                Change::Active(_) | Change::Part(..) | Change::Group(..) => continue,
+                Change::Active(_) | Change::Part(..) | Change::Group(..) | Change::Service(..) => continue,
             };
         }
         // Whatever has gone goes first, so that its room is there for what comes.

@@ -45,7 +45,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut maps = args.regions.clone();
     maps.dedup();
     let (name, class, tenant) = (Some(name.clone()), Some(TAINTED.into()), global.tenant.clone());
-    let task = Task::open(&global.dir, &Options { name, class, tenant, rack: global.rack, maps, ..Options::default() })?;
+    let task =
+        Task::open(&global.dir, &Options { name, class, tenant, rack: global.rack, maps, ..Options::default() })?;
     match work(&task, &board, &args) {
         Ok(()) => Ok(task.close(0)?),
         Err(Error::Failed(_)) => Ok(()),

@@ -131,7 +131,9 @@ fn play(scene: &Scene, client: &mut Client) -> anyhow::Result<Figures> {
 fn await_ready(cast: &mut Cast<'_>, row: usize) -> anyhow::Result<()> {
     wait("the scene's processes to start", || {
         let ended = cast.children[row].try_wait()?;
-        ended.map_or(Ok(cast.board.time(row, Field::Ready).is_some()), |status| bail!("process {row} ended with {status}"))
+        ended.map_or(Ok(cast.board.time(row, Field::Ready).is_some()), |status| {
+            bail!("process {row} ended with {status}")
+        })
     })
 }
 
@@ -166,7 +168,7 @@ fn last_signal(scene: &Scene, client: &mut Client) -> anyhow::Result<Time> {
     let parts = if scene.programs > 0 { client.status(&[scene.rack], false)?.parts } else { Vec::new() };
     for part in parts.iter().filter(|part| part.kind == PartKind::Processor && part.host == scene.config.host) {
         if part.state == PartHealth::Live
-            && let Answer::LastSignal(at) = tasks::ask(&credentials, part, &Question::LastSignal, PATIENCE)?
+            && let Answer::LastSignal(at) = tasks::Processor::dial(&credentials, part)?.ask(&Question::LastSignal)?
         {
             last = last.max(at);
         }
@@ -183,10 +185,11 @@ fn judge(scene: &Scene, board: &Board, timeline: &Timeline, events: &[Event], si
     let declared = timeline.killed + Duration::from_nanos(death.unix_ns - timeline.killed_unix);
 
     let rows = || 0..scene.members();
-    let mut strangers: BTreeSet<_> = declarations().flat_map(|event| event.tasks.iter().chain(&event.regions)).collect();
+    let mut strangers: BTreeSet<_> =
+        declarations().flat_map(|event| event.tasks.iter().chain(&event.regions)).collect();
     let noticed = |row| row >= scene.writers || board.time(row, Field::Notice).is_some();
     let missed = rows().filter(|row| !(strangers.remove(&scene.member_name(*row)) && noticed(*row))).count()
-        + scene.doomed_regions().iter().filter(|name| !strangers.remove(name)).count();
+        + scene.doomed_regions().iter().filter(|name| !strangers.remove(*name)).count();
     let last_notice = rows().filter_map(|row| board.time(row, Field::Notice)).fold(signal, Time::max);
     Ok(Figures {
         missed,

@@ -66,13 +66,15 @@ impl Scene {
             let running = || status.tasks.iter().filter(|task| task.state == TaskHealth::Running);
             let mut regions = status.regions.iter().chain(running().filter_map(|task| task.private.as_ref()));
             running().any(|task| task.class != MIRRORED && task.blades.contains(blade))
-                || regions.any(|it| it.blades.contains(blade) && (it.state != RegionHealth::Healthy || it.class != MIRRORED))
+                || regions
+                    .any(|it| it.blades.contains(blade) && (it.state != RegionHealth::Healthy || it.class != MIRRORED))
         };
         let expendable = blades.iter().filter(|part| part.host == config.host && !fragile(&part.name));
         let Some(&victim) = expendable.min_by_key(|part| (part.groups, part.epoch)) else {
             bail!("this kills a memory blade, and each on this host has users who might die; use a cluster of its own");
         };
-        let (writers, programs) = if args.programs { (args.tasks.div_ceil(RELAY_SHARE), args.tasks) } else { (args.tasks, 0) };
+        let (writers, programs) =
+            if args.programs { (args.tasks.div_ceil(RELAY_SHARE), args.tasks) } else { (args.tasks, 0) };
         Ok(Self {
             victim: victim.clone(),
             others: blades.iter().map(|part| part.name.clone()).filter(|name| *name != victim.name).collect(),
@@ -131,7 +133,8 @@ impl Scene {
         }
         for (tenant, name, class, on) in wanted {
             let name = RegionName { tenant: tenant.into(), name };
-            let region = NewRegion { name: name.clone(), class: Some(class.into()), on, ..NewRegion::new("", REGION_BYTES) };
+            let region =
+                NewRegion { name: name.clone(), class: Some(class.into()), on, ..NewRegion::new("", REGION_BYTES) };
             client.propose(self.rack, Command::Create(region)).context("cannot create the scene's regions")?;
             self.regions.push(name);
         }

@@ -1,0 +1,77 @@
+//! `fatewire run --detach`, and the process through which a processor blade makes each attempt.
+
+use super::Survey;
+use super::logs::HostLog;
+use crate::cli::{self, Global};
+use anyhow::{Context, bail, ensure};
+use clap::Parser;
+use fatewire_client::Options;
+use fatewire_wire::processor::{Answer, LogRange, Question};
+use fatewire_wire::service::{Launch, Placed, Progress};
+use rustix::fs::Mode;
+use std::ffi::OsString;
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+/// How long the first attempt may take to start its program.
+const START_PATIENCE: Duration = Duration::from_secs(30);
+const START_POLL: Duration = Duration::from_millis(5);
+
+/// Has this very command line run as a service, and returns once its program runs or has failed to start.
+pub fn start(global: &Global, options: &Options) -> anyhow::Result<ExitCode> {
+    let launch = Launch {
+        arguments: std::env::args_os().skip(1).collect(),
+        environment: std::env::vars_os().collect(),
+        folder: std::env::current_dir().context("cannot tell the working folder")?.into(),
+        umask: rustix::process::umask(Mode::empty()).bits(),
+    };
+    let config = global.config()?;
+    let Placed { service, name, processor } = fatewire_client::detach(&config, options, launch)?;
+
+    let survey = Survey::take(&Global { rack: Some(config.part(&processor)?.rack), ..global.clone() }, false)?;
+    let (mut link, start) = (survey.dial(&processor)?, Instant::now());
+    loop {
+        match link.ask(&Question::Progress(service))? {
+            Answer::Progress(Progress::Starting) => std::thread::sleep(START_POLL),
+            Answer::Progress(Progress::Unstarted(status)) => {
+                let parts = survey.status.parts.iter().filter(|part| part.name == processor).collect();
+                let range = LogRange { tenant: config.tenant(global.tenant.as_deref())?.0, name, from: 0 };
+                let output = HostLog::new(&survey, parts, range).next(service)?;
+                std::io::stderr()
+                    .write_all(&output.with_context(|| format!("it could not start; see {processor}'s log"))?)?;
+                return Ok(u8::try_from(status).unwrap_or(cli::CANNOT_START).into());
+            }
+            _ => break,
+        }
+        ensure!(start.elapsed() < START_PATIENCE, "{name} has yet to start; see `fatewire logs {name}`, or stop it");
+    }
+    global.print(&serde_json::json!({ "task": name, "processor": processor }), || name.clone())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// One attempt of a detached task
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    /// The task's name
+    name: String,
+    /// The processor blade that started this
+    processor: String,
+    /// The command line that detached it
+    #[arg(last = true)]
+    arguments: Vec<OsString>,
+}
+
+/// Runs the caller's command line in the foreground, here and under the service's name.
+pub fn attempt(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    let attempt =
+        || match crate::Cli::try_parse_from([OsString::from("fatewire")].into_iter().chain(args.arguments))?.command {
+            crate::Command::Run(run) => crate::run::run(global, run.attached(args.name, args.processor)),
+            _ => bail!("only `fatewire run` can be detached"),
+        };
+    Ok(attempt().unwrap_or_else(|error| {
+        cli::complain(&format!("{error:#}"));
+        cli::CANNOT_START.into()
+    }))
+}

@@ -1,0 +1,120 @@
+//! `fatewire logs`.
+
+use super::{Processor, Survey};
+use crate::cli::{self, Global};
+use anyhow::{bail, ensure};
+use fatewire_rack::status::{PartHealth, PartStatus};
+use fatewire_wire::ServiceId;
+use fatewire_wire::processor::{Answer, LogRange, Question};
+use fatewire_wire::view::PartKind;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::time::Duration;
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Show what a detached task has printed
+///
+/// This is its stdout and stderr over all its restarts. Each host keeps the last 16 MiB of what was printed there, and
+/// the host of its latest start comes last.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire logs cache
+  fatewire logs cache --follow")]
+pub struct Args {
+    /// The task
+    #[arg(value_name = "TASK")]
+    name: String,
+    /// Keep showing what it prints, until interrupted
+    #[arg(long, short)]
+    follow: bool,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let survey = Survey::take(global, true)?;
+    let target = survey.find(global, &args.name)?;
+    let processors =
+        || survey.status.parts.iter().filter(|it| it.kind == PartKind::Processor && it.rack == target.rack);
+    let latest = processors().find(|part| target.task.as_ref().is_some_and(|task| task.processor == part.name));
+    let mut hosts = BTreeMap::<_, Vec<_>>::new();
+    for part in processors().filter(|part| part.state == PartHealth::Live) {
+        hosts.entry((latest.is_some_and(|it| it.host == part.host), &part.host)).or_default().push(part);
+    }
+    ensure!(!hosts.is_empty(), "rack {} has no live processor blade to read the log; start one", target.rack);
+    let range = LogRange { tenant: target.tenant, name: args.name.clone(), from: 0 };
+    let mut logs: Vec<_> = hosts.into_values().map(|parts| HostLog::new(&survey, parts, range.clone())).collect();
+
+    let newest = logs.iter_mut().filter_map(|log| log.service().inspect_err(complain).ok()?).max();
+    let Some(newest) = newest else {
+        bail!("no live host has output of a task named {:?}; only `fatewire run --detach` keeps it", args.name);
+    };
+    loop {
+        for log in &mut logs {
+            while let Some(bytes) = log.next(newest).inspect_err(complain).unwrap_or_default() {
+                show(global, &bytes)?;
+            }
+        }
+        if !args.follow {
+            return Ok(());
+        }
+        std::thread::sleep(FOLLOW_INTERVAL);
+    }
+}
+
+fn complain(error: &anyhow::Error) {
+    cli::complain(&format!("{error:#}"));
+}
+
+fn show(global: &Global, bytes: &[u8]) -> anyhow::Result<()> {
+    if global.json {
+        return global.print(&serde_json::json!({ "output": String::from_utf8_lossy(bytes) }), String::new);
+    }
+    let mut stdout = std::io::stdout();
+    Ok(stdout.write_all(bytes).and_then(|()| stdout.flush())?)
+}
+
+/// One host's share of a log, through whichever of its processor blades answers.
+pub(super) struct HostLog<'a> {
+    survey: &'a Survey,
+    untried: Vec<&'a PartStatus>,
+    link: Option<Processor>,
+    range: LogRange,
+}
+
+impl<'a> HostLog<'a> {
+    pub fn new(survey: &'a Survey, processors: Vec<&'a PartStatus>, range: LogRange) -> Self {
+        Self { survey, untried: processors, link: None, range }
+    }
+
+    /// The latest service of that name to have run on the host.
+    fn service(&mut self) -> anyhow::Result<Option<ServiceId>> {
+        Ok(self.fetch()?.map(|output| output.service))
+    }
+
+    /// The next bytes of this service's log, if there are any now.
+    pub fn next(&mut self, service: ServiceId) -> anyhow::Result<Option<Vec<u8>>> {
+        let output = self.fetch()?.filter(|output| output.service == service && !output.bytes.is_empty());
+        Ok(output.map(|output| {
+            self.range.from = output.from + output.bytes.len() as u64;
+            output.bytes
+        }))
+    }
+
+    fn fetch(&mut self) -> anyhow::Result<Option<fatewire_wire::service::Output>> {
+        loop {
+            if self.link.is_none() {
+                self.link =
+                    self.untried.pop().map(|part| Processor::dial(&self.survey.credentials, part)).transpose()?;
+            }
+            let Some(link) = &mut self.link else { return Ok(None) };
+            match link.ask(&Question::Log(self.range.clone())) {
+                Ok(Answer::Output(output)) => return Ok(output),
+                Ok(other) => bail!("{} answered {other:?}", link.name),
+                Err(error) => {
+                    self.link = None;
+                    ensure!(!self.untried.is_empty(), error);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Commands about tasks that run by themselves: `run --detach`, `logs` and `stop`.
+
+pub mod detach;
+pub mod logs;
+pub mod stop;
+
+use crate::cli::Global;
+use anyhow::{Context, bail};
+use fatewire_config::Config;
+use fatewire_controller::Client;
+use fatewire_net::{Connection, Credentials};
+use fatewire_rack::status::{PartStatus, Status, TaskHealth, TaskStatus};
+use fatewire_wire::processor::{Answer, Question};
+use fatewire_wire::{Endpoint, Identity, Lane, RackId};
+use std::time::Duration;
+
+/// How long a processor blade may take over a question that waits for nothing.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A link to a processor blade.
+pub struct Processor {
+    name: String,
+    link: Connection,
+}
+
+impl Processor {
+    pub fn dial(credentials: &Credentials, part: &PartStatus) -> anyhow::Result<Self> {
+        let endpoint = Endpoint { name: part.name.clone(), address: part.address, lane: Lane::Control };
+        Ok(Self { name: part.name.clone(), link: Connection::open(credentials, &endpoint)? })
+    }
+
+    /// Asks something that takes no time.
+    pub fn ask(&mut self, question: &Question) -> anyhow::Result<Answer> {
+        self.ask_and_wait(question, Duration::ZERO)
+    }
+
+    fn ask_and_wait(&mut self, question: &Question, longer: Duration) -> anyhow::Result<Answer> {
+        let answer = self.link.call(question, ANSWER_PATIENCE + longer);
+        match answer.with_context(|| format!("cannot ask {}, whose state `fatewire status` shows", self.name))? {
+            Answer::Refused(reason) => bail!(reason),
+            answer => Ok(answer),
+        }
+    }
+}
+
+/// What the caller may see of the cluster.
+struct Survey {
+    config: Config,
+    credentials: Credentials,
+    client: Client,
+    status: Status,
+}
+
+/// What a name on the command line stands for.
+struct Target {
+    tenant: String,
+    rack: RackId,
+    /// The latest task of that name, if the controller remembers one.
+    task: Option<TaskStatus>,
+}
+
+impl Survey {
+    fn take(global: &Global, tasks: bool) -> anyhow::Result<Self> {
+        let config = global.config()?;
+        let credentials = config.caller(global.tenant.as_deref())?;
+        let mut client = Client::new(&config, &credentials)?;
+        let racks = if global.rack.is_some() { vec![config.rack(global.rack)?] } else { config.racks() };
+        let status = client.status(&racks, tasks)?;
+        Ok(Self { config, credentials, client, status })
+    }
+
+    /// A running task goes before one that has ended. Several that run under one name are the caller's to tell apart.
+    fn find(&self, global: &Global, name: &str) -> anyhow::Result<Target> {
+        let named = || self.status.tasks.iter().filter(|task| task.name == name);
+        let running: Vec<_> = named().filter(|task| task.state == TaskHealth::Running).collect();
+        if let [one, other, ..] = running[..] {
+            let place = |task: &TaskStatus| format!("--tenant {} --rack {}", task.tenant, task.rack);
+            bail!("several tasks are named {name}; say which, as with {} or {}", place(one), place(other));
+        }
+        let task = running.first().copied().or(named().next()).cloned();
+        let (tenant, rack) = match (&task, self.credentials.identity()) {
+            (Some(task), _) => (task.tenant.clone(), task.rack),
+            (None, Identity::Tenant(tenant)) => (tenant.clone(), self.config.rack(global.rack)?),
+            (None, _) => (global.tenant().to_owned(), self.config.rack(global.rack)?),
+        };
+        Ok(Target { tenant, rack, task })
+    }
+
+    fn dial(&self, processor: &str) -> anyhow::Result<Processor> {
+        let part = self.status.parts.iter().find(|part| part.name == processor);
+        Processor::dial(&self.credentials, part.with_context(|| format!("{processor} has left the cluster"))?)
+    }
+}

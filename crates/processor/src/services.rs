@@ -1,0 +1,140 @@
+//! Detached tasks: the attempts that the controller gives this processor, and the word on how each ended.
+//!
+//! The controller decides whether and where a service runs again. An attempt is a `fatewire run` like any other, whose
+//! task is known here by its tenant and name.
+
+use crate::Processor;
+use crate::endings::Batch;
+use crate::host::{Chore, Host};
+use crate::machine::Errand;
+use crate::questions::acts_for;
+use fatewire_port::gate::Gauge;
+use fatewire_wire::command::{Command, NewTask};
+use fatewire_wire::service::{Ending, Progress, ServiceRow};
+use fatewire_wire::{Identity, ServiceId, TaskId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// Exits that are remembered for the commands that detached them.
+const EXITS_MAX: usize = 256;
+
+/// An attempt that lasts this long has run steadily.
+const STEADY: Duration = Duration::from_secs(10);
+
+/// The statuses with which `fatewire run` says that it could not start its program.
+const UNSTARTED: RangeInclusive<i32> = 125..=127;
+
+/// A service, one of its attempts, and how that ended.
+pub(crate) type Over = (ServiceId, u32, Ending);
+
+pub(crate) struct Services {
+    attempts: BTreeMap<ServiceId, Attempt>,
+    exits: VecDeque<(ServiceId, String, i32)>,
+    pub over: Batch<Over>,
+}
+
+struct Attempt {
+    row: ServiceRow,
+    start_at: Time,
+    launched: bool,
+    task: Option<TaskId>,
+    /// Once its task has ended: whether it should run again.
+    again: Option<bool>,
+    exited: bool,
+    /// The controller has dropped the row, or has been told to.
+    withdrawn: bool,
+}
+
+impl Services {
+    pub fn new() -> Self {
+        Self { attempts: BTreeMap::new(), exits: VecDeque::new(), over: Batch::new() }
+    }
+
+    /// Notes how a task ended, in case it is an attempt's.
+    pub fn task_ended(&mut self, task: TaskId, again: bool) {
+        for attempt in self.attempts.values_mut().filter(|attempt| attempt.task == Some(task)) {
+            attempt.again = Some(again || attempt.again == Some(true));
+        }
+    }
+
+    /// Gives a new task to the attempt of its name, if one waits for it, and says whether that has been withdrawn.
+    pub fn adopt(&mut self, id: TaskId, task: &NewTask) -> bool {
+        let named = |row: &ServiceRow| row.tenant == task.tenant && task.name.as_ref() == Some(&row.name);
+        let waiting = self.attempts.values_mut().find(|attempt| attempt.task.is_none() && named(&attempt.row));
+        waiting.is_some_and(|attempt| {
+            attempt.task = Some(id);
+            attempt.withdrawn
+        })
+    }
+
+    pub fn on_exit(&mut self, id: ServiceId, number: u32, status: i32) {
+        if let Some(attempt) = self.attempts.get_mut(&id).filter(|attempt| attempt.row.attempt == number) {
+            attempt.exited = true;
+            self.exits.drain(..self.exits.len().saturating_sub(EXITS_MAX - 1));
+            self.exits.push_back((id, attempt.row.tenant.clone(), status));
+        }
+    }
+}
+
+impl<H: Host> Processor<H> {
+    pub(crate) fn on_service_row(&mut self, now: Time, id: ServiceId, row: Option<ServiceRow>) {
+        let known = self.services.attempts.get_mut(&id);
+        match (row.filter(|row| Some(row.processor) == self.uplink.me()), known) {
+            (Some(row), Some(known)) if row.attempt <= known.row.attempt => {}
+            (Some(row), _) => {
+                let (start_at, (launched, task, again, exited, withdrawn)) = (now + row.backoff, Default::default());
+                let attempt = Attempt { row, start_at, launched, task, again, exited, withdrawn };
+                self.services.attempts.insert(id, attempt);
+            }
+            (None, Some(known)) => {
+                known.withdrawn = true;
+                known.task.filter(|task| self.tasks.contains_key(task)).into_iter().for_each(|it| self.stop(now, it));
+            }
+            (None, None) => {}
+        }
+    }
+
+    pub(crate) fn progress(&self, id: ServiceId, asker: &Identity) -> Progress {
+        let attempt = self.services.attempts.get(&id).filter(|attempt| acts_for(asker, &attempt.row.tenant));
+        let task = attempt.and_then(|attempt| self.tasks.get(&attempt.task?));
+        match self.services.exits.iter().find(|(exited, tenant, _)| *exited == id && acts_for(asker, tenant)) {
+            Some((.., status)) if UNSTARTED.contains(status) => Progress::Unstarted(*status),
+            Some(_) => Progress::Started,
+            None if task.is_some_and(|task| task.gate.gauge(Gauge::Pid).load(Relaxed) != 0) => Progress::Started,
+            None => Progress::Starting,
+        }
+    }
+
+    /// Starts the attempts that are due, reports those that are over, and returns when to call again.
+    pub(crate) fn keep_services(&mut self, now: Time) -> Time {
+        let (Services { attempts, over, .. }, mut due) = (&mut self.services, Time::NEVER);
+        attempts.retain(|id, attempt| {
+            // What a processor that is leaving has not started goes elsewhere once it has been declared dead.
+            if !attempt.launched && !attempt.withdrawn && self.leave_by.is_none() {
+                if attempt.start_at > now {
+                    due = due.min(attempt.start_at);
+                    return true;
+                }
+                attempt.launched = true;
+                self.chores.push(Chore::Launch(*id, attempt.row.clone()));
+            }
+            let verdict = match (attempt.task, attempt.again) {
+                // A first attempt that cannot start is its caller's mistake. A later one may find things mended.
+                (None, _) => attempt.exited.then_some(attempt.row.attempt > 0),
+                // The next attempt may want the same files and ports, so it waits for this one's process to go.
+                (Some(_), again) => again.filter(|again| !again || attempt.exited),
+            };
+            if let Some(again) = verdict.filter(|_| !std::mem::replace(&mut attempt.withdrawn, true)) {
+                let failure = if now.since(attempt.start_at) < STEADY { Ending::FailedEarly } else { Ending::Failed };
+                over.add(now, (*id, attempt.row.attempt, if again { failure } else { Ending::Finished }));
+            }
+            !(attempt.withdrawn && (attempt.exited || !attempt.launched))
+        });
+        if let Some(attempts) = self.services.over.take(now) {
+            self.propose(now, Command::EndAttempts(attempts.clone()), Errand::EndAttempts(attempts));
+        }
+        due.min(self.services.over.due())
+    }
+}

@@ -1,0 +1,149 @@
+//! The slow work behind detached tasks, on threads of its own: starting processes, waiting for them, reading logs.
+
+use super::logs::Logs;
+use crate::{Chore, Local};
+use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
+use fatewire_net::{Authority, Mailbox};
+use fatewire_sys::account;
+use fatewire_wire::processor::Answer;
+use fatewire_wire::service::{Account, ServiceRow, User};
+use fatewire_wire::{RackId, ServiceId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
+use std::ffi::CString;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{PermissionsExt, chown, fchown};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::thread;
+
+/// The status of a `fatewire run` that could not start.
+const CANNOT_START: i32 = 125;
+
+/// Chores under way at once. An attempt's lasts as long as its process.
+const CHORES_MAX: usize = 2048;
+
+/// How often an attempt's log is cut down to size.
+const TRIM_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+pub(super) struct Keeper {
+    processor: String,
+    rack: RackId,
+    cluster: PathBuf,
+    /// Where each attempt finds its tenant's credentials.
+    keys: PathBuf,
+    authority: Authority,
+    logs: Logs,
+    mailbox: Mailbox<Local>,
+}
+
+impl Keeper {
+    pub fn new(config: &Config, part: &Part, authority: Authority, mailbox: Mailbox<Local>) -> io::Result<Arc<Self>> {
+        let cluster = config.folder.root().to_owned();
+        let keys = cluster.join("services").join(&part.name);
+        let _ = fs::remove_dir_all(&keys);
+        fs::create_dir_all(&keys)?;
+        keys.ancestors().take(2).try_for_each(|folder| fs::set_permissions(folder, Permissions::from_mode(0o711)))?;
+        let logs = Logs::new(&config.folder, part.rack);
+        Ok(Arc::new(Self { processor: part.name.clone(), rack: part.rack, cluster, keys, authority, logs, mailbox }))
+    }
+
+    /// Starts a chore. Its result comes back as mail.
+    pub fn start(self: &Arc<Self>, chore: Chore) {
+        let failure = match &chore {
+            Chore::Launch(service, row) => {
+                Local::Exited { service: *service, attempt: row.attempt, status: CANNOT_START }
+            }
+            Chore::ReadLog(link, _) => Local::Reply(*link, Answer::Refused(format!("{} is too busy", self.processor))),
+        };
+        let keeper = self.clone();
+        let work = move || keeper.mailbox.post(keeper.perform(chore));
+        if Arc::strong_count(self) > CHORES_MAX || thread::Builder::new().name("keeper".into()).spawn(work).is_err() {
+            self.mailbox.post(failure);
+        }
+    }
+
+    fn perform(&self, chore: Chore) -> Local {
+        match chore {
+            Chore::ReadLog(link, wanted) => {
+                let unreadable = |error| Answer::Refused(format!("{} cannot read the log: {error}", self.processor));
+                Local::Reply(link, self.logs.read(&wanted).map_or_else(unreadable, Answer::Output))
+            }
+            Chore::Launch(service, row) => {
+                let key = self.keys.join(format!("{service}-{}", row.attempt));
+                let status = self.logs.open(service, &row).and_then(|mut log| {
+                    self.attend(&row, &key, &log).or_else(|error| {
+                        let (name, folder) = (&row.name, Path::new(&row.launch.folder));
+                        writeln!(log, "fatewire: cannot start {name} on {} in {folder:?}: {error}", self.processor)?;
+                        Err(error)
+                    })
+                });
+                let _ = fs::remove_file(key);
+                log_exit(service, &row, &status);
+                Local::Exited { service, attempt: row.attempt, status: status.unwrap_or(CANNOT_START) }
+            }
+        }
+    }
+
+    /// Runs one attempt to its end.
+    fn attend(&self, row: &ServiceRow, key: &Path, log: &File) -> io::Result<i32> {
+        let Account { uid, gid, groups } = look_up(&row.user)?;
+        self.authority.tenant(&row.tenant).save(key).map_err(io::Error::other)?;
+        // This image is the cluster's release, and any user can run it, wherever its file is or was.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("fatewire").arg("attempt").arg("--dir").arg(&self.cluster);
+        command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor, "--"]);
+        command.args(&row.launch.arguments).env_clear().envs(row.launch.environment.iter().cloned());
+        command.env("FATEWIRE_DIR", &self.cluster).env(CREDENTIALS_VARIABLE, key);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
+        if process::geteuid().is_root() {
+            chown(key, Some(uid), Some(gid))?;
+            // A program may open its output again, as /dev/stdout.
+            fchown(log, Some(uid), Some(gid))?;
+            account::become_user(&mut command, uid, gid, groups);
+        } else if uid != process::geteuid().as_raw() {
+            return Err(io::Error::other(format!(
+                "it must run as user {uid}, which takes a cluster that root started"
+            )));
+        }
+        account::settle(&mut command, row.launch.folder.as_ref(), row.launch.umask)?;
+
+        let mut child = command.spawn()?;
+        let exit = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        while poll(&mut [PollFd::new(&exit, PollFlags::IN)], Some(&TRIM_INTERVAL)) != Ok(1) {
+            Logs::trim(log);
+        }
+        Logs::trim(log);
+        let status = child.wait()?;
+        Ok(status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(CANNOT_START))
+    }
+}
+
+fn log_exit(service: ServiceId, row: &ServiceRow, status: &io::Result<i32>) {
+    let (service, name, attempt) = (service.0, &row.name, row.attempt);
+    match status {
+        Ok(status) => tracing::info!(service, name, attempt, status, "a detached task ended"),
+        Err(error) => tracing::warn!(service, name, attempt, %error, "a detached task could not start"),
+    }
+}
+
+fn look_up(user: &User) -> io::Result<Account> {
+    let name = match user {
+        User::Caller(account) => return Ok(account.clone()),
+        User::Named(name) => name,
+    };
+    let missing = || io::Error::other(format!("its tenant's user {name:?} does not exist on that host; add it"));
+    let found = nix::unistd::User::from_name(name)?.ok_or_else(missing)?;
+    let groups = nix::unistd::getgrouplist(&CString::new(found.name)?, found.gid)?;
+    Ok(Account { uid: found.uid.into(), gid: found.gid.into(), groups: groups.into_iter().map(Into::into).collect() })
+}
+
+/// Reaps the attempts of this process's earlier life, and says whether any is left. They are the children of the main
+/// thread, and this life's are those of other threads.
+pub(super) fn reap_inherited() -> bool {
+    let own_children = WaitOptions::from_bits_retain(nix::libc::__WNOTHREAD.cast_unsigned());
+    process::wait(WaitOptions::NOHANG | own_children).is_ok()
+}

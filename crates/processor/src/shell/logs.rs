@@ -1,0 +1,82 @@
+//! What detached tasks have printed on this host: `logs/tasks/RACK/TENANT/NAME/SERVICE`, shared by its processors.
+//!
+//! A task writes its file directly, so its last words are kept even when it is its processor that has died.
+
+use fatewire_config::Folder;
+use fatewire_wire::processor::LogRange;
+use fatewire_wire::service::{Output, ServiceRow};
+use fatewire_wire::{RackId, ServiceId};
+use rustix::fs::{FallocateFlags, fallocate};
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Component, Path, PathBuf};
+
+/// How much of one log's end is kept.
+const KEPT_BYTES: u64 = 16 << 20;
+
+/// The logs that one tenant keeps in one rack. Beyond this, those that were started longest ago go.
+const LOGS_PER_TENANT_MAX: usize = 2048;
+
+/// The most in one answer.
+const ANSWER_BYTES_MAX: u64 = 256 << 10;
+
+pub(super) struct Logs(PathBuf);
+
+impl Logs {
+    pub fn new(folder: &Folder, rack: RackId) -> Self {
+        Self(folder.task_logs().join(rack.to_string()))
+    }
+
+    /// Opens a service's log for appending, in place of that of any earlier service with its name.
+    pub fn open(&self, service: ServiceId, row: &ServiceRow) -> io::Result<File> {
+        let folder = self.folder(&row.tenant, &row.name)?;
+        fs::create_dir_all(&folder)?;
+        for earlier in services_in(&folder).filter(|other| *other != service) {
+            fs::remove_file(folder.join(earlier.to_string()))?;
+        }
+        let log = File::options().append(true).create(true).mode(0o600).open(folder.join(service.to_string()))?;
+        let siblings = self.0.join(&row.tenant).read_dir()?.flatten();
+        let mut siblings: Vec<_> =
+            siblings.filter_map(|it| Some((it.metadata().ok()?.modified().ok()?, it.path()))).collect();
+        siblings.sort_unstable();
+        siblings.iter().rev().skip(LOGS_PER_TENANT_MAX).for_each(|(_, path)| drop(fs::remove_dir_all(path)));
+        Ok(log)
+    }
+
+    /// Frees all but the end of a log. Offsets stay as they are, so a follower keeps its place.
+    pub fn trim(log: &File) {
+        let Some(excess) = log.metadata().ok().and_then(|it| it.len().checked_sub(KEPT_BYTES + 1)) else { return };
+        if let Err(error) = fallocate(log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, excess + 1) {
+            tracing::debug!(%error, "cannot trim a detached task's log");
+        }
+    }
+
+    /// The next piece of a log, if this host has one of that name.
+    pub fn read(&self, wanted: &LogRange) -> io::Result<Option<Output>> {
+        let folder = self.folder(&wanted.tenant, &wanted.name)?;
+        let Some(service) = services_in(&folder).max() else { return Ok(None) };
+        let mut log = File::open(folder.join(service.to_string()))?;
+        let length = log.metadata()?.len();
+        // A place beyond the end means that the program has emptied its output and started again.
+        let from = if wanted.from > length { 0 } else { wanted.from }.max(length.saturating_sub(KEPT_BYTES));
+        let mut bytes = Vec::new();
+        log.seek(SeekFrom::Start(from))?;
+        log.take(ANSWER_BYTES_MAX).read_to_end(&mut bytes)?;
+        Ok(Some(Output { service, from, bytes }))
+    }
+
+    fn folder(&self, tenant: &str, name: &str) -> io::Result<PathBuf> {
+        let plain = |text: &str| Path::new(text).components().eq([Component::Normal(text.as_ref())]);
+        if plain(tenant) && plain(name) {
+            Ok(self.0.join(tenant).join(name))
+        } else {
+            Err(io::Error::other("bad name"))
+        }
+    }
+}
+
+fn services_in(folder: &Path) -> impl Iterator<Item = ServiceId> + use<> {
+    let entries = folder.read_dir().into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(ServiceId))
+}

@@ -1,0 +1,55 @@
+//! Local users: who is at the other end of a socket, and starting a process as one.
+
+use rustix::fs::Mode;
+use std::ffi::CString;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+/// The kernel's `NGROUPS_MAX`.
+const GROUPS_MAX: usize = 65_536;
+
+/// The further groups that the peer of a Unix socket had when it connected.
+pub fn peer_groups(socket: impl AsFd) -> io::Result<Vec<u32>> {
+    let mut groups = vec![0; GROUPS_MAX];
+    let mut bytes = libc::socklen_t::try_from(size_of_val(&groups[..])).expect("a small buffer");
+    let (socket, buffer) = (socket.as_fd().as_raw_fd(), groups.as_mut_ptr().cast());
+    // SAFETY: rustix does not wrap this option. The kernel writes at most `bytes` to `buffer`, which has that many.
+    check(unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, buffer, &raw mut bytes) })?;
+    Ok(groups[..bytes as usize / size_of::<u32>()].to_vec())
+}
+
+/// Makes `command` become this user for good, with exactly these groups. Only root can.
+pub fn become_user(command: &mut Command, uid: u32, gid: u32, groups: Vec<u32>) {
+    // SAFETY: `Command` cannot set further groups. Between fork and exec the closure only makes three system calls,
+    // on memory that it owns.
+    unsafe {
+        command.pre_exec(move || {
+            check(libc::setgroups(groups.len(), groups.as_ptr()))?;
+            check(libc::setgid(gid))?;
+            check(libc::setuid(uid))
+        });
+    }
+}
+
+/// Makes `command` start a session of its own in `folder`. Call it after [`become_user`], whose rights then apply.
+pub fn settle(command: &mut Command, folder: &Path, umask: u32) -> io::Result<()> {
+    let folder = CString::new(folder.as_os_str().as_bytes())?;
+    // SAFETY: `Command::current_dir` would enter the folder as root. Between fork and exec the closure only makes
+    // three system calls, and allocates nothing.
+    unsafe {
+        command.pre_exec(move || {
+            rustix::process::setsid()?;
+            rustix::process::umask(Mode::from_bits_truncate(umask));
+            Ok(rustix::process::chdir(folder.as_c_str())?)
+        });
+    }
+    Ok(())
+}
+
+fn check(result: libc::c_int) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
