@@ -177,7 +177,7 @@ fn memory(config: &Config) -> Finding {
 }
 
 fn cluster(config: &Config, serves: &mut bool) -> Finding {
-    let status = match ready::status(config) {
+    let status = match ready::status(config, false) {
         Ok(status) => status,
         Err(error) => return (Verdict::Warning, format!("{error:#}")),
     };

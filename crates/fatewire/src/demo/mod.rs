@@ -101,7 +101,7 @@ impl Stage<'_> {
             })
         };
         let (cache, worker, driver) = (start(CACHE)?, start(WORKER)?, start(DRIVER)?);
-        let status = ready::status(self.config)?;
+        let status = ready::status(self.config, true)?;
         for role in [CACHE, WORKER, DRIVER] {
             let blades = task(&status, role)?.blades.join(" and ");
             self.say(&format!("   {:6}  on {blades}; {}", role.name, role.wish))?;
@@ -175,7 +175,7 @@ impl Stage<'_> {
 
     /// Polls the status until `look` yields something.
     fn wait<T>(&self, lack: &str, mut look: impl FnMut(&Status) -> Option<T>) -> anyhow::Result<T> {
-        self.until(lack, || Ok(look(&ready::status(self.config)?)))
+        self.until(lack, || Ok(look(&ready::status(self.config, true)?)))
     }
 
     fn kill(&self, blade: &str, report: &mut Report) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@ use super::process;
 use crate::part::lock;
 use anyhow::bail;
 use fatewire_config::{Config, Part};
+use fatewire_controller::Client;
 use fatewire_rack::status::{PartHealth, Status};
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,12 +19,9 @@ const POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// What a wait still lacks, in words, or `None` when it is over.
 pub type Lack = Option<String>;
 
-/// The whole fleet's status.
-pub fn status(config: &Config) -> anyhow::Result<Status> {
-    let mut command = std::process::Command::new(std::env::current_exe()?);
-    let output = command.args(["status", "--json", "--dir"]).arg(config.folder.root()).output()?;
-    serde_json::from_slice(&output.stdout)
-        .map_err(|_| anyhow::anyhow!(String::from_utf8_lossy(&output.stderr).trim().to_owned()))
+/// The whole fleet's status, with or without its tasks.
+pub fn status(config: &Config, tasks: bool) -> anyhow::Result<Status> {
+    Ok(Client::new(config, &config.caller(None)?)?.status(&config.racks(), tasks)?)
 }
 
 /// Calls `look` until it lacks nothing or `patience` runs out, and reports progress meanwhile.
@@ -66,7 +64,7 @@ pub fn joined_and(config: &Config, parts: &[&Part], more: impl FnOnce(&Status) -
         };
         awaited.insert(part.name.as_str(), pid.as_raw_nonzero().get().unsigned_abs());
     }
-    let status = match status(config) {
+    let status = match status(config, false) {
         Ok(status) => status,
         Err(error) => return Ok(Some(format!("{error:#}"))),
     };
