@@ -252,7 +252,8 @@ impl Oracle<'_> {
         let possibly_from = heals(Support::Certain).map(|heal| heal.start).fold(attached, Nanos::max);
 
         let ops = self.touches.get(&(task, region, write)).map_or(&[][..], Vec::as_slice);
-        let ops = &ops[ops.partition_point(|op| op.start < attached)..ops.partition_point(|op| op.start <= now.end)];
+        let ops = &ops[ops.partition_point(|op| op.start < attached)..];
+        let ops = &ops[..ops.partition_point(|op| op.start <= now.end)];
         let fresh = &ops[ops.partition_point(|op| op.start < certainly_from)..];
         Support::of(
             fresh.iter().any(|op| op.acknowledged() < now.start),

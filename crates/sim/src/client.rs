@@ -1,0 +1,427 @@
+//! A task: the shipped port and gate, a small workload, and the task's side of the talk with its processor.
+
+use crate::diary::{Diary, HALF, place};
+use crate::world::{Clock, Porter, ProcessId, Shared};
+use crate::{RACK, log_uniform};
+use fatewire_check::record::{self, Action, Mapping, NEVER, Nanos, Outcome, RegionIndex, Span, TaskIndex};
+use fatewire_check::{Promise, stamp};
+use fatewire_port::gate::{Gate, State};
+use fatewire_port::{Completion, Core, Error, Op, Options};
+use fatewire_processor::{ClientId, Host, Local, Signal};
+use fatewire_wire::command::{Attachment, NewTask, Refusal, TaskKind};
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::view::Extent;
+use fatewire_wire::{Event, Identity, Io, Machine, MapId, PAGE_SIZE, PROTOCOL_VERSION, PortId, TaskId, Time};
+use rand::prelude::*;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+/// What a request does to its page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    /// Reads it.
+    Read,
+    /// Writes all of it.
+    Write,
+    /// Writes its first half, or with `true` its second.
+    WriteHalf(bool),
+    /// Discards this many pages from it on.
+    Discard(u32),
+    /// Flushes its extent.
+    Flush,
+}
+
+/// What the rig and the processor post to a client.
+#[derive(Debug)]
+pub enum Order {
+    Processor(FromProcessor, Option<Gate>),
+    ProcessorGone,
+    /// Makes this many random requests.
+    Burst(u32),
+    Request(Verb, RegionIndex, u64),
+    /// Reads every page in use of every region that it maps.
+    ReadAll,
+    /// Maps the region if it does not, and otherwise unmaps it.
+    Toggle(RegionIndex),
+    /// Makes no more requests of its own accord.
+    Rest,
+    Close,
+}
+
+/// A processor's host, whose clients are processes of the world.
+pub struct SimulatedHost {
+    pub porter: Porter,
+    pub gates: BTreeMap<ClientId, Gate>,
+}
+
+fn process_of(client: ClientId) -> ProcessId {
+    usize::try_from(client.0).expect("the simulator made this id")
+}
+
+impl Host for SimulatedHost {
+    fn authenticate(&mut self, _: ClientId, _: &str, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
+        Ok(self.gates.entry(client).insert_entry(Gate::on_heap()).get().clone())
+    }
+
+    fn ticket(&self, _: TaskId) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn pid(&self, _: ClientId) -> u32 {
+        0
+    }
+
+    fn send(&mut self, client: ClientId, message: FromProcessor) {
+        self.porter.post(process_of(client), Order::Processor(message, self.gates.remove(&client)));
+    }
+
+    fn signal(&mut self, _: ClientId, _: Signal) {}
+}
+
+/// The call that has yet to be answered.
+#[derive(Clone, Copy)]
+enum Asked {
+    Open,
+    Map(usize),
+    Unmap(usize),
+    Close,
+}
+
+/// All that makes one client differ from another.
+pub struct Setup {
+    pub task: TaskIndex,
+    pub id: ClientId,
+    pub processor: ProcessId,
+    pub wish: NewTask,
+    pub clock: Clock,
+    pub identity: Shared<Identity>,
+    /// Requests that it keeps in flight.
+    pub depth: usize,
+    /// The longest wait between two requests that nobody ordered.
+    pub trickle: Option<Nanos>,
+}
+
+pub struct Client {
+    pub setup: Setup,
+    porter: Porter,
+    diary: Shared<Diary>,
+    random: SmallRng,
+    port: Option<(Core, Gate)>,
+    attached: BTreeMap<RegionIndex, Attachment>,
+    asked: Option<Asked>,
+    orders: VecDeque<Order>,
+    /// Orders that have been posted and have yet to arrive.
+    expected: usize,
+    burst: u32,
+    next_trickle: Time,
+    /// By token: the operations of the record that each request stands for.
+    in_flight: BTreeMap<u64, Range<usize>>,
+    /// The last state of the gate that it has acted on.
+    seen: State,
+    over: bool,
+}
+
+impl Client {
+    pub fn new(setup: Setup, porter: Porter, diary: Shared<Diary>, random: SmallRng) -> Self {
+        let mut client = Self {
+            setup,
+            porter,
+            diary,
+            random,
+            port: None,
+            attached: BTreeMap::new(),
+            asked: None,
+            orders: VecDeque::new(),
+            expected: 0,
+            burst: 0,
+            next_trickle: Time(0),
+            in_flight: BTreeMap::new(),
+            seen: State::Open,
+            over: false,
+        };
+        let task = client.setup.wish.clone();
+        client.call(Asked::Open, Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task });
+        client
+    }
+
+    /// Whether it has done all that it was told to.
+    pub fn is_idle(&self) -> bool {
+        self.asked.is_none() && self.orders.len() + self.expected == 0 && self.burst == 0 && self.in_flight.is_empty()
+    }
+
+    /// Whether it has been told anything through this mapping, and may be told more.
+    pub fn has_used(&self, mapping: MapId) -> bool {
+        let record = &self.diary.borrow().record;
+        let (task, mut regions) = (&record.tasks[self.setup.task], self.attached.iter());
+        let Some((&region, _)) = regions.find(|(_, it)| it.mapping == mapping) else { return false };
+        let since = task.mappings.iter().rfind(|it| it.region == region).map_or(0, |it| it.attached.start);
+        let mut ops = record.ops.iter().filter(|op| (op.task, op.region) == (self.setup.task, region));
+        task.crashed.min(task.noticed).min(task.closed.start) == NEVER
+            && ops.any(|op| op.start >= since && op.outcome == Outcome::Done)
+    }
+
+    pub fn expect_order(&mut self) {
+        self.expected += 1;
+    }
+
+    /// Whether its program's threads may be running.
+    pub fn program_runs(&self) -> bool {
+        let now = self.setup.clock.read(self.porter.now());
+        let leased = self.port.as_ref().is_some_and(|(_, gate)| now < gate.lease());
+        self.setup.wish.kind == TaskKind::Run && leased && self.seen == State::Open
+    }
+
+    fn tell(&self, message: FromTask) {
+        self.porter.post(self.setup.processor, Local::Message(self.setup.id, message));
+    }
+
+    fn call(&mut self, asked: Asked, call: Call) {
+        self.asked = Some(asked);
+        self.tell(FromTask::Call(call));
+    }
+
+    fn note(&self, change: impl FnOnce(&mut record::Task, Nanos)) {
+        change(&mut self.diary.borrow_mut().record.tasks[self.setup.task], self.porter.now());
+    }
+
+    fn leave(&mut self) {
+        self.over = true;
+        self.porter.post(self.setup.processor, Local::Gone(self.setup.id));
+    }
+
+    fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, gate: Option<Gate>) {
+        match (self.asked.take().expect("one answer to each call"), answer) {
+            (Asked::Open, Ok(Answer::Welcome(welcome))) => self.welcomed(now, *welcome, gate.expect("with a gate")),
+            (Asked::Map(index), Ok(Answer::Attached(attachment))) => {
+                self.note(|task, now| task.mappings[index].attached.end = now);
+                self.attach(index, attachment);
+            }
+            (Asked::Map(index), Err(Refusal::Full(_) | Refusal::Invalid(_))) => {
+                self.note(|task, _| task.mappings[index].attached = Span::NEVER);
+            }
+            (Asked::Unmap(index), Ok(_)) => self.note(|task, now| task.mappings[index].detached.end = now),
+            (Asked::Close, Ok(_)) => {
+                self.note(|task, now| task.closed.end = now);
+                self.leave();
+            }
+            (Asked::Open | Asked::Close, refused) => {
+                tracing::info!("gives up: {refused:?}");
+                self.leave();
+            }
+            (Asked::Map(_) | Asked::Unmap(_), _) => {}
+        }
+    }
+
+    fn welcomed(&mut self, now: Time, Welcome { admission, timing, .. }: Welcome, gate: Gate) {
+        tracing::info!("is task {}", admission.task);
+        *self.setup.identity.borrow_mut() = Identity::Port(RACK, PortId { task: admission.task, index: 0 });
+        let options = Options {
+            deadline: (self.setup.wish.kind != TaskKind::Run).then(|| timing.request_deadline()),
+            links_max: self.random.random_range(1..=3),
+            direct_after: self.random.random_range(0..4),
+            ..Options::default()
+        };
+        self.port = Some((Core::new(now, gate.clone(), options), gate));
+        self.note(|task, now| {
+            task.admitted.end = now;
+            task.mappings.iter_mut().for_each(|mapping| mapping.attached.end = now);
+        });
+        for (index, attachment) in admission.private.into_iter().chain(admission.maps).enumerate() {
+            self.attach(index, attachment);
+        }
+    }
+
+    fn attach(&mut self, index: usize, attachment: Attachment) {
+        let region = self.diary.borrow().record.tasks[self.setup.task].mappings[index].region;
+        if self.port.as_mut().is_some_and(|(core, _)| core.attach(&attachment).is_ok()) {
+            self.attached.insert(region, attachment);
+        }
+    }
+
+    fn toggle(&mut self, region: RegionIndex) {
+        let (now, diary) = (self.porter.now(), self.diary.clone());
+        let record = &mut diary.borrow_mut().record;
+        let mappings = &mut record.tasks[self.setup.task].mappings;
+        let last = mappings.iter().rposition(|mapping| mapping.region == region && mapping.attached != Span::NEVER);
+        match (self.attached.remove(&region), last) {
+            (Some(attachment), Some(index)) => {
+                mappings[index].detached = Span::open(now);
+                self.call(Asked::Unmap(index), Call::Unmap(attachment.mapping));
+            }
+            // An earlier call about this region may yet take effect.
+            (_, Some(index)) if mappings[index].detached.end == NEVER => {}
+            _ => {
+                mappings.push(Mapping { region, attached: Span::open(now), detached: Span::NEVER });
+                self.call(Asked::Map(mappings.len() - 1), Call::Map(record.regions[region].name.clone()));
+            }
+        }
+    }
+
+    fn random_request(&mut self) -> Option<Order> {
+        let (&region, attachment) = self.attached.iter().choose(&mut self.random)?;
+        let pages = &self.diary.borrow().pages[region];
+        let busy = if self.random.random_ratio(1, 8) { pages.len() } else { pages.len().min(3) };
+        // Some tasks only read a region and some only write it, so that the kind of an edge matters.
+        let verb = match ((self.setup.task + region) % 5, self.random.random_range(0..20)) {
+            (0, _) | (2.., 0..8) => Verb::Read,
+            (_, 8) => Verb::Discard(self.random.random_range(1..4)),
+            (_, 9..12) => Verb::WriteHalf(self.random.random()),
+            (_, 12..15) if attachment.durable => Verb::Flush,
+            _ => Verb::Write,
+        };
+        Some(Order::Request(verb, region, pages[self.random.random_range(0..busy)]))
+    }
+
+    fn request(&mut self, now: Time, verb: Verb, region: RegionIndex, page: u64, io: &mut impl Io<Order>) {
+        let (Some((core, _)), Some(attachment)) = (&mut self.port, self.attached.get(&region)) else { return };
+        let Some(extent) = Extent::find(&attachment.extents, page) else { return };
+        let diary = &mut *self.diary.borrow_mut();
+        let (value, mut image) = (diary.fresh_value(), [0; PAGE_SIZE]);
+        if matches!(verb, Verb::Write | Verb::WriteHalf(_)) {
+            (page * 2..)
+                .zip(image.chunks_mut(HALF))
+                .for_each(|(cell, half)| stamp::fill(half, place((region, cell)), value));
+        }
+        let (op, action, cells) = match verb {
+            Verb::Read => (Op::Read { page }, Action::Read(0), page * 2..page * 2 + 2),
+            Verb::Write => (Op::Write { page, offset: 0, data: &image }, Action::Write(value), page * 2..page * 2 + 2),
+            Verb::WriteHalf(second) => {
+                let (offset, cell) = (usize::from(second) * HALF, page * 2 + u64::from(second));
+                (Op::Write { page, offset, data: &image[offset..][..HALF] }, Action::Write(value), cell..cell + 1)
+            }
+            Verb::Discard(pages) => {
+                let pages = u32::try_from(extent.end() - page).map_or(pages, |left| left.min(pages));
+                (Op::Discard { page, pages }, Action::Discard, page * 2..(page + u64::from(pages)) * 2)
+            }
+            Verb::Flush => (Op::Flush { page }, Action::Flush, extent.first * 2..extent.end() * 2),
+        };
+        if core.submit(now, value, attachment.mapping, op, io).is_ok() {
+            let first = diary.record.ops.len();
+            let used = diary.pages[region].iter().flat_map(|page| [page * 2, page * 2 + 1]);
+            for cell in used.filter(|cell| cells.contains(cell)).collect::<Vec<_>>() {
+                diary.begin(record::Op::begin(self.setup.task, region, cell, action, self.porter.now()));
+            }
+            self.in_flight.insert(value, first..diary.record.ops.len());
+        }
+    }
+
+    fn complete(&mut self, token: u64, result: Result<&[u8], Error>) {
+        let (diary, now) = (&mut *self.diary.borrow_mut(), self.porter.now());
+        let ops = self.in_flight.remove(&token).expect("one completion to each request");
+        let outcome = match &result {
+            Ok(_) => Outcome::Done,
+            Err(Error::Broken(_)) => Outcome::Broken,
+            Err(_) => Outcome::Failed,
+        };
+        if let Err(error) = &result {
+            tracing::debug!("request {token} failed: {error}");
+            let region = diary.record.ops[ops.start].region;
+            let expected = !matches!(error, Error::Invalid(_))
+                || !diary.record.regions[region].emptied.is_empty()
+                || diary.record.tasks[self.setup.task]
+                    .mappings
+                    .iter()
+                    .any(|it| it.region == region && it.detached.start != NEVER);
+            diary.record.expect(Promise::Resumes, expected, || format!("request {token} was refused: {error}"));
+        }
+        ops.for_each(|op| diary.finish(op, now, outcome, result.as_deref().unwrap_or_default()));
+    }
+
+    /// Does what the library or the pager does when the gate changes.
+    fn follow_gate(&mut self) {
+        let Some(state) = self.port.as_ref().map(|(_, gate)| gate.state()).filter(|state| *state != self.seen) else {
+            return;
+        };
+        self.seen = state;
+        let runs_program = self.setup.wish.kind == TaskKind::Run;
+        match state {
+            State::Held(hold) if runs_program => self.tell(FromTask::Frozen(hold)),
+            State::Failed => {
+                tracing::info!("has failed");
+                self.note(|task, now| task.noticed = now);
+                runs_program.then(|| self.tell(FromTask::Signalled));
+                self.leave();
+            }
+            State::Open | State::Held(_) | State::Ended => {}
+        }
+    }
+
+    fn obey(&mut self, now: Time, io: &mut impl Io<Order>) {
+        while self.port.is_some() && self.in_flight.len() < self.setup.depth && !self.over {
+            let calls = matches!(self.orders.front(), Some(Order::Toggle(_) | Order::Close));
+            let order = self.orders.pop_front_if(|_| !calls || self.asked.is_none()).or_else(|| {
+                self.burst = self.burst.checked_sub(1)?;
+                self.random_request().or(Some(Order::Burst(0)))
+            });
+            match order {
+                None => break,
+                Some(Order::Request(verb, region, page)) => self.request(now, verb, region, page, io),
+                Some(Order::ReadAll) => {
+                    let diary = self.diary.borrow();
+                    let pages = self.attached.keys().flat_map(|it| diary.pages[*it].iter().map(|page| (*it, *page)));
+                    pages.for_each(|(region, page)| self.orders.push_front(Order::Request(Verb::Read, region, page)));
+                }
+                Some(Order::Toggle(region)) => self.toggle(region),
+                Some(Order::Close) => {
+                    self.note(|task, now| task.closed.start = task.closed.start.min(now));
+                    self.call(Asked::Close, Call::Close(0));
+                }
+                Some(Order::Burst(_) | Order::Rest | Order::Processor(..) | Order::ProcessorGone) => {}
+            }
+        }
+    }
+}
+
+impl Machine for Client {
+    type Mail = Order;
+
+    fn handle(&mut self, now: Time, event: Event<'_, Order>, io: &mut impl Io<Order>) {
+        match event {
+            Event::Mail(Order::Processor(FromProcessor::Answer(answer), gate)) => self.answered(now, answer, gate),
+            Event::Mail(Order::Processor(..)) => {}
+            Event::Mail(Order::ProcessorGone) => match &self.port {
+                Some((_, gate)) if gate.state() != State::Ended => gate.fail("its processor blade has gone"),
+                _ => self.over = true,
+            },
+            Event::Mail(order) => {
+                self.expected -= 1;
+                match order {
+                    Order::Burst(count) => self.burst = self.burst.max(count),
+                    Order::Rest => (self.setup.trickle, self.burst) = (None, 0),
+                    order => self.orders.push_back(order),
+                }
+            }
+            event => {
+                if let Some(done) = self.port.as_mut().and_then(|(core, _)| core.handle(now, event, io)) {
+                    self.complete(done.token, done.result);
+                }
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<Order>) -> Time {
+        self.follow_gate();
+        if self.next_trickle <= now {
+            let pause = self.setup.trickle.map(|longest| log_uniform(&mut self.random, longest / 8, longest));
+            self.next_trickle = pause.map_or(Time::NEVER, |pause| now + Duration::from_nanos(pause));
+            self.burst = self.burst.max(pause.is_some().into());
+        }
+        self.obey(now, io);
+        let Some((core, _)) = &mut self.port else { return Time::NEVER };
+        let mut failed = Vec::new();
+        let due = core.tick(now, io, |Completion { token, result, .. }| failed.push((token, result.map(|_| &[][..]))));
+        let due = if failed.is_empty() { due.min(self.next_trickle) } else { now };
+        failed.into_iter().for_each(|(token, result)| self.complete(token, result));
+        due
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.over.then_some(Exit::Fenced)
+    }
+}

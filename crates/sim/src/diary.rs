@@ -1,0 +1,96 @@
+//! The record as the simulated clients write it, and what they know of the regions that they use.
+
+use fatewire_check::record::{Action, Nanos, Op, Outcome, Region, RegionIndex};
+use fatewire_check::{Record, stamp};
+use fatewire_wire::PAGE_SIZE;
+use std::collections::BTreeMap;
+
+/// Each page is recorded as two halves, so that writes to part of a page are checked too.
+pub const HALF: usize = PAGE_SIZE / 2;
+
+/// One half of one page: the region, and twice the page plus the half.
+pub type Cell = (RegionIndex, u64);
+
+/// What a copy of a cell may hold.
+#[derive(Default)]
+struct Freshness {
+    /// The latest start of a change that has been acknowledged, or of a write that has been read.
+    floor: Nanos,
+    /// Its writes and discards, as indexes of operations.
+    changes: Vec<usize>,
+}
+
+#[derive(Default)]
+pub struct Diary {
+    pub record: Record,
+    /// For each region, the pages that clients use, the busiest first.
+    pub pages: Vec<Vec<u64>>,
+    /// Cells whose copies are due for a look.
+    pub to_audit: Vec<Cell>,
+    last_value: u64,
+    freshness: BTreeMap<Cell, Freshness>,
+}
+
+/// Tells a cell's stamps from those of every other.
+pub fn place((region, cell): Cell) -> u64 {
+    (region as u64) << 48 | cell
+}
+
+/// The value in one half of a page's image, which is empty for a hole.
+pub fn value_in(image: &[u8], cell: Cell) -> u64 {
+    image.chunks(HALF).nth(usize::from(cell.1 % 2 == 1)).map_or(0, |half| stamp::read(half, place(cell)))
+}
+
+impl Diary {
+    pub fn add_region(&mut self, region: Region, pages: Vec<u64>) -> RegionIndex {
+        self.record.regions.push(region);
+        self.pages.push(pages);
+        self.pages.len() - 1
+    }
+
+    pub fn fresh_value(&mut self) -> u64 {
+        self.last_value += 1;
+        self.last_value
+    }
+
+    pub fn begin(&mut self, op: Op) {
+        if matches!(op.action, Action::Write(_) | Action::Discard) {
+            self.freshness.entry((op.region, op.page)).or_default().changes.push(self.record.ops.len());
+        }
+        self.record.ops.push(op);
+    }
+
+    /// Ends an operation. `image` is what a read returned.
+    pub fn finish(&mut self, index: usize, now: Nanos, outcome: Outcome, image: &[u8]) {
+        let op = &mut self.record.ops[index];
+        let cell = (op.region, op.page);
+        (op.outcome, op.pending, op.end) = (outcome, now, now);
+        let made_at = match op.action {
+            _ if outcome != Outcome::Done => return,
+            Action::Flush => return,
+            Action::Write(_) | Action::Discard => op.start,
+            Action::Read(_) => {
+                let value = value_in(image, cell);
+                op.action = Action::Read(value);
+                self.changes(cell, value).map(|write| write.start).next().filter(|_| value != 0).unwrap_or(0)
+            }
+        };
+        let floor = &mut self.freshness.entry(cell).or_default().floor;
+        *floor = made_at.max(*floor);
+        self.to_audit.push(cell);
+    }
+
+    /// The writes or discards that give a cell this value, newest first.
+    fn changes(&self, cell: Cell, value: u64) -> impl Iterator<Item = &Op> {
+        let wanted = if value == 0 { Action::Discard } else { Action::Write(value) };
+        let changes = self.freshness.get(&cell).map_or(&[][..], |it| &it.changes);
+        changes.iter().rev().map(|index| &self.record.ops[*index]).filter(move |op| op.action == wanted)
+    }
+
+    /// Whether a copy that holds `value` is at least as new as all that clients have been told.
+    pub fn is_fresh(&self, cell: Cell, value: u64) -> bool {
+        let floor = self.freshness.get(&cell).map_or(0, |it| it.floor);
+        let emptied = self.record.regions[cell.0].emptied.last().map_or(0, |reset| reset.end);
+        (value == 0 && emptied >= floor) || self.changes(cell, value).any(|op| op.acknowledged() >= floor)
+    }
+}

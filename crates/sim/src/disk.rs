@@ -1,0 +1,159 @@
+//! A blade's store, which can lose power, be wiped, rot, or be swapped for an earlier copy of itself.
+
+use fatewire_blade::store::{Content, Edit, Pages, Store, StoreError};
+use fatewire_wire::{GroupId, Page, Position};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// A page's image, or none if it fails its checksum.
+type Image = Option<Arc<Page>>;
+
+/// A copy as some commit left it.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Snapshot {
+    pub position: Position,
+    pub pages: BTreeMap<u32, Image>,
+}
+
+#[derive(Clone, Default)]
+struct Copy {
+    now: Snapshot,
+    /// What a loss of power could go back to, oldest first.
+    unsynced: Vec<Snapshot>,
+}
+
+/// All that is on one blade's disk, or in its memory.
+#[derive(Clone, Default)]
+pub struct Contents {
+    durable: bool,
+    failing: bool,
+    copies: BTreeMap<GroupId, Copy>,
+}
+
+/// A handle to one blade's contents, which outlive the blade's process.
+#[derive(Clone)]
+pub struct Disk(Arc<Mutex<Contents>>);
+
+impl Disk {
+    pub fn new(durable: bool) -> Self {
+        Self(Arc::new(Mutex::new(Contents { durable, ..Contents::default() })))
+    }
+
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().expect("one thread uses a disk")
+    }
+
+    pub fn copy(&self, group: GroupId) -> Option<Snapshot> {
+        self.contents().copies.get(&group).map(|copy| copy.now.clone())
+    }
+
+    /// What a page holds: none for a hole.
+    pub fn peek(&self, group: GroupId, page: u32) -> Option<Image> {
+        self.contents().copies.get(&group)?.now.pages.get(&page).cloned()
+    }
+
+    /// Takes each copy back to its last sync, or to some commit since.
+    pub fn lose_power(&self, random: &mut impl Rng) {
+        for copy in self.contents().copies.values_mut() {
+            let kept = if random.random() { 0 } else { random.random_range(0..=copy.unsynced.len()) };
+            copy.now = std::mem::take(&mut copy.unsynced).into_iter().nth(kept).unwrap_or_else(|| copy.now.clone());
+        }
+    }
+
+    pub fn back_up(&self) -> Contents {
+        self.contents().clone()
+    }
+
+    pub fn restore(&self, backup: Contents) {
+        *self.contents() = backup;
+    }
+
+    pub fn wipe(&self) {
+        self.contents().copies.clear();
+    }
+
+    /// Makes every later commit and sync fail, or work again.
+    pub fn set_failing(&self, failing: bool) {
+        self.contents().failing = failing;
+    }
+
+    /// Flips a bit in some page.
+    pub fn rot(&self, random: &mut impl Rng) {
+        let mut contents = self.contents();
+        if let Some(image) = contents.copies.values_mut().flat_map(|copy| copy.now.pages.values_mut()).choose(random) {
+            *image = None;
+        }
+    }
+}
+
+impl Store for Disk {
+    type Pages = Handle;
+
+    fn open(&self, group: GroupId, _: u32) -> Result<Handle, StoreError> {
+        self.contents().copies.entry(group).or_default();
+        Ok(Handle { disk: self.clone(), group, last_read: None })
+    }
+
+    fn remove(&self, group: GroupId) -> Result<(), StoreError> {
+        self.contents().copies.remove(&group);
+        Ok(())
+    }
+
+    fn groups(&self) -> Vec<GroupId> {
+        self.contents().copies.keys().copied().collect()
+    }
+}
+
+/// One open copy.
+pub struct Handle {
+    disk: Disk,
+    group: GroupId,
+    last_read: Image,
+}
+
+impl Handle {
+    fn change(&self, change: impl FnOnce(&mut Copy, bool)) -> Result<(), StoreError> {
+        let Contents { durable, failing, copies } = &mut *self.disk.contents();
+        if *failing {
+            return Err(StoreError("the disk has failed".into()));
+        }
+        change(copies.get_mut(&self.group).expect("a copy is not removed while it is open"), *durable);
+        Ok(())
+    }
+}
+
+impl Pages for Handle {
+    fn position(&self) -> Position {
+        self.disk.contents().copies[&self.group].now.position
+    }
+
+    fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
+        let Some(image) = self.disk.peek(self.group, page) else { return Ok(Content::Hole) };
+        self.last_read = image;
+        Ok(self.last_read.as_deref().map_or(Content::Corrupt, Content::Data))
+    }
+
+    fn next_filled(&self, page: u32) -> Option<u32> {
+        self.disk.contents().copies[&self.group].now.pages.range(page..).next().map(|(page, _)| *page)
+    }
+
+    fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError> {
+        self.change(|Copy { now, unsynced }, durable| {
+            unsynced.extend(durable.then(|| now.clone()));
+            now.position = position;
+            for edit in edits {
+                match edit {
+                    Edit::Write(page, image) => drop(now.pages.insert(*page, Some(Arc::new(**image)))),
+                    Edit::Discard(range) => now.pages.retain(|page, _| !range.contains(page)),
+                    Edit::Poison(page) => drop(now.pages.insert(*page, None)),
+                }
+            }
+        })
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        self.change(|copy, _| copy.unsynced.clear())
+    }
+}

@@ -1,0 +1,195 @@
+//! The faults that can be put on a rack, and taken off again.
+
+use crate::parts::PartIndex;
+use crate::{MILLISECOND, Rig};
+use fatewire_check::record::{NEVER, Outage, Span};
+use fatewire_wire::Lane;
+use fatewire_wire::command::Command;
+use fatewire_wire::view::PartKind;
+use rand::Rng;
+
+/// How long after a fault is lifted a processor or the controller may still be finding its links again.
+const AFTERMATH: u64 = 400 * MILLISECOND;
+
+/// Something that is wrong from [`Rig::inject`] until [`Rig::lift`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The part's process is killed, and later started again.
+    Crash(PartIndex),
+    /// These parts' hosts go silent and lose unsynced writes, and later start again.
+    PowerLoss(Vec<PartIndex>),
+    /// A storage blade crashes, and comes back with an empty disk.
+    Wipe(PartIndex),
+    /// A storage blade crashes, and comes back with its disk as of [`Rig::back_up`].
+    OldDisk(PartIndex),
+    /// A storage blade's disk refuses all writes.
+    DiskFails(PartIndex),
+    /// One page on a storage blade fails its checksum.
+    Rot(PartIndex),
+    /// The part's process stops.
+    Pause(PartIndex),
+    /// A processor blade stops, and its tasks with it.
+    PauseHost(PartIndex),
+    /// What the first parts send to the second is held back.
+    Cut(Vec<PartIndex>, Vec<PartIndex>),
+    /// The same in both directions.
+    Split(Vec<PartIndex>, Vec<PartIndex>),
+    /// Some links between two parts break, and lose what is in flight.
+    Reset(PartIndex, PartIndex),
+    /// The same for all of their links that carry pages, and no other.
+    ResetPageLinks(PartIndex, PartIndex),
+    /// The controller's leader stands down.
+    Election,
+    /// The operator drains the part, and later undrains it.
+    Drain(PartIndex),
+    /// The operator declares a healthy part dead.
+    DeclareDead(PartIndex),
+}
+
+impl Fault {
+    fn parts(&self) -> Vec<PartIndex> {
+        use Fault::*;
+        match self {
+            Crash(it) | Wipe(it) | OldDisk(it) | DiskFails(it) | Pause(it) | PauseHost(it) | DeclareDead(it) => {
+                vec![*it]
+            }
+            PowerLoss(parts) => parts.clone(),
+            Cut(a, b) | Split(a, b) => [&a[..], b].concat(),
+            Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
+            Rot(_) | Election | Drain(_) => Vec::new(),
+        }
+    }
+
+    /// The directed pairs of parts that cannot talk.
+    fn cuts(&self) -> Vec<(PartIndex, PartIndex)> {
+        let pairs = |a: &[PartIndex], b: &[PartIndex]| -> Vec<_> {
+            a.iter().flat_map(|a| b.iter().map(|b| (*a, *b))).filter(|(a, b)| a != b).collect()
+        };
+        match self {
+            Self::Cut(a, b) => pairs(a, b),
+            Self::Split(a, b) => [pairs(a, b), pairs(b, a)].concat(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Rig {
+    /// Keeps a copy of a storage blade's disk, for [`Fault::OldDisk`].
+    pub fn back_up(&mut self, part: PartIndex) {
+        self.parts[part].backup = Some(self.parts[part].disk.back_up());
+    }
+
+    /// Begins a fault.
+    pub fn inject(&mut self, fault: &Fault) {
+        tracing::info!(
+            "FAULT {fault:?} {:?}",
+            fault.parts().iter().map(|it| &self.parts[*it].name).collect::<Vec<_>>()
+        );
+        self.account(fault, true);
+        fault.cuts().into_iter().for_each(|(from, to)| self.world.cut(self.parts[from].site, self.parts[to].site));
+        match *fault {
+            Fault::Crash(part) => self.kill(part),
+            Fault::PowerLoss(ref parts) => parts.iter().for_each(|part| self.cut_power(*part)),
+            Fault::Wipe(part) | Fault::OldDisk(part) => {
+                self.kill(part);
+                self.witness.disk_damaged = true;
+                match self.parts[part].backup.clone().filter(|_| matches!(fault, Fault::OldDisk(_))) {
+                    Some(backup) => self.parts[part].disk.restore(backup),
+                    None => self.parts[part].disk.wipe(),
+                }
+            }
+            Fault::DiskFails(part) => self.parts[part].disk.set_failing(true),
+            Fault::Rot(part) => {
+                (self.witness.disk_damaged, self.witness.rotted) = (true, true);
+                self.parts[part].disk.rot(&mut self.random);
+            }
+            Fault::Pause(part) => self.world.pause(self.parts[part].process, self.random.random()),
+            Fault::PauseHost(part) => {
+                self.world.processes_at(self.parts[part].site).into_iter().for_each(|it| self.world.pause(it, true));
+            }
+            Fault::Reset(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 0.6),
+            Fault::ResetPageLinks(a, b) => {
+                self.world.reset_links(self.parts[a].site, self.parts[b].site, |lane| lane != Lane::Control, 1.0);
+            }
+            Fault::Election => self.consensus.depose(),
+            Fault::Drain(part) => _ = self.consensus.order(Command::Drain(self.parts[part].name.clone())),
+            Fault::DeclareDead(part) => {
+                let part = self.parts[part].name.clone();
+                let epoch = self.view().part_named(&part).map(|(_, row)| row.epoch).unwrap_or_default();
+                self.consensus.order(Command::DeclareDead { part, epoch });
+            }
+            Fault::Cut(..) | Fault::Split(..) => {}
+        }
+    }
+
+    /// Ends a fault.
+    pub fn lift(&mut self, fault: &Fault) {
+        tracing::info!("LIFT {fault:?}");
+        self.account(fault, false);
+        fault.cuts().into_iter().for_each(|(from, to)| self.world.mend(self.parts[from].site, self.parts[to].site));
+        match *fault {
+            Fault::Crash(part) | Fault::Wipe(part) | Fault::OldDisk(part) => self.revive(part),
+            Fault::PowerLoss(ref parts) => parts.iter().for_each(|part| self.revive(*part)),
+            Fault::DiskFails(part) => {
+                self.parts[part].disk.set_failing(false);
+                self.revive(part);
+            }
+            Fault::Pause(part) => self.world.resume(self.parts[part].process),
+            Fault::PauseHost(part) => {
+                self.world.processes_at(self.parts[part].site).into_iter().for_each(|it| self.world.resume(it));
+            }
+            Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
+            _ => {}
+        }
+    }
+
+    /// Starts a part, unless it is running.
+    pub(crate) fn revive(&mut self, part: PartIndex) {
+        if !self.world.is_alive(self.parts[part].process) {
+            self.launch(part);
+        }
+    }
+
+    fn kill(&mut self, part: PartIndex) {
+        self.world.kill(self.parts[part].process);
+        self.orphan_clients(self.parts[part].process);
+    }
+
+    fn cut_power(&mut self, part: PartIndex) {
+        let site = self.parts[part].site;
+        let processes = self.world.processes_at(site);
+        for (task, _) in self.tasks.iter().enumerate().filter(|(_, task)| processes.contains(&task.process)) {
+            self.diary.borrow_mut().record.tasks[task].crashed = self.now();
+        }
+        self.world.cut_power(site);
+        self.parts[part].disk.lose_power(&mut self.random);
+    }
+
+    /// Notes which deaths and which late notices a fault would excuse.
+    fn account(&mut self, fault: &Fault, begins: bool) {
+        let now = self.now();
+        self.consensus.disturb();
+        let mut deaf = Vec::new();
+        for part in fault.parts() {
+            let part = &mut self.parts[part];
+            (part.faults, part.troubled) = (if begins { part.faults + 1 } else { part.faults - 1 }, true);
+            match part.kind {
+                PartKind::Processor => deaf.push(Some(part.name.clone())),
+                PartKind::Controller => deaf.push(None),
+                PartKind::Storage => {
+                    self.witness.storage_faults = (self.witness.storage_faults.0 + usize::from(begins), now)
+                }
+                PartKind::Memory | PartKind::Switch => {}
+            }
+        }
+        let outages = &mut self.diary.borrow_mut().record.outages;
+        for processor in deaf.into_iter().chain((*fault == Fault::Election).then_some(None)) {
+            if begins {
+                outages.push(Outage { processor, during: Span::open(now) });
+            } else if let Some(open) = outages.iter_mut().find(|it| it.processor == processor && it.during.end == NEVER)
+            {
+                open.during.end = now + AFTERMATH * if processor.is_some() { 1 } else { 3 };
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The parts of a simulated rack, and how each is put together from the shipped machines.
+
+use crate::client::{Order, SimulatedHost};
+use crate::disk::{Contents, Disk};
+use crate::world::{Launch, ProcessId, Program, Shared, SiteId, share};
+use crate::{RACK, Rig};
+use fatewire_blade::{Blade, Keeper, Server};
+use fatewire_controller::front::Front;
+use fatewire_processor::Processor;
+use fatewire_switch::{Pipeline, Supervisor, Tables};
+use fatewire_uplink::Uplink;
+use fatewire_wire::command::Join;
+use fatewire_wire::view::{Detect, PartKind, TableSizes};
+use fatewire_wire::{Boot, Endpoint, Identity, Lane, PipelineId, Timing};
+use rand::Rng;
+use std::net::SocketAddr;
+
+/// A part's place among its rig's.
+pub type PartIndex = usize;
+
+/// The size and settings of a simulated rack. Its parts are `ctl0…`, `switch0…`, `proc0…`, `mem0…` and `disk0…`.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the counts explain themselves")]
+pub struct Shape {
+    pub controllers: usize,
+    pub processors: usize,
+    pub memory: usize,
+    pub storage: usize,
+    pub pipelines: u16,
+    pub tables: TableSizes,
+    pub timing: Timing,
+    /// For every class.
+    pub detect: Detect,
+    /// A part that starts again listens where it did before.
+    pub fixed_addresses: bool,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            controllers: 3,
+            processors: 2,
+            memory: 3,
+            storage: 0,
+            pipelines: 2,
+            tables: TableSizes { tasks: 64, regions: 128, mappings: 512, groups: 512, ..TableSizes::default() },
+            timing: Timing::LOOPBACK,
+            detect: Detect::default(),
+            fixed_addresses: false,
+        }
+    }
+}
+
+impl Shape {
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (String, PartKind)> + use<> {
+        let counts = [
+            ("ctl", PartKind::Controller, self.controllers),
+            ("switch", PartKind::Switch, 2),
+            ("proc", PartKind::Processor, self.processors),
+            ("mem", PartKind::Memory, self.memory),
+            ("disk", PartKind::Storage, self.storage),
+        ];
+        counts.into_iter().flat_map(|(stem, kind, count)| (0..count).map(move |index| (format!("{stem}{index}"), kind)))
+    }
+}
+
+pub(crate) struct Part {
+    pub name: String,
+    pub kind: PartKind,
+    pub site: SiteId,
+    /// Its latest process, which may have ended.
+    pub process: ProcessId,
+    pub boot: Boot,
+    pub disk: Disk,
+    pub backup: Option<Contents>,
+    pub processor: Option<Shared<Processor<SimulatedHost>>>,
+    /// The faults that are on it now.
+    pub faults: usize,
+    /// Its latest process has been through a fault, which would explain its death.
+    pub troubled: bool,
+}
+
+impl Part {
+    pub fn new(name: String, kind: PartKind, site: SiteId) -> Self {
+        let (disk, boot) = (Disk::new(kind == PartKind::Storage), Boot(0));
+        Self { name, kind, site, process: 0, boot, disk, backup: None, processor: None, faults: 0, troubled: false }
+    }
+
+    fn address(&self, port: u16) -> SocketAddr {
+        SocketAddr::from(([127, 0, 0, u8::try_from(self.site + 1).expect("a small rack")], port))
+    }
+}
+
+type Lanes = Option<Box<dyn Fn(PipelineId) -> Box<dyn Program>>>;
+
+impl Rig {
+    /// Starts a new process for a part.
+    pub(crate) fn launch(&mut self, index: PartIndex) {
+        let Shape { timing, tables, fixed_addresses, .. } = self.shape;
+        let controllers = self.parts.iter().filter(|part| part.kind == PartKind::Controller);
+        let endpoint =
+            |part: &Part| Endpoint { name: part.name.clone(), address: part.address(1), lane: Lane::Control };
+        let controllers: Vec<_> = controllers.map(endpoint).collect();
+
+        let part = &mut self.parts[index];
+        (part.process, part.boot) = (self.world.next_process(), Boot(self.random.random()));
+        part.troubled = part.faults > 0;
+        if part.kind == PartKind::Memory {
+            part.disk = Disk::new(false);
+        }
+        let fixed = fixed_addresses || part.kind == PartKind::Controller;
+        let address = part.address(if fixed { 1 } else { self.random.random() });
+        let (name, kind, boot, site) = (part.name.clone(), part.kind, part.boot, part.site);
+        let join = Join {
+            name: name.clone(),
+            kind,
+            boot,
+            host: name.clone(),
+            address,
+            pid: 0,
+            data_dir: String::new(),
+            capacity: 1 << 40,
+        };
+
+        let (control, lanes): (Box<dyn Program>, Lanes) = match kind {
+            PartKind::Controller => {
+                (Box::new(share(Front::new(self.consensus.door(site, part.process), timing, []))), None)
+            }
+            PartKind::Processor => {
+                let host = SimulatedHost { porter: self.world.porter(), gates: Default::default() };
+                let processor = part.processor.insert(share(Processor::new(RACK, controllers, timing, join, host)));
+                (Box::new(processor.clone()), None)
+            }
+            PartKind::Switch => {
+                let tables = Tables::new(tables);
+                let supervisor = Supervisor::new(Uplink::new(RACK, controllers, timing, join), timing, tables.clone());
+                let pipeline = move |id| Box::new(share(Pipeline::new(RACK, id, tables.clone()))) as Box<dyn Program>;
+                (Box::new(share(supervisor)), Some(Box::new(pipeline)))
+            }
+            PartKind::Memory | PartKind::Storage => {
+                let blade = Blade::new(part.disk.clone(), boot);
+                let keeper = Keeper::new(blade.clone(), Uplink::new(RACK, controllers, timing, join));
+                let server = move |id| Box::new(share(Server::new(blade.clone(), id))) as Box<dyn Program>;
+                (Box::new(share(keeper)), Some(Box::new(server)))
+            }
+        };
+        let identity = share(Identity::Part(name.clone()));
+        self.world.spawn(Launch { name, site, identity, address: Some(address), control, lanes });
+        self.consensus.disturb();
+    }
+
+    /// Tells a processor's clients that its process has gone.
+    pub(crate) fn orphan_clients(&mut self, processor: ProcessId) {
+        for task in self.tasks.iter().filter(|task| task.client.borrow().setup.processor == processor) {
+            self.world.porter().post(task.process, Order::ProcessorGone);
+        }
+    }
+}

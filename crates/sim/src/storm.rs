@@ -1,0 +1,338 @@
+//! A whole run from one seed: a random rack, random clients, random faults, and then recovery.
+//!
+//! Each seed draws only some kinds of fault, so that rare combinations are not drowned by common ones. About half of
+//! the faults wait for a particular message and hit its sender or receiver, since a step of the protocol lasts
+//! microseconds and a random time would seldom fall inside one.
+
+use crate::client::{Order, Verb};
+use crate::rig::{READER, TRIPLE};
+use crate::world::Weather;
+use crate::{Fault, MILLISECOND, PartIndex, Report, Rig, SECOND, Shape, TaskWish, log_uniform};
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{Nanos, RegionIndex};
+use fatewire_wire::Timing;
+use fatewire_wire::command::{Command, Destination};
+use fatewire_wire::view::{Detect, PartKind, TableSizes};
+use fatewire_wire::{PipelineId, view::GroupRow};
+use rand::prelude::*;
+use std::time::Duration;
+
+/// Messages at which a fault may strike.
+const MOMENTS: [&str; 26] = [
+    "Write", "Write", "Applied", "Data", "Reply", "Sync", "Synced", "Hold", "Held", "Declare", "Update", "Notice",
+    "Promote", "Report", "Claim", "Open", "Opened", "Tail", "Adopt", "Done", "Export", "Patch", "Import", "Whole",
+    "Settle", "Join",
+];
+
+/// What can happen next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Incident {
+    Crash,
+    CrashSwitch,
+    CrashPair,
+    PowerLoss,
+    Blackout,
+    Pause,
+    Isolate,
+    Cut,
+    Partition,
+    Reset,
+    Election,
+    DamageDisk,
+    Operator,
+    CrashTask,
+    Churn,
+}
+
+const ALL: [Incident; 17] = {
+    use Incident::*;
+    [
+        Crash,
+        Crash,
+        CrashSwitch,
+        CrashSwitch,
+        CrashPair,
+        PowerLoss,
+        Blackout,
+        Pause,
+        Isolate,
+        Cut,
+        Partition,
+        Reset,
+        Election,
+        DamageDisk,
+        Operator,
+        CrashTask,
+        Churn,
+    ]
+};
+
+struct Storm {
+    rig: Rig,
+    random: SmallRng,
+    regions: Vec<RegionIndex>,
+    /// Many tasks and regions, in tables that are too small for them.
+    crowded: bool,
+    /// The faults that are on, each with the time to lift it.
+    faults: Vec<(Nanos, Fault)>,
+}
+
+/// Runs one seed. Every fourth is a crowded graph of tasks and regions with full tables.
+pub fn storm(seed: u64) -> Report {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let crowded = seed % 4 == 3;
+    let shape = shape(&mut random, crowded);
+    tracing::info!("{shape:?}");
+    let mut storm =
+        Storm { rig: Rig::new(shape, random.random()), random, regions: Vec::new(), crowded, faults: Vec::new() };
+    storm.populate();
+    storm.blow();
+    storm.rig.finish()
+}
+
+fn shape(random: &mut SmallRng, crowded: bool) -> Shape {
+    let ms = Duration::from_millis;
+    let usual = Shape::default();
+    let quick = Detect { heartbeat: ms(40), silence: ms(300), last_copy_grace: ms(1200) };
+    let full = TableSizes { tasks: random.random_range(8..24), mappings: random.random_range(16..48), ..usual.tables };
+    Shape {
+        controllers: *[1, 3, 3, 3, 3, 3, 3, 5].choose(random).expect("not empty"),
+        processors: random.random_range(2..=3),
+        memory: random.random_range(2..=4) + usize::from(crowded),
+        storage: *[0, 0, 2, 3].choose(random).expect("not empty"),
+        pipelines: random.random_range(1..=3),
+        tables: if crowded { full } else { usual.tables },
+        timing: Timing { round_trip: ms(*[0, 2, 8].choose(random).expect("not empty")) },
+        detect: if random.random_ratio(1, 5) { usual.detect } else { quick },
+        fixed_addresses: random.random(),
+    }
+}
+
+impl Storm {
+    fn pick<T: Clone>(&mut self, among: &[T]) -> T {
+        among.choose(&mut self.random).expect("there is something to pick").clone()
+    }
+
+    fn span(&mut self, least: Nanos, most: Nanos) -> Nanos {
+        log_uniform(&mut self.random, least, most)
+    }
+
+    fn populate(&mut self) {
+        let (regions, tasks) = if self.crowded { (4..10, 10..30) } else { (1..4, 2..6) };
+        (0..self.random.random_range(regions)).for_each(|index| self.add_region(index == 0));
+        (0..self.random.random_range(tasks)).for_each(|_| self.add_task());
+        self.rig.require("the first tasks", |rig| (0..rig.tasks.len()).all(|task| rig.task_idle(task)));
+        for _ in 0..if self.crowded { 8 } else { 2 } {
+            self.rig.burst(4);
+            self.rig.run_for(MILLISECOND);
+        }
+        self.rig.parts(PartKind::Storage).into_iter().for_each(|part| self.rig.back_up(part));
+    }
+
+    fn add_region(&mut self, first: bool) {
+        let durable = self.rig.shape.storage > 0 && (first || self.random.random_ratio(1, 4));
+        let class = match self.crowded {
+            true => self.pick(&[Class::TAINTED, Class::TAINTED, TRIPLE, Class::MIRRORED, Class::UNMIRRORED]),
+            false => self.pick(&[Class::MIRRORED, Class::MIRRORED, Class::MIRRORED, Class::TAINTED, TRIPLE]),
+        };
+        // A rebuild takes several chunks only if many pages hold data.
+        let large = !self.crowded && self.random.random_ratio(1, 12);
+        let (count, spread) =
+            (if large { 150 } else { self.random.random_range(1..5) }, self.random.random_ratio(1, 4));
+        let stride = if spread { 1 << 20 } else { self.pick(&[1, 1, 3]) };
+        let mut pages: Vec<_> = (0..count).map(|page| page * if large { 1 } else { stride }).collect();
+        pages.shuffle(&mut self.random);
+        let created = self.rig.create(class, pages.clone(), |wish| (wish.durable, wish.spread) = (durable, spread));
+        let Some(region) = created else { return self.add_region(false) };
+        self.regions.push(region);
+        if large {
+            let filler = self.rig.start_task(TaskWish::on(self.rig.part("proc0"), &[region]));
+            pages.into_iter().for_each(|page| self.rig.request(filler, Verb::Write, region, page));
+        }
+    }
+
+    fn add_task(&mut self) {
+        let processor = self.pick(&self.rig.parts(PartKind::Processor));
+        if !self.rig.world.is_alive(self.rig.parts[processor].process) {
+            return;
+        }
+        let class = match self.crowded || self.random.random_ratio(1, 3) {
+            true => self.pick(&[&Class::BUILT_IN[..], &[READER]].concat()),
+            false => self.pick(&[Class::MIRRORED, Class::INDEPENDENT]),
+        };
+        let count = self.random.random_range(1..=3);
+        let wish = TaskWish {
+            processor,
+            class,
+            group: self.random.random_ratio(1, 5).then(|| format!("g{}", self.random.random_range(0..3))),
+            program: self.random.random_ratio(1, 4),
+            maps: self.regions.choose_multiple(&mut self.random, count).copied().collect(),
+            depth: self.random.random_range(1..=6),
+            trickle: self
+                .random
+                .random_ratio(1, if self.crowded { 8 } else { 2 })
+                .then(|| self.span(30 * MILLISECOND, SECOND)),
+        };
+        self.rig.start_task(wish);
+    }
+
+    fn blow(&mut self) {
+        let weather = Weather {
+            hop: self.span(20_000, 400_000),
+            stall_chance: self.pick(&[0.0, 0.001, 0.02]),
+            stall: self.span(MILLISECOND, 20 * MILLISECOND),
+        };
+        self.rig.world.set_weather(weather);
+        self.rig.consensus.lag = self.span(MILLISECOND / 4, 40 * MILLISECOND);
+        self.rig.stir = self.pick(&[0, 2, 4, 8]);
+        tracing::info!("STORM {weather:?}, commits within {} ns", self.rig.consensus.lag);
+
+        let count = self.random.random_range(2..8);
+        let mut kinds: Vec<_> = ALL.choose_multiple(&mut self.random, count).copied().collect();
+        kinds.extend([Incident::CrashTask, Incident::Crash].iter().filter(|_| self.crowded));
+        for _ in 0..self.random.random_range(1..12) {
+            let suspect = self.wait();
+            let incident = self.pick(&kinds);
+            if let Some(fault) = self.incident(incident, suspect) {
+                self.rig.cover("faults");
+                self.rig.inject(&fault);
+                let until = self.rig.now() + self.span(4 * MILLISECOND, 2500 * MILLISECOND);
+                self.faults.push((until, fault));
+            }
+            if self.random.random_ratio(1, 3) {
+                self.churn();
+            }
+        }
+        self.pass(self.faults.iter().map(|(until, _)| until.saturating_sub(self.rig.now())).max().unwrap_or(0), None);
+    }
+
+    /// Waits for the next incident's moment, and names a part that is in the middle of something.
+    fn wait(&mut self) -> Option<PartIndex> {
+        if self.random.random() {
+            let (moment, limit) = (self.pick(&MOMENTS), self.span(100 * MILLISECOND, 800 * MILLISECOND));
+            self.rig.burst(4);
+            let (sender, receiver) = self.pass(limit, Some(moment))?;
+            tracing::info!("saw {moment} from {sender} to {receiver}");
+            let (name, delay) =
+                (self.pick(&[sender, receiver]), self.pick(&[0, 1, 3]) * self.rig.world.weather().hop / 2);
+            self.pass(delay, None);
+            return self.rig.parts.iter().position(|part| part.name == name);
+        }
+        let (quiet, busy) = (self.span(100_000, SECOND), self.span(10_000, 4 * self.rig.world.weather().hop));
+        self.pass(quiet, None);
+        self.rig.burst(8);
+        self.pass(busy, None);
+        None
+    }
+
+    /// Lets time pass and lifts faults as they fall due. It stops early if `moment` comes.
+    fn pass(&mut self, span: Nanos, moment: Option<&str>) -> Option<(String, String)> {
+        let end = self.rig.now() + span;
+        loop {
+            let next = self.faults.iter().map(|(until, _)| *until).fold(end, Nanos::min).saturating_sub(self.rig.now());
+            match moment {
+                None => self.rig.run_for(next),
+                Some(words) if let Some(seen) = self.rig.run_until_sent(next, words) => return Some(seen),
+                Some(_) => {}
+            }
+            let now = self.rig.now();
+            self.faults.extract_if(.., |(until, _)| *until <= now).for_each(|(_, fault)| self.rig.lift(&fault));
+            if now >= end {
+                return None;
+            }
+        }
+    }
+
+    fn victim(&mut self) -> PartIndex {
+        let blades = [self.rig.parts(PartKind::Memory), self.rig.parts(PartKind::Storage)].concat();
+        match self.random.random_range(0..10) {
+            0..2 => self.rig.active_switch(),
+            2 => self.rig.leader(),
+            3..7 => self.pick(&blades),
+            _ => self.random.random_range(0..self.rig.parts.len()),
+        }
+    }
+
+    fn incident(&mut self, incident: Incident, suspect: Option<PartIndex>) -> Option<Fault> {
+        let (victim, switch) = (suspect.unwrap_or_else(|| self.victim()), self.rig.active_switch());
+        let other = if victim != switch && self.random.random_ratio(3, 4) { switch } else { self.victim() };
+        let (all, kind): (Vec<_>, _) = ((0..self.rig.parts.len()).collect(), self.rig.parts[victim].kind);
+        Some(match incident {
+            Incident::Crash => Fault::Crash(victim),
+            Incident::CrashSwitch => Fault::Crash(switch),
+            Incident::CrashPair => Fault::PowerLoss(vec![victim, other]),
+            Incident::PowerLoss => Fault::PowerLoss(vec![victim]),
+            Incident::Blackout if self.random.random() => Fault::PowerLoss(self.rig.parts(kind)),
+            Incident::Blackout => Fault::PowerLoss(all),
+            Incident::Pause if kind == PartKind::Processor && self.random.random() => Fault::PauseHost(victim),
+            Incident::Pause => Fault::Pause(victim),
+            Incident::Isolate => {
+                let others = if self.random.random() { all } else { self.rig.parts(self.rig.parts[other].kind) };
+                let one = vec![victim];
+                self.pick(&[
+                    Fault::Split(one.clone(), others.clone()),
+                    Fault::Cut(one.clone(), others.clone()),
+                    Fault::Cut(others, one),
+                ])
+            }
+            Incident::Cut => {
+                let (a, b) = (vec![victim], vec![other]);
+                self.pick(&[Fault::Split(a.clone(), b.clone()), Fault::Cut(a.clone(), b.clone()), Fault::Cut(b, a)])
+            }
+            Incident::Partition => {
+                let (inside, outside) = all.into_iter().partition(|part| *part == victim || self.random.random());
+                Fault::Split(inside, outside)
+            }
+            Incident::Reset => self.pick(&[Fault::Reset(victim, other), Fault::ResetPageLinks(victim, other)]),
+            Incident::Election => Fault::Election,
+            Incident::DamageDisk => return self.damage_disk(),
+            Incident::Operator if kind == PartKind::Controller || self.random.random_ratio(1, 3) => {
+                return self.move_group();
+            }
+            Incident::Operator => self.pick(&[Fault::Drain(victim), Fault::DeclareDead(victim)]),
+            Incident::CrashTask => {
+                self.rig.crash_task(self.random.random_range(0..self.rig.tasks.len()));
+                return None;
+            }
+            Incident::Churn => {
+                (0..3).for_each(|_| self.churn());
+                return None;
+            }
+        })
+    }
+
+    /// Nothing can save a volume whose only good disk is destroyed, so that happens once, and while all are whole.
+    fn damage_disk(&mut self) -> Option<Fault> {
+        let (rig, blades) = (&self.rig, self.rig.parts(PartKind::Storage));
+        let safe = |row: &GroupRow| row.floor.is_none() || (row.replicas > 1 && rig.is_whole(row));
+        let (count, last) = rig.witness.storage_faults;
+        let calm =
+            blades.iter().all(|blade| rig.parts[*blade].faults == 0) && (count == 0 || rig.now() > last + SECOND);
+        let blade = *blades.choose(&mut self.random)?;
+        if rig.witness.disk_damaged || !calm || !rig.consensus.is_quiet() || !rig.view().groups.values().all(safe) {
+            return Some(Fault::DiskFails(blade));
+        }
+        Some(self.pick(&[Fault::Wipe(blade), Fault::OldDisk(blade), Fault::OldDisk(blade), Fault::Rot(blade)]))
+    }
+
+    fn move_group(&mut self) -> Option<Fault> {
+        let (&group, row) = self.rig.view().groups.iter().choose(&mut self.random)?;
+        let from = &self.rig.view().parts[&row.members.choose(&mut self.random)?.part];
+        let to = self.rig.parts[*self.rig.parts(from.kind).choose(&mut self.random)?].name.clone();
+        let pipeline = Destination::Pipeline(PipelineId(self.random.random_range(0..self.rig.shape.pipelines)));
+        let to = self.pick(&[Destination::Blade { from: from.name.clone(), to }, pipeline]);
+        self.rig.consensus.order(Command::Move { group, to });
+        None
+    }
+
+    /// What tenants do in the meantime.
+    fn churn(&mut self) {
+        let (task, region) = (self.random.random_range(0..self.rig.tasks.len()), self.pick(&self.regions.clone()));
+        match self.random.random_range(0..8) {
+            0 => self.rig.order(task, Order::Close),
+            1..3 => self.rig.order(task, Order::Toggle(region)),
+            3..5 => self.rig.remedy(region).into_iter().for_each(|remedy| _ = self.rig.consensus.order(remedy)),
+            _ => self.add_task(),
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! What only a simulator can see: each commit as it happens, and what every copy holds at every moment.
+
+use crate::consensus::Commit;
+use crate::diary::value_in;
+use crate::parts::Part;
+use crate::{Rig, trace};
+use fatewire_check::Promise;
+use fatewire_check::record::{Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
+use fatewire_rack::query::EventKind;
+use fatewire_wire::command::{Command, Refusal, Reply};
+use fatewire_wire::domain::Verdict;
+use fatewire_wire::view::{Change, Extent, PartKind, RegionState, TaskState, View};
+use fatewire_wire::{Identity, Incarnation, MapId, RegionId};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(crate) struct Witness {
+    /// The rows before the commit that is being looked at.
+    before: View,
+    last_event: u64,
+    pub regions: BTreeMap<RegionIndex, RegionId>,
+    /// Volumes that have lost unflushed writes.
+    rolled_back: BTreeSet<RegionIndex>,
+    /// Faults that storage blades have had, and when the last began or ended.
+    pub storage_faults: (usize, Nanos),
+    /// A page has rotted.
+    pub rotted: bool,
+    /// A disk has been wiped, rolled back or rotted.
+    pub disk_damaged: bool,
+    /// How often things that a run should reach have happened.
+    pub coverage: BTreeMap<&'static str, u64>,
+}
+
+/// The index in a name such as `t3` or `r0`.
+fn index_in(name: &str) -> usize {
+    name[1..].parse().expect("the rig made this name")
+}
+
+impl Rig {
+    pub(crate) fn cover(&mut self, what: &'static str) {
+        *self.witness.coverage.entry(what).or_default() += 1;
+    }
+
+    pub(crate) fn witness_commit(&mut self, commit: &Commit) {
+        let Commit { command, outcome, update, .. } = commit;
+        trace::log_commit(commit);
+        if matches!(outcome, Err(Refusal::Full(_))) {
+            self.cover("refusals for want of room");
+        } else if matches!(outcome, Err(Refusal::Stale(_))) {
+            self.cover("stale proposals");
+        }
+        if update.changes.is_empty() {
+            return;
+        }
+        let now = self.now();
+        match (command, outcome) {
+            (Command::Create(wish), _) => {
+                let id = self.view().regions.keys().last().copied();
+                self.witness.regions.extend(id.map(|id| (index_in(&wish.name.name), id)));
+            }
+            (Command::AddTask { .. }, Ok(Reply::Admitted(admission))) => {
+                let private = self.task(index_in(&admission.name)).private;
+                self.witness.regions.extend(private.zip(admission.private.as_ref().map(|it| it.region)));
+            }
+            (Command::Untaint(name) | Command::Reset(name), _) => {
+                let region = &mut self.diary.borrow_mut().record.regions[index_in(&name.name)];
+                region.healed.push(Span::at(now));
+                region.emptied.extend(matches!(command, Command::Reset(_)).then_some(Span::at(now)));
+            }
+            (Command::Settle { group, floor, lost_writes, .. }, _) => {
+                let row = &self.witness.before.groups[group];
+                if row.floor.is_some_and(|old| (1..floor.term).contains(&old.term)) {
+                    self.witness_restart(row.region, row.replicas, !lost_writes.is_empty());
+                }
+            }
+            (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
+            (Command::Promote { replacing, .. }, _) if replacing.0 > 0 => self.cover("switch failovers"),
+            (Command::Declare { proposal, .. }, _) => {
+                proposal.seeds.parts.iter().for_each(|(life, verdict)| self.check_cause_of_death(*life, verdict));
+            }
+            _ => {}
+        }
+        self.witness_deaths(commit);
+        self.witness.before.apply(update);
+    }
+
+    /// The part, if this life of it is its latest process and is running or paused.
+    pub(crate) fn holder(&self, view: &View, life: Incarnation) -> Option<&Part> {
+        let row = view.alive(life)?;
+        Some(&self.parts[self.part(&row.name)])
+            .filter(|part| part.boot == row.boot && self.world.is_alive(part.process))
+    }
+
+    fn check_cause_of_death(&self, life: Incarnation, verdict: &Verdict) {
+        if let Some(part) = self.holder(&self.witness.before, life).filter(|part| part.kind != PartKind::Switch) {
+            self.diary.borrow_mut().record.expect(Promise::ExactDomain, part.troubled, || {
+                format!("{} was declared dead ({verdict}), and nothing was wrong with it", part.name)
+            });
+        }
+    }
+
+    /// A volume has started again from its disks. It may go back in time only if no task that has used it lives on.
+    fn witness_restart(&mut self, id: RegionId, copies: u8, admitted: bool) {
+        self.cover("volumes restarted from their disks");
+        let (&volume, _) = self.witness.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
+        let view = self.consensus.rack.view();
+        let mappings = view.mappings.iter().filter(|(_, row)| row.region == id);
+        let mut survivors = mappings.filter(|(_, row)| view.tasks[&row.task].state == TaskState::Running);
+        let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().has_used(*mapping));
+        let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
+        let record = &mut self.diary.borrow_mut().record;
+        if may_go_back {
+            record.regions[volume].rollbacks.push(self.now());
+        }
+        if admitted {
+            let complaint = || format!("r{volume} lost writes with fewer faults than copies");
+            record.expect(Promise::ExactDomain, self.witness.storage_faults.0 >= copies.into(), complaint);
+            self.witness.rolled_back.insert(volume);
+        }
+    }
+
+    /// Records a declaration as the operator reads it in `events`, and checks that the rows agree.
+    fn witness_deaths(&mut self, commit: &Commit) {
+        let events = self.consensus.rack.events(&Identity::Operator, self.witness.last_event);
+        self.witness.last_event = events.last().map_or(self.witness.last_event, |event| event.seq);
+        let declared: Vec<_> = events.iter().filter(|event| event.event == EventKind::Declared).collect();
+        let Some(first) = declared.first() else { return };
+        let tasks: Vec<TaskIndex> = first.tasks.iter().map(|name| index_in(name)).collect();
+        let death = Death {
+            declared: Span::at(self.now()),
+            parts: declared.iter().filter_map(|event| event.part.clone()).collect(),
+            copies: self
+                .witness
+                .regions
+                .iter()
+                .filter_map(|(region, id)| Some((*region, self.copies_before(*id)?)))
+                .collect(),
+            rolled_back: self.witness.rolled_back.iter().copied().collect(),
+            tasks: tasks.clone(),
+            regions: first.regions.iter().map(|name| index_in(name)).collect(),
+        };
+        self.cover("declarations");
+        let tainted = |change: &&Change| matches!(change, Change::Region(_, Some(row)) if matches!(row.state, RegionState::Tainted(_)));
+        commit.update.changes.iter().filter(tainted).for_each(|_| self.cover("regions tainted"));
+        for task in tasks {
+            self.cover("tasks failed");
+            let runs =
+                self.world.is_running(self.tasks[task].process) && self.tasks[task].client.borrow().program_runs();
+            let complaint = || format!("t{task}'s program was not frozen when it was declared dead");
+            self.diary.borrow_mut().record.expect(Promise::PromptNotice, !runs, complaint);
+        }
+        self.diary.borrow_mut().record.deaths.push(death);
+    }
+
+    fn copies_before(&self, region: RegionId) -> Option<Copies> {
+        let view = &self.witness.before;
+        let groups =
+            || view.regions.get(&region).into_iter().flat_map(|row| &row.extents).map(|it| &view.groups[&it.group]);
+        // A storage blade stays listed after its death, and a later life of it has no copy until it has caught up.
+        let name = |life: &Incarnation| Some(view.alive(*life)?.name.clone());
+        groups().next().map(|_| Copies {
+            whole: groups().map(|group| group.members.iter().filter_map(name).collect()).collect(),
+            building: groups().filter_map(|group| name(&group.newcomer?)).collect(),
+            outdated: false,
+        })
+    }
+
+    /// Checks that no live copy of memory is behind what a client has just been told.
+    pub(crate) fn audit_copies(&mut self) {
+        let (diary, view) = (&mut *self.diary.borrow_mut(), self.consensus.rack.view());
+        while let Some(cell @ (region, half)) = diary.to_audit.pop() {
+            let row = self.witness.regions.get(&region).and_then(|id| view.regions.get(id));
+            let Some(extent) = row.and_then(|row| Extent::find(&row.extents, half / 2)) else { continue };
+            let page = u32::try_from(half / 2 - extent.first).expect("within an extent");
+            let members = view.groups[&extent.group].members.iter().filter_map(|life| self.holder(view, *life));
+            for part in members.filter(|part| part.kind == PartKind::Memory) {
+                let value = part.disk.peek(extent.group, page).flatten().map_or(0, |image| value_in(&*image, cell));
+                let (fresh, at) = (diary.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));
+                diary.record.expect(Promise::WritesSurvive, fresh, || {
+                    format!(
+                        "at {at} {} holds {value} in r{region} half-page {half}, and clients know better",
+                        part.name
+                    )
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! What can go wrong in the world.
+
+use super::net::Weather;
+use super::{ProcessId, SiteId, Thread, World};
+use fatewire_check::record::Nanos;
+use fatewire_wire::{Lane, PipelineId};
+use rand::Rng;
+
+/// The longest wait for a retransmission once packets get through again.
+pub(super) const RETRANSMIT: Nanos = 5_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// What it has sent arrives, and then its links close.
+    Exit,
+    /// Its links lose their tails, and close.
+    Crash,
+    /// Its links lose their tails, and nobody is told.
+    PowerLoss,
+}
+
+impl World {
+    pub fn weather(&self) -> Weather {
+        self.net.weather
+    }
+
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.net.weather = weather;
+    }
+
+    pub fn kill(&mut self, process: ProcessId) {
+        self.end(process, Ending::Crash);
+    }
+
+    /// Ends every process of a site in silence. It answers again once a process starts there.
+    pub fn cut_power(&mut self, site: SiteId) {
+        self.sites[site].powered = false;
+        self.processes_at(site).into_iter().for_each(|process| self.end(process, Ending::PowerLoss));
+    }
+
+    pub(super) fn end(&mut self, id: ProcessId, ending: Ending) {
+        let process = &mut self.processes[id];
+        if std::mem::take(&mut process.runners).is_empty() {
+            return;
+        }
+        let site = process.site;
+        (process.lanes, process.paused, process.gagged) = (None, false, false);
+        for index in 0..self.net.pipes.len() {
+            let pipe = &self.net.pipes[index];
+            let dial_unanswered = self.net.pipes[index & !1].to.is_none();
+            if pipe.from.process != id || pipe.local || dial_unanswered {
+                continue;
+            }
+            if ending != Ending::Exit {
+                let cut = pipe.to.is_some_and(|to| self.net.cuts.contains(&(site, self.processes[to.process].site)));
+                self.net.lose_tail(index, cut);
+            }
+            if ending != Ending::PowerLoss {
+                self.net.hang_up(index, false);
+            }
+        }
+        self.net.retry_stuck(RETRANSMIT);
+    }
+
+    /// Stops a process. If `mid_turn`, what it has sent and nobody has yet received leaves only when it resumes.
+    pub fn pause(&mut self, process: ProcessId, mid_turn: bool) {
+        if self.is_alive(process) {
+            (self.processes[process].paused, self.processes[process].gagged) = (true, mid_turn);
+        }
+    }
+
+    pub fn resume(&mut self, process: ProcessId) {
+        (self.processes[process].paused, self.processes[process].gagged) = (false, false);
+        let data = (0..).map(|pipeline| Lane::Data(PipelineId(pipeline)));
+        for lane in [Lane::Control].into_iter().chain(data).take(self.processes[process].runners.len()) {
+            self.wake(Thread { process, lane }, self.net.now);
+        }
+        self.net.retry_stuck(self.net.weather.hop);
+    }
+
+    /// Holds back whatever `from` sends to `to`.
+    pub fn cut(&mut self, from: SiteId, to: SiteId) {
+        self.net.cuts.push((from, to));
+    }
+
+    /// Undoes one [`World::cut`].
+    pub fn mend(&mut self, from: SiteId, to: SiteId) {
+        if let Some(at) = self.net.cuts.iter().position(|cut| *cut == (from, to)) {
+            self.net.cuts.swap_remove(at);
+            self.net.retry_stuck(RETRANSMIT);
+        }
+    }
+
+    /// Resets links between two sites, each with the given chance. Frames in flight are lost from some point on.
+    pub fn reset_links(&mut self, a: SiteId, b: SiteId, lanes: impl Fn(Lane) -> bool, chance: f64) {
+        for index in (0..self.net.pipes.len()).step_by(2) {
+            let pipe = &self.net.pipes[index];
+            let Some(to) = pipe.to.filter(|to| !pipe.local && !pipe.ended && lanes(to.lane)) else { continue };
+            let ends = (self.processes[pipe.from.process].site, self.processes[to.process].site);
+            if (ends == (a, b) || ends == (b, a)) && self.net.random.random_bool(chance) {
+                for (index, ends) in [(index, ends), (index + 1, (ends.1, ends.0))] {
+                    self.net.lose_tail(index, self.net.cuts.contains(&ends));
+                    self.net.hang_up(index, false);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Links and mailboxes: ordered pipes that delay, stall and lose their tails, but never reorder.
+
+use super::{Arrival, Due, ProcessId, SiteId, Thread};
+use fatewire_check::record::Nanos;
+use fatewire_wire::{Endpoint, Identity, Lane, LinkId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::any::Any;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+/// How long the real driver waits for a handshake.
+const DIAL_TIMEOUT: Nanos = 5_000_000_000;
+
+/// How long things take.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// The usual time from one thread to another.
+    pub hop: Nanos,
+    /// The chance that a hop, or a thread's waking, takes far longer.
+    pub stall_chance: f64,
+    /// The longest such stall.
+    pub stall: Nanos,
+}
+
+impl Weather {
+    /// A quiet loopback.
+    pub const CALM: Self = Self { hop: 40_000, stall_chance: 0.0, stall: 1 };
+}
+
+/// One direction of a link, or one lane's mail to another. A link's two pipes differ in the last bit of their index,
+/// and the [`LinkId`] of an end is the index of the pipe that it sends into.
+pub(super) struct Pipe {
+    pub from: Thread,
+    /// For a dial, none until it has been answered.
+    pub to: Option<Thread>,
+    pub queue: VecDeque<(Nanos, Arrival)>,
+    /// The sender has closed its end, or been told that the link is over.
+    pub ended: bool,
+    /// Nothing more gets in.
+    pub severed: bool,
+    pub local: bool,
+    pub dialling: Option<Box<Endpoint>>,
+}
+
+/// A frame that has just been sent.
+pub struct Sent {
+    pub from: ProcessId,
+    pub link: LinkId,
+    pub frame: Vec<u8>,
+}
+
+pub(super) struct Net {
+    pub now: Nanos,
+    pub random: SmallRng,
+    pub weather: Weather,
+    pub agenda: BinaryHeap<Reverse<(Nanos, Due)>>,
+    pub pipes: Vec<Pipe>,
+    /// Pipes whose first packet could not get through.
+    pub stuck: Vec<usize>,
+    /// Directed pairs of sites, once for each fault that cuts them.
+    pub cuts: Vec<(SiteId, SiteId)>,
+    /// Filled only while somebody watches.
+    pub sent: Option<Vec<Sent>>,
+    mailboxes: BTreeMap<(Thread, Thread), usize>,
+}
+
+impl Net {
+    pub fn new(random: SmallRng) -> Self {
+        Self {
+            now: 0,
+            random,
+            weather: Weather::CALM,
+            agenda: BinaryHeap::new(),
+            pipes: Vec::new(),
+            stuck: Vec::new(),
+            cuts: Vec::new(),
+            sent: None,
+            mailboxes: BTreeMap::new(),
+        }
+    }
+
+    pub fn plan(&mut self, at: Nanos, due: Due) {
+        self.agenda.push(Reverse((at, due)));
+    }
+
+    /// The time for one hop or one waking.
+    pub fn delay(&mut self) -> Nanos {
+        let Weather { hop, stall_chance, stall } = self.weather;
+        let longest = if self.random.random_bool(stall_chance) { stall } else { hop };
+        self.random.random_range(1..=longest)
+    }
+
+    fn add_pair(&mut self, from: Thread, to: Option<Thread>) -> usize {
+        for _ in 0..2 {
+            let (queue, local) = (VecDeque::new(), to.is_some());
+            self.pipes.push(Pipe { from, to, queue, ended: false, severed: false, local, dialling: None });
+        }
+        self.pipes.len() - 2
+    }
+
+    pub fn push(&mut self, index: usize, arrival: Arrival) {
+        if self.pipes[index].severed {
+            return;
+        }
+        let last = self.pipes[index].queue.back().map(|(at, _)| *at);
+        // Frames that leave together mostly arrive together.
+        let at = match last {
+            Some(last) if self.random.random_ratio(3, 4) => last,
+            _ => (self.now + self.delay()).max(last.unwrap_or(0)),
+        };
+        self.pipes[index].queue.push_back((at, arrival));
+        if last.is_none() {
+            self.plan(at, Due::Deliver(index));
+        }
+    }
+
+    pub fn dial(&mut self, from: Thread, to: &Endpoint, identity: Identity) -> LinkId {
+        let index = self.add_pair(from, None);
+        self.pipes[index].dialling = Some(Box::new(to.clone()));
+        self.pipes[index + 1].to = Some(from);
+        self.push(index, Arrival::Accepted(link_of(index + 1), identity));
+        self.plan(self.now + DIAL_TIMEOUT, Due::DialTimeout(index));
+        link_of(index)
+    }
+
+    pub fn send(&mut self, from: Thread, link: LinkId, frame: Vec<u8>) {
+        let index = pipe_of(link);
+        assert_eq!(self.pipes[index].from, from, "a lane used another lane's link");
+        if let Some(sent) = &mut self.sent {
+            sent.push(Sent { from: from.process, link, frame: frame.clone() });
+        }
+        self.push(index, Arrival::Frame(link_of(index ^ 1), frame));
+    }
+
+    pub fn close(&mut self, link: LinkId) {
+        let index = pipe_of(link);
+        self.pipes[index].ended = true;
+        self.hang_up(index, false);
+    }
+
+    /// Tells the receiver of a pipe, after what is in it, that the link is over.
+    pub fn hang_up(&mut self, index: usize, refused: bool) {
+        self.push(index, Arrival::Closed { link: link_of(index ^ 1), refused });
+        self.pipes[index].severed = true;
+    }
+
+    /// Drops some of the last frames in a pipe, and makes it ready for a hang-up.
+    pub fn lose_tail(&mut self, index: usize, all: bool) {
+        let pipe = &mut self.pipes[index];
+        let keep = if all { 0 } else { self.random.random_range(0..=pipe.queue.len()) };
+        if keep < pipe.queue.len() {
+            pipe.queue.truncate(keep);
+            pipe.severed = false;
+        }
+    }
+
+    pub fn post(&mut self, from: Thread, to: Thread, mail: Box<dyn Any>) {
+        let index = self.mailboxes.get(&(from, to)).copied().unwrap_or_else(|| self.add_pair(from, Some(to)));
+        self.mailboxes.insert((from, to), index);
+        self.push(index, Arrival::Mail(mail));
+    }
+
+    /// Lets stuck pipes try again, as a retransmission would.
+    pub fn retry_stuck(&mut self, within: Nanos) {
+        for index in std::mem::take(&mut self.stuck) {
+            let at = self.now + self.random.random_range(0..=within);
+            self.plan(at, Due::Deliver(index));
+        }
+    }
+
+    /// The lane that was dialled.
+    pub fn lane_dialled(&self, link: LinkId) -> Lane {
+        let dialler = &self.pipes[pipe_of(link) & !1];
+        dialler.dialling.as_ref().map_or(Lane::Control, |endpoint| endpoint.lane)
+    }
+}
+
+pub(super) fn pipe_of(link: LinkId) -> usize {
+    usize::try_from(link.0).expect("the simulator made this id")
+}
+
+pub(super) fn link_of(pipe: usize) -> LinkId {
+    LinkId(pipe as u64)
+}

@@ -1,0 +1,71 @@
+//! How a [`Machine`] of any type becomes a thread of a simulated process.
+
+use super::net::Net;
+use super::{Arrival, Thread};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
+use std::any::Any;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+/// A machine with its type erased.
+pub trait Program {
+    /// Takes one thing that has arrived.
+    fn handle(&mut self, now: Time, arrival: Arrival, io: &mut Wires<'_>);
+    /// See [`Machine::tick`].
+    fn tick(&mut self, now: Time, io: &mut Wires<'_>) -> Time;
+    /// See [`Machine::exit`].
+    fn exit(&self) -> Option<Exit>;
+}
+
+/// A machine that the simulator's checks and scenarios can reach between turns.
+pub type Shared<M> = Rc<RefCell<M>>;
+
+pub fn share<M>(machine: M) -> Shared<M> {
+    Rc::new(RefCell::new(machine))
+}
+
+impl<M: Machine<Mail: 'static>> Program for Shared<M> {
+    fn handle(&mut self, now: Time, arrival: Arrival, io: &mut Wires<'_>) {
+        let mut take = |event: Event<'_, M::Mail>| self.borrow_mut().handle(now, event, io);
+        match arrival {
+            Arrival::Accepted(link, identity) => take(Event::Accepted(link, identity)),
+            Arrival::Frame(link, frame) => take(Event::Frame(link, &frame)),
+            Arrival::Closed { link, refused } => take(Event::Closed { link, refused }),
+            Arrival::Mail(mail) => take(Event::Mail(*mail.downcast().expect("a process has one type of mail"))),
+        }
+    }
+
+    fn tick(&mut self, now: Time, io: &mut Wires<'_>) -> Time {
+        self.borrow_mut().tick(now, io)
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.borrow().exit()
+    }
+}
+
+/// One thread's [`Io`].
+pub struct Wires<'a> {
+    pub(super) net: &'a mut Net,
+    pub(super) thread: Thread,
+    pub(super) identity: &'a Shared<Identity>,
+}
+
+impl<Mail: Any> Io<Mail> for Wires<'_> {
+    fn dial(&mut self, to: &Endpoint) -> LinkId {
+        self.net.dial(self.thread, to, self.identity.borrow().clone())
+    }
+
+    fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]) {
+        self.net.send(self.thread, link, [head, body].concat());
+    }
+
+    fn close(&mut self, link: LinkId) {
+        self.net.close(link);
+    }
+
+    fn post(&mut self, to: Lane, mail: Mail) {
+        self.net.post(self.thread, Thread { lane: to, ..self.thread }, Box::new(mail));
+    }
+}
