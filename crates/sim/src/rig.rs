@@ -282,6 +282,7 @@ impl Rig {
             group: group.clone(),
             kind: if program { TaskKind::Run } else { TaskKind::Library },
             private_pages: if program { 2 } else { 0 },
+            memory_on: Vec::new(),
             maps: maps.iter().map(|region| self.region_name(*region).name).collect(),
         };
         let mut diary = self.diary.borrow_mut();
