@@ -10,6 +10,7 @@ mod doctor;
 mod examples;
 mod export;
 mod launch;
+mod operate;
 mod page;
 mod part;
 mod run;
@@ -51,6 +52,19 @@ commands! {
     Attempt(tasks::detach::Args) => tasks::detach::attempt,
     Controller(launch::controller::Args) => launch::controller::run,
     Page(page::Args) => page::run,
+    Status(operate::status::Args) => operate::status::run,
+    Events(operate::events::Args) => operate::events::run,
+    Region(operate::region::Args) => operate::region::run,
+    Volume(operate::volume::Args) => operate::volume::run,
+    Fate(operate::fate::Args) => operate::fate::run,
+    WhatIf(operate::domain::WhatIf) => operate::domain::what_if,
+    Why(operate::domain::Why) => operate::domain::why,
+    Drain(operate::parts::Drain) => operate::parts::drain,
+    Undrain(operate::parts::Undrain) => operate::parts::undrain,
+    Remove(operate::parts::Remove) => operate::parts::remove,
+    DeclareDead(operate::parts::DeclareDead) => operate::parts::declare_dead,
+    Scrub(operate::scrub::Args) => operate::scrub::run,
+    Tenant(operate::tenant::Args) => operate::tenant::run,
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Doctor(doctor::Args) => doctor::run,
     Bench(bench::Args) => bench::run,

@@ -37,6 +37,8 @@ impl Rack {
             serving: view.reigning().is_some(),
             degraded_groups: view.groups.values().filter(lacking).count() as u64,
             rebuilding_groups: self.index.rebuilding.total(),
+            copied_bytes: 0,
+            removed: self.state.removed.iter().cloned().collect(),
         };
         let shelf = |shelf: Shelf| {
             let wanted = |id: &RegionId| {

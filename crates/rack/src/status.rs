@@ -40,6 +40,10 @@ pub struct RackStatus {
     pub degraded_groups: u64,
     /// Mirror groups with a copy being built.
     pub rebuilding_groups: u64,
+    /// What the active switch has copied to rebuild and repair.
+    pub copied_bytes: u64,
+    /// Parts that the operator has removed.
+    pub removed: Vec<String>,
 }
 
 /// Where a part stands.
@@ -256,7 +260,8 @@ impl Status {
         let silent = Health::default();
         let answered = health.is_some();
         let health = health.unwrap_or(&silent);
-        self.racks.iter_mut().for_each(|rack| rack.serving = health.serving);
+        let copied = crate::state::bytes(health.pipelines.iter().map(|counters| counters.copied).sum());
+        self.racks.iter_mut().for_each(|rack| (rack.serving, rack.copied_bytes) = (health.serving, copied));
 
         let operations: BTreeMap<_, _> = health.blade_operations.iter().copied().collect();
         for part in &mut self.parts {

@@ -65,3 +65,12 @@ fn local_parts<'a>(config: &'a Config, names: &[String]) -> anyhow::Result<Vec<&
     }
     Ok(parts)
 }
+
+/// Stops a part if it runs here, and takes it out of this host's description. Its data folder stays.
+pub fn forget(folder: &Folder, name: &str) -> anyhow::Result<()> {
+    let _turn = take_turn(folder)?;
+    process::stop_all(folder, [name])?;
+    let mut config = Config::load(folder.root())?;
+    config.parts.retain(|part| part.name != name);
+    Ok(config.save()?)
+}

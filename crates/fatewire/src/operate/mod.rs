@@ -1,0 +1,15 @@
+//! Commands that look at a running cluster, or change it through the controller.
+
+pub mod domain;
+pub mod events;
+pub mod fate;
+pub mod parts;
+pub mod region;
+pub mod scrub;
+mod session;
+pub mod status;
+mod table;
+pub mod tenant;
+pub mod volume;
+
+pub use session::Session;

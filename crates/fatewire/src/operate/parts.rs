@@ -1,0 +1,172 @@
+//! `fatewire drain`, `undrain`, `remove` and `declare-dead`.
+
+use super::Session;
+use super::session::find_part;
+use crate::cli::Global;
+use crate::launch::{self, ready};
+use crate::units::show_size;
+use anyhow::bail;
+use fatewire_rack::status::{PartHealth, Role, Status};
+use fatewire_wire::RackId;
+use fatewire_wire::command::Command;
+use fatewire_wire::view::PartKind;
+use serde_json::json;
+use std::time::{Duration, Instant};
+
+/// Move a part's data or role away with no one dying, and keep it idle
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire drain r0-mem1
+  fatewire drain r0-switch0 --no-wait")]
+pub struct Drain {
+    part: String,
+    /// Return once the order is committed. The drain carries on either way
+    #[arg(long)]
+    no_wait: bool,
+}
+
+/// Put a drained part back into use
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire undrain r0-mem1")]
+pub struct Undrain {
+    part: String,
+}
+
+/// Drain a part, stop it and take it out of the cluster for good
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire remove r0-mem3")]
+pub struct Remove {
+    part: String,
+}
+
+/// Declare a part dead now, and end its domain. `what-if` shows who that is
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire what-if r0-mem1
+  fatewire declare-dead r0-mem1")]
+pub struct DeclareDead {
+    part: String,
+}
+
+/// Waits for as long as `look` lacks something, and fails once that has stayed the same for a minute.
+pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Lack>) -> anyhow::Result<()> {
+    let mut last = (Instant::now(), None);
+    let progress = || {
+        let lack = look()?;
+        if lack != last.1 {
+            last = (Instant::now(), lack.clone());
+        }
+        match lack {
+            Some(lack) if last.0.elapsed() > ready::PATIENCE => {
+                bail!(
+                    "nothing has changed for a minute: {lack}; the order stands, and `fatewire status` shows why it waits"
+                )
+            }
+            lack => Ok(lack),
+        }
+    };
+    ready::wait(Duration::MAX, progress).map(drop)
+}
+
+/// Waits on a rack's status. The order has been committed, so a controller election is only one more thing to wait for.
+fn wait_on(
+    session: &mut Session,
+    rack: RackId,
+    lack: impl Fn(&Status) -> anyhow::Result<ready::Lack>,
+) -> anyhow::Result<()> {
+    wait(|| session.current(rack, false).map_or_else(|error| Ok(Some(error.to_string())), |status| lack(&status)))
+}
+
+fn done(global: &Global, part: &str, text: &str) -> anyhow::Result<()> {
+    global.print(&json!({ "part": part }), || format!("{part} {text}"))
+}
+
+/// The racks that a part belongs to. A controller replica is in all of them.
+fn racks_of(session: &mut Session, part: &str) -> anyhow::Result<Vec<RackId>> {
+    match session.config.part(part) {
+        Ok(found) if found.kind == PartKind::Controller => Ok(session.config.racks()),
+        _ => Ok(vec![session.rack_of(part)?]),
+    }
+}
+
+/// What a drained part still holds.
+fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Lack> {
+    let part = find_part(status, name)?;
+    let copied: u64 = status.racks.iter().map(|rack| rack.copied_bytes).sum();
+    Ok(match part.role {
+        Some(Role::Active) => Some(format!("{name} is still the active switch")),
+        Some(Role::Leader) if status.parts.iter().any(|other| other.role == Some(Role::Follower) && !other.drained) => {
+            Some(format!("{name} still leads rack {}", part.rack))
+        }
+        _ if part.kind == PartKind::Switch && !status.racks.iter().all(|rack| rack.serving) => {
+            Some("the other switch is taking over".to_owned())
+        }
+        _ if part.groups > 0 => {
+            Some(format!("{name} still holds {}; {} copied", show_size(part.placed_bytes), show_size(copied)))
+        }
+        _ => None,
+    })
+}
+
+/// Drains a part, and if asked waits until its data and its role have gone. A processor's tasks stay.
+pub fn drain_part(session: &mut Session, part: &str, wait: bool) -> anyhow::Result<()> {
+    for rack in racks_of(session, part)? {
+        session.commit(rack, Command::Drain(part.to_owned()))?;
+        if wait {
+            wait_on(session, rack, |status| still_holds(status, part))?;
+        }
+    }
+    Ok(())
+}
+
+/// Puts a part back into use.
+pub fn undrain_part(session: &mut Session, part: &str) -> anyhow::Result<()> {
+    racks_of(session, part)?.into_iter().try_for_each(|rack| session.commit(rack, Command::Undrain(part.to_owned())))
+}
+
+pub fn drain(global: &Global, args: Drain) -> anyhow::Result<()> {
+    drain_part(&mut Session::open(global)?, &args.part, !args.no_wait)?;
+    done(global, &args.part, if args.no_wait { "is being drained" } else { "is drained" })
+}
+
+pub fn undrain(global: &Global, args: Undrain) -> anyhow::Result<()> {
+    undrain_part(&mut Session::open(global)?, &args.part)?;
+    done(global, &args.part, "is back in use")
+}
+
+pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    let rack = session.rack_of(&part)?;
+    let status = session.current(rack, false)?;
+    match status.parts.iter().find(|found| found.name == part) {
+        Some(found) if found.kind == PartKind::Controller => {
+            bail!("{part} is a controller replica, and their number is fixed; `fatewire controller replace` swaps one")
+        }
+        Some(found) if found.tasks > 0 => {
+            bail!("{part} still runs tasks; `fatewire drain {part}` keeps new ones away until they end or are stopped")
+        }
+        Some(found) if found.epoch.0 > 0 => {
+            drain_part(&mut session, &part, true)?;
+            session.commit(rack, Command::Remove(part.clone()))?;
+        }
+        _ => session.require_operator("remove")?,
+    }
+    launch::forget(&session.config.folder, &part)?;
+    done(global, &part, "was removed")
+}
+
+pub fn declare_dead(global: &Global, DeclareDead { part }: DeclareDead) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    for rack in racks_of(&mut session, &part)? {
+        let epoch = find_part(&session.current(rack, false)?, &part)?.epoch;
+        session.commit(rack, Command::DeclareDead { part: part.clone(), epoch })?;
+        wait_on(&mut session, rack, |status| {
+            let now = find_part(status, &part)?;
+            let pending = now.kind != PartKind::Controller && now.epoch == epoch && now.state != PartHealth::Dead;
+            Ok(pending.then(|| format!("the switch has yet to hold the domain of {part}")))
+        })?;
+    }
+    done(global, &part, "was declared dead; if its process still runs, it rejoins afresh")
+}

@@ -1,0 +1,213 @@
+//! `fatewire region`, and what `fatewire volume` shares with it.
+
+use super::Session;
+use super::table::{cell, some_of, table, word};
+use crate::cli::{FateArgs, Global, complain};
+use crate::units::{self, show_size};
+use anyhow::{Context, bail};
+use fatewire_rack::status::{RegionStatus, Status};
+use fatewire_wire::command::{Command, Destination, NewRegion, RegionName};
+use fatewire_wire::{PipelineId, RackId};
+use serde_json::json;
+
+/// Create, list and repair named, shared memory
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire region create scratch --size 1GiB --fate tainted
+  fatewire region create pinned --size 256MiB --on r0-mem0,r0-mem1
+  fatewire region list
+  fatewire region untaint scratch")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    #[command(flatten)]
+    Common(Common),
+    /// Accept a tainted region's contents as they are
+    Untaint { name: String },
+    /// Empty a region, and bring a tainted or lost one back into use
+    Reset { name: String },
+}
+
+/// What can be done to a region and to a volume alike.
+#[derive(clap::Subcommand)]
+pub enum Common {
+    /// Create one. It is sparse, and reads as zeros
+    Create(Create),
+    /// List them, with their health
+    List,
+    /// Delete one that no task maps
+    Delete { name: String },
+    /// Move its copies off one blade, or hand it to another pipeline, while it is in use
+    Move(Move),
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    /// Letters, digits and -_.+@
+    name: String,
+    /// Its size, such as 256MiB or 1.5G
+    #[arg(long, value_parser = units::size)]
+    size: u64,
+    /// Blades that must each hold a copy [default: picked by free capacity]
+    #[arg(long, value_name = "BLADE[,BLADE]", value_delimiter = ',')]
+    on: Vec<String>,
+    /// Cut it into an extent for each pipeline, for bandwidth. More blades can then take it down
+    #[arg(long)]
+    spread: bool,
+    #[command(flatten)]
+    fate: FateArgs,
+}
+
+#[derive(clap::Args)]
+pub struct Move {
+    name: String,
+    /// The blade to leave
+    #[arg(long, value_name = "BLADE", requires = "to", required_unless_present = "pipeline")]
+    from: Option<String>,
+    /// The blade to go to
+    #[arg(long, value_name = "BLADE", requires = "from")]
+    to: Option<String>,
+    /// The pipeline that is to own it
+    #[arg(long, value_name = "N", conflicts_with_all = ["from", "to"])]
+    pipeline: Option<u16>,
+    /// Move only this extent, counted from 0
+    #[arg(long, value_name = "N")]
+    extent: Option<usize>,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let mut shelf = Shelf::open(global, false)?;
+    match args.action {
+        Action::Common(action) => shelf.act(action),
+        Action::Untaint { name } => shelf.change(&name, "untainted", Command::Untaint),
+        Action::Reset { name } => shelf.change(&name, "reset", Command::Reset),
+    }
+}
+
+/// The caller's regions, or its volumes.
+pub struct Shelf<'g> {
+    global: &'g Global,
+    session: Session,
+    durable: bool,
+}
+
+impl<'g> Shelf<'g> {
+    pub fn open(global: &'g Global, durable: bool) -> anyhow::Result<Self> {
+        Ok(Self { global, session: Session::open(global)?, durable })
+    }
+
+    pub fn act(&mut self, action: Common) -> anyhow::Result<()> {
+        let durable = self.durable;
+        match action {
+            Common::Create(args) => self.create(args),
+            Common::List => self.list(),
+            Common::Delete { name } => self.change(&name, "deleted", |name| Command::Delete { name, durable }),
+            Common::Move(args) => self.relocate(args),
+        }
+    }
+
+    fn noun(&self) -> &'static str {
+        if self.durable { "volume" } else { "region" }
+    }
+
+    fn listed(&self, status: Status) -> Vec<RegionStatus> {
+        if self.durable { status.volumes } else { status.regions }
+    }
+
+    fn find(&mut self, racks: &[RackId], name: &str) -> anyhow::Result<Vec<RegionStatus>> {
+        let (status, tenant) = (self.session.client.status(racks, false)?, self.session.tenant());
+        Ok(self.listed(status).into_iter().filter(|found| found.name == name && found.tenant == tenant).collect())
+    }
+
+    /// The rack that a name means: the only one that has it, or else the usual one.
+    fn rack_of(&mut self, name: &str) -> anyhow::Result<RackId> {
+        let racks = self.session.racks.clone();
+        match &(if racks.len() > 1 { self.find(&racks, name)? } else { Vec::new() })[..] {
+            [only] => Ok(only.rack),
+            _ => Ok(self.session.config.rack(self.global.rack)?),
+        }
+    }
+
+    fn create(&mut self, args: Create) -> anyhow::Result<()> {
+        let Create { name, size: bytes, on, spread, fate: FateArgs { class } } = args;
+        let rack = match (self.global.rack, on.first()) {
+            (None, Some(blade)) => self.session.rack_of(blade)?,
+            (rack, _) => self.session.config.rack(rack)?,
+        };
+        let full_name = RegionName { tenant: self.session.tenant(), name: name.clone() };
+        let new = NewRegion { name: full_name, class, bytes, durable: self.durable, on, spread };
+        self.session.commit(rack, Command::Create(new))?;
+        // It exists now, even if the controller is gone before it can say where.
+        match self.find(&[rack], &name).ok().and_then(|mut found| found.pop()) {
+            Some(made) => self.global.print(&made, || {
+                let (size, blades) = (show_size(made.bytes), some_of(&made.blades, 4));
+                format!("created {} {name}: {size}, class {}, on {blades}", self.noun(), made.class)
+            }),
+            None => self.done(&name, rack, "created"),
+        }
+    }
+
+    fn list(&mut self) -> anyhow::Result<()> {
+        let status = self.session.client.status(&self.session.racks, false)?;
+        if let Some(why) = status.racks.iter().find_map(|rack| rack.stale.as_ref()) {
+            complain(&format!("this may be out of date: {why}"));
+        }
+        let listed = self.listed(status);
+        self.global.print(&listed, || region_table(&self.noun().to_uppercase(), listed.iter().collect()))
+    }
+
+    fn change(&mut self, name: &str, verb: &str, command: impl FnOnce(RegionName) -> Command) -> anyhow::Result<()> {
+        let rack = self.rack_of(name)?;
+        self.session.commit(rack, command(RegionName { tenant: self.session.tenant(), name: name.to_owned() }))?;
+        self.done(name, rack, verb)
+    }
+
+    fn done(&self, name: &str, rack: RackId, verb: &str) -> anyhow::Result<()> {
+        self.global.print(&json!({ "name": name, "rack": rack }), || format!("{verb} {} {name}", self.noun()))
+    }
+
+    /// Placement is the operator's, so here `--tenant` only says whose name is meant.
+    fn relocate(&mut self, args: Move) -> anyhow::Result<()> {
+        let Move { name, from, to, pipeline, extent } = args;
+        let rack = self.rack_of(&name)?;
+        let found = self.find(&[rack], &name)?.pop();
+        let found =
+            found.with_context(|| format!("there is no {0} named {name:?}; see `fatewire {0} list`", self.noun()))?;
+        let wanted = found.extents.iter().enumerate().filter(|(index, _)| extent.is_none_or(|only| only == *index));
+        let wanted = wanted.filter(|(_, extent)| from.as_ref().is_none_or(|from| extent.blades.contains(from)));
+        let groups: Vec<_> = wanted.map(|(_, extent)| extent.group).collect();
+        if groups.is_empty() {
+            bail!(
+                "{name} has no such extent, or none on that blade; `fatewire {} list --json` shows them",
+                self.noun()
+            );
+        }
+        let to = match (from, to) {
+            (Some(from), Some(to)) => Destination::Blade { from, to },
+            _ => Destination::Pipeline(PipelineId(pipeline.context("give --from and --to, or --pipeline")?)),
+        };
+        let mut operator = Session::open(&Global { tenant: None, ..self.global.clone() })?;
+        for group in groups {
+            operator.commit(rack, Command::Move { group, to: to.clone() })?;
+            let moving = |found: &RegionStatus| found.extents.iter().any(|extent| extent.rebuilding_on.is_some());
+            super::parts::wait(|| {
+                Ok(self.find(&[rack], &name)?.iter().any(moving).then(|| format!("{name} is being copied")))
+            })?;
+        }
+        self.done(&name, rack, "moved")
+    }
+}
+
+pub fn region_table(noun: &str, regions: Vec<&RegionStatus>) -> String {
+    let row = |region: &RegionStatus| {
+        let RegionStatus { name, tenant, class, cause, .. } = region.clone();
+        let (rack, size, tasks) = (region.rack.to_string(), show_size(region.bytes), region.tasks.to_string());
+        let blades = cell(Some(some_of(&region.blades, 3)));
+        [name, tenant, rack, class, size, word(&region.state), tasks, blades, cause.unwrap_or_default()]
+    };
+    table(&format!("{noun},TENANT,RACK,CLASS,SIZE,STATE,TASKS,BLADES,NOTE"), regions.into_iter().map(row))
+}

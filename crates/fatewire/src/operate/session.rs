@@ -1,0 +1,105 @@
+//! A caller's connection to a cluster.
+
+use crate::cli::{Global, complain};
+use anyhow::{Context, bail};
+use fatewire_config::Config;
+use fatewire_controller::Client;
+use fatewire_net::{Connection, Credentials};
+use fatewire_rack::query::{Answer, Query};
+use fatewire_rack::status::{PartStatus, Role, Status};
+use fatewire_wire::command::Command;
+use fatewire_wire::switch::{Question, ToSwitch};
+use fatewire_wire::{Endpoint, Identity, Lane, RackId};
+
+/// The cluster's description, the caller's credentials, and links to the controller.
+pub struct Session {
+    pub config: Config,
+    pub credentials: Credentials,
+    pub client: Client,
+    /// The rack that was asked for, or else all of them.
+    pub racks: Vec<RackId>,
+}
+
+impl Session {
+    pub fn open(global: &Global) -> anyhow::Result<Self> {
+        let config = global.config()?;
+        let credentials = config.caller(global.tenant.as_deref())?;
+        let racks = match global.rack {
+            Some(rack) => vec![config.rack(Some(rack))?],
+            None => config.racks(),
+        };
+        Ok(Self { client: Client::new(&config, &credentials)?, config, credentials, racks })
+    }
+
+    /// The tenant whose names the caller means.
+    pub fn tenant(&self) -> String {
+        match self.credentials.identity() {
+            Identity::Tenant(name) => name.clone(),
+            _ => fatewire_config::DEFAULT_TENANT.to_owned(),
+        }
+    }
+
+    /// Fails unless the caller is the operator, for what only the switch can answer.
+    pub fn require_operator(&self, command: &str) -> anyhow::Result<()> {
+        match self.credentials.identity() {
+            Identity::Tenant(name) => bail!("tenant {name} may not use {command}: it needs the operator's credential"),
+            _ => Ok(()),
+        }
+    }
+
+    /// Commits a command that answers nothing.
+    pub fn commit(&mut self, rack: RackId, command: Command) -> anyhow::Result<()> {
+        Ok(self.client.propose(rack, command).map(drop)?)
+    }
+
+    /// Asks one rack, and warns if no majority stands behind the answer.
+    pub fn ask(&mut self, rack: RackId, query: Query) -> anyhow::Result<Answer> {
+        let reading = self.client.query(rack, query)?;
+        if let Some(why) = reading.stale {
+            complain(&format!("this may be out of date for rack {rack}: {why}"));
+        }
+        Ok(reading.answer)
+    }
+
+    /// Asks every rack in turn.
+    pub fn ask_all(&mut self, query: &Query) -> anyhow::Result<Vec<Answer>> {
+        self.racks.clone().into_iter().map(|rack| self.ask(rack, query.clone())).collect()
+    }
+
+    /// One rack's status, as a majority has it.
+    pub fn current(&mut self, rack: RackId, tasks: bool) -> anyhow::Result<Status> {
+        let status = self.client.status(&[rack], tasks)?;
+        match status.racks.iter().find_map(|rack| rack.stale.as_ref()) {
+            Some(why) => bail!("{why}"),
+            None => Ok(status),
+        }
+    }
+
+    /// The rack of a part. A part that another host added may be missing from this host's description.
+    pub fn rack_of(&mut self, name: &str) -> anyhow::Result<RackId> {
+        self.config.part(name).map(|part| part.rack).or_else(|unknown| {
+            let status = self.client.status(&self.racks, false)?;
+            let removed = status.racks.iter().find(|rack| rack.removed.iter().any(|part| part == name));
+            let listed = status.parts.iter().find(|part| part.name == name).map(|part| part.rack);
+            Ok(listed.or(removed.map(|rack| rack.rack)).ok_or(unknown)?)
+        })
+    }
+
+    /// Puts a question to the active switch of the rack that `status` describes. The answer comes on the link.
+    pub fn ask_switch(&self, status: &Status, question: Question) -> anyhow::Result<Connection> {
+        let active = status.parts.iter().find(|part| part.role == Some(Role::Active));
+        let active = active.context("the rack has no active switch; `fatewire status` shows its switches")?;
+        let mut link = Connection::open(&self.credentials, &control_lane(active))?;
+        link.say(&ToSwitch::Ask(question));
+        Ok(link)
+    }
+}
+
+pub fn control_lane(part: &PartStatus) -> Endpoint {
+    Endpoint { name: part.name.clone(), address: part.address, lane: Lane::Control }
+}
+
+pub fn find_part<'s>(status: &'s Status, name: &str) -> anyhow::Result<&'s PartStatus> {
+    let part = status.parts.iter().find(|part| part.name == name);
+    part.with_context(|| format!("{name} is not in its rack: it has yet to join, or was removed"))
+}

@@ -1,0 +1,163 @@
+//! `fatewire status`.
+
+use super::Session;
+use super::region::region_table;
+use super::session::control_lane;
+use super::table::{cell, sections, some_of, table, word};
+use crate::cli::Global;
+use crate::units::show_size;
+use fatewire_net::{Driver, now};
+use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus};
+use fatewire_wire::processor::{Answer, Question, Usage};
+use fatewire_wire::{Event, Io, RackId, TaskId, decode};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long processor blades have to tell of their tasks.
+const PATIENCE: Duration = Duration::from_millis(700);
+/// Rows of one table without `--all`.
+const ROWS_MAX: usize = 64;
+/// Tasks that have ended, without `--all`.
+const ENDED_MAX: usize = 10;
+
+/// Show parts, tasks, regions and volumes, and their health
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire status
+  fatewire status --rack 0 --all
+  fatewire status --json")]
+pub struct Args {
+    /// List everything, however long. JSON always does
+    #[arg(long)]
+    all: bool,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    let mut status = session.client.status(&session.racks, true)?;
+    add_usage(&session, &mut status)?;
+    global.print(&status, || show(&status, args.all))
+}
+
+/// Asks every processor blade that runs tasks, all at once.
+fn add_usage(session: &Session, status: &mut Status) -> anyhow::Result<()> {
+    fatewire_net::raise_descriptor_limit();
+    let mut driver = Driver::<()>::new(&session.credentials)?;
+    let mut awaited = BTreeMap::new();
+    for part in status.parts.iter().filter(|part| part.tasks > 0 && part.state != PartHealth::Dead) {
+        let link = driver.dial(&control_lane(part));
+        driver.say(link, &Question::Tasks);
+        awaited.insert(link, part.rack);
+    }
+    let mut usages = BTreeMap::<(RackId, TaskId), Usage>::new();
+    let deadline = now() + (PATIENCE + session.config.timing.slack() * 2);
+    while !awaited.is_empty() && now() < deadline {
+        driver.poll(deadline, |_, event, _| match event {
+            Event::Frame(link, frame) => {
+                if let (Some(rack), Ok(Answer::Tasks(tasks))) = (awaited.remove(&link), decode(frame)) {
+                    usages.extend(tasks.into_iter().map(|usage| ((rack, usage.task), usage)));
+                }
+            }
+            Event::Closed { link, .. } => drop(awaited.remove(&link)),
+            Event::Accepted(..) | Event::Mail(()) => {}
+        });
+    }
+    for task in &mut status.tasks {
+        if let Some(usage) = usages.remove(&(task.rack, task.id)) {
+            let Usage { pid, local_bytes, remote_bytes, pinned_bytes, waiting, .. } = usage;
+            (task.local_bytes, task.remote_bytes, task.pinned_bytes) = (local_bytes, remote_bytes, pinned_bytes);
+            (task.pid, task.waiting) = (Some(pid), waiting.or(task.waiting.take()));
+        }
+    }
+    Ok(())
+}
+
+/// A table of at most [`ROWS_MAX`] rows. If there are more, those that need attention come first.
+fn brief<T>(rows: &[T], all: bool, fine: impl Fn(&T) -> bool, table: impl Fn(Vec<&T>) -> String) -> String {
+    let mut shown: Vec<_> = rows.iter().collect();
+    if all || rows.len() <= ROWS_MAX {
+        return table(shown);
+    }
+    shown.sort_by_key(|row| fine(row));
+    shown.truncate(ROWS_MAX);
+    format!("{}and {} more; --all lists them", table(shown), rows.len() - ROWS_MAX)
+}
+
+fn show(status: &Status, all: bool) -> String {
+    let (running, mut ended): (Vec<_>, Vec<_>) =
+        status.tasks.iter().partition(|task| task.state == TaskHealth::Running);
+    if !all {
+        ended.retain(|task| task.state == TaskHealth::Failed);
+    }
+    let older = if all { 0 } else { ended.split_off(ended.len().min(ENDED_MAX)).len() };
+    let older = if older > 0 { format!("and {older} more; --all lists them") } else { String::new() };
+    let regions = |noun, regions| {
+        let healthy = |region: &fatewire_rack::status::RegionStatus| region.state == RegionHealth::Healthy;
+        brief(regions, all, healthy, |rows| region_table(noun, rows))
+    };
+    sections([
+        status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
+        brief(&status.parts, all, |part| part.state == PartHealth::Live && !part.drained, part_table),
+        brief(&running, all, |task| task_note(task).is_none(), running_table),
+        ended_table(ended) + &older,
+        regions("REGION", &status.regions),
+        regions("VOLUME", &status.volumes),
+    ])
+}
+
+fn headline(status: &Status, rack: &RackStatus) -> String {
+    let parts = || status.parts.iter().filter(|part| part.rack == rack.rack);
+    let regions = status.regions.iter().chain(&status.volumes).filter(|region| region.rack == rack.rack);
+    let running = status.tasks.iter().filter(|task| task.rack == rack.rack && task.state == TaskHealth::Running);
+    let troubles = [
+        ("parts not live", parts().filter(|part| part.state != PartHealth::Live).count() as u64),
+        ("regions broken", regions.filter(|region| region.state > RegionHealth::Degraded).count() as u64),
+        ("mirror groups short of a copy", rack.degraded_groups),
+        ("copies being built", rack.rebuilding_groups),
+    ];
+    let mut notes: Vec<_> = troubles.iter().filter(|(_, n)| *n > 0).map(|(what, n)| format!("{what}: {n}")).collect();
+    match &rack.stale {
+        Some(why) => notes.insert(0, format!("STALE ({why})")),
+        None if !rack.serving => notes.insert(0, "no switch is serving".to_owned()),
+        None if notes.is_empty() => notes.push("healthy".to_owned()),
+        None => {}
+    }
+    format!("rack {}: {}; tasks running: {}", rack.rack, notes.join("; "), running.count())
+}
+
+fn part_table(parts: Vec<&PartStatus>) -> String {
+    let row = |part: &PartStatus| {
+        let load = match (part.capacity_bytes, part.tasks) {
+            (0, 0) => None,
+            (0, tasks) => Some(format!("tasks: {tasks}")),
+            (capacity, _) => Some(format!("{} of {}", show_size(part.placed_bytes), show_size(capacity))),
+        };
+        let state = word(&part.state) + if part.drained { ",drained" } else { "" };
+        let (role, pid) = (cell(Some(word(&part.role))), cell(Some(part.pid).filter(|pid| *pid != 0)));
+        [part.name.clone(), word(&part.kind), state, role, part.epoch.to_string(), part.host.clone(), pid, cell(load)]
+    };
+    table("PART,KIND,STATE,ROLE,EPOCH,HOST,PID,HOLDS", parts.into_iter().map(row))
+}
+
+fn task_note(task: &TaskStatus) -> Option<&String> {
+    task.waiting.as_ref().or(task.private.as_ref().and_then(|region| region.cause.as_ref()))
+}
+
+fn running_table(tasks: Vec<&&TaskStatus>) -> String {
+    let row = |task: &&TaskStatus| {
+        let [local, remote, pinned] = [task.local_bytes, task.remote_bytes, task.pinned_bytes].map(show_size);
+        let (blades, note) = (cell(Some(some_of(&task.blades, 3))), task_note(task).cloned().unwrap_or_default());
+        let [name, tenant, class, processor] =
+            [&task.name, &task.tenant, &task.class, &task.processor].map(String::clone);
+        [name, tenant, class, processor, cell(task.pid), local, remote, pinned, blades, note]
+    };
+    table("TASK,TENANT,CLASS,PROCESSOR,PID,LOCAL,REMOTE,PINNED,BLADES,NOTE", tasks.into_iter().map(row))
+}
+
+fn ended_table(tasks: Vec<&TaskStatus>) -> String {
+    let row = |task: &TaskStatus| {
+        let end = task.cause.clone().or(task.exit_status.map(|status| format!("status {status}")));
+        [task.name.clone(), task.tenant.clone(), word(&task.state), cell(end)]
+    };
+    table("ENDED TASK,TENANT,STATE,CAUSE", tasks.into_iter().map(row))
+}

@@ -1,0 +1,93 @@
+//! `fatewire tenant`.
+
+use super::Session;
+use super::table::table;
+use crate::cli::Global;
+use crate::units::{self, show_size};
+use fatewire_rack::query::{Answer, Query, Tenant};
+use fatewire_wire::command::{Command, Quota};
+
+/// Show what tenants hold, and set their quotas
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire tenant list
+  fatewire tenant set builds --memory 64GiB --tasks 500
+  fatewire tenant set builds --memory unlimited")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List tenants that have a quota or hold something
+    List,
+    /// Set a tenant's limits in each rack. Those not given stay, and nothing that it holds is taken away
+    Set(Set),
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+struct Set {
+    name: String,
+    /// Regions and tasks' remote memory, each page counted once; or `unlimited`
+    #[arg(long, value_name = "SIZE", group = "limits", value_parser = |text: &str| limit(text, units::size))]
+    memory: Option<Limit>,
+    /// Volumes, each page counted once; or `unlimited`
+    #[arg(long, value_name = "SIZE", group = "limits", value_parser = |text: &str| limit(text, units::size))]
+    storage: Option<Limit>,
+    /// Running tasks; or `unlimited`
+    #[arg(long, value_name = "N", group = "limits", value_parser = |text: &str| limit(text, count))]
+    tasks: Option<Limit>,
+}
+
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+fn count(text: &str) -> Result<u64, String> {
+    text.parse().map_err(|_| "write a whole number".to_owned())
+}
+
+fn limit(text: &str, amount: fn(&str) -> Result<u64, String>) -> Result<Limit, String> {
+    match text {
+        "unlimited" => Ok(Limit(None)),
+        "0" => Ok(Limit(Some(0))),
+        _ => amount(text).map(Some).map(Limit).map_err(|error| format!("{error}, or `unlimited`")),
+    }
+}
+
+fn tenants(session: &mut Session) -> anyhow::Result<Vec<Tenant>> {
+    let answers = session.ask_all(&Query::Tenants)?.into_iter();
+    Ok(answers.flat_map(|answer| if let Answer::Tenants(tenants) = answer { tenants } else { Vec::new() }).collect())
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    let mut listed = tenants(&mut session)?;
+    if let Action::Set(Set { name, memory, storage, tasks }) = args.action {
+        for rack in session.racks.clone() {
+            let old =
+                listed.iter().find(|it| it.name == name && it.rack == rack).map(|it| it.quota).unwrap_or_default();
+            let pick = |new: Option<Limit>, old| new.map_or(old, |Limit(limit)| limit);
+            let quota = Quota {
+                memory: pick(memory, old.memory),
+                storage: pick(storage, old.storage),
+                tasks: pick(tasks, old.tasks),
+            };
+            session.commit(rack, Command::SetQuota { tenant: name.clone(), quota })?;
+        }
+        listed = tenants(&mut session)?.into_iter().filter(|tenant| tenant.name == name).collect();
+    }
+    global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS", listed.iter().map(row)))
+}
+
+fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks }: &Tenant) -> [String; 5] {
+    let used = |held: &u64, limit: Option<u64>, show: fn(u64) -> String| match limit {
+        Some(limit) => format!("{} of {}", show(*held), show(limit)),
+        None => show(*held),
+    };
+    let (memory, storage) =
+        (used(memory_bytes, quota.memory, show_size), used(storage_bytes, quota.storage, show_size));
+    [name.clone(), rack.to_string(), memory, storage, used(tasks, quota.tasks, |count| count.to_string())]
+}

@@ -1,0 +1,27 @@
+//! `fatewire volume`.
+
+use super::region::{Common, Shelf};
+use crate::cli::Global;
+
+/// Create, list and mount mirrored storage
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire volume create data --size 10GiB
+  fatewire volume list
+  fatewire volume delete data")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    #[command(flatten)]
+    Common(Common),
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    match args.action {
+        Action::Common(action) => Shelf::open(global, true)?.act(action),
+    }
+}
