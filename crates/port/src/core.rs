@@ -25,7 +25,7 @@ pub struct Options {
     pub deadline: Option<Duration>,
     /// The most pipelines that it dials. Requests for the others cross inside the switch.
     pub links_max: usize,
-    /// How many requests cross to a pipeline before it is dialled directly.
+    /// How many requests cross to a pipeline, in close succession, before it is dialled directly. With zero, none does.
     pub direct_after: u32,
     /// How long a wait polls before it sleeps, while answers come quickly and the core is free.
     pub spin: Duration,
@@ -33,7 +33,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { deadline: None, links_max: 4, direct_after: 256, spin: Duration::from_micros(100) }
+        Self { deadline: None, links_max: 4, direct_after: 128, spin: Duration::from_micros(100) }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Which link carries a request.
 //!
 //! Any pipeline takes any request, but one that must cross to its owner costs the switch a second thread. A link costs
-//! the switch a descriptor. So a port starts with one link, and a pipeline earns its own by being asked for often.
+//! the switch a descriptor. So a port starts with one link, and a pipeline earns its own by taking a good share of the
+//! port's requests. Traffic that is spread thin stays on one link, where it travels in batches.
 
 use crate::core::Options;
 use crate::gate::Switch;
@@ -18,6 +19,10 @@ const REDIAL_REFUSED: Duration = Duration::from_millis(20);
 /// A link that has been unused for this long gives way to a pipeline in demand.
 const STALE: Duration = Duration::from_secs(1);
 
+/// A pipeline earns a link with one request in this many. The hottest of 32 gets one in ten under Zipf 0.99, and it
+/// is the last that should have to serve a link from everyone.
+const SHARE: u32 = 6;
+
 struct Link {
     id: LinkId,
     pipeline: PipelineId,
@@ -31,8 +36,9 @@ pub struct Links {
     switch: Option<Switch>,
     /// The first carries whatever has no link of its own.
     links: Vec<Link>,
-    /// For each pipeline, its requests that have crossed since it was last considered for a link.
+    /// For each pipeline, its requests that have crossed, among the last `routed`.
     crossed: Vec<u32>,
+    routed: u32,
     /// When the first link failed, of those since the last answer.
     trouble: Option<Time>,
     next_dial: Time,
@@ -58,6 +64,11 @@ impl Links {
         options: &Options,
         io: &mut impl Io<Mail>,
     ) -> Option<LinkId> {
+        self.routed += 1;
+        if self.routed > options.direct_after.saturating_add(1).saturating_mul(SHARE) {
+            self.routed = 1;
+            self.crossed.fill(0);
+        }
         let direct = self.links.iter().position(|link| link.pipeline == owner);
         let index = direct.or_else(|| self.dial_if_earned(now, owner, options, io)).unwrap_or(0);
         let link = self.links.get_mut(index)?;

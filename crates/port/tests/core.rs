@@ -212,6 +212,13 @@ fn a_pipeline_in_demand_earns_a_link_within_the_bound() {
 }
 
 #[test]
+fn a_pipeline_with_a_thin_share_never_earns_a_link() {
+    let mut scene = Scene::new(Options { direct_after: 4, ..Options::default() });
+    (0..250).for_each(|nth| scene.submit(0, Op::Read { page: if nth % 10 == 9 { 10 } else { 0 } }).unwrap());
+    assert_eq!(scene.io.dialled.len(), 1);
+}
+
+#[test]
 fn noise_from_the_switch_completes_each_request_at_most_once() {
     let mut random = StdRng::seed_from_u64(4);
     for _ in 0..5000 {
