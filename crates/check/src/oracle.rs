@@ -186,7 +186,9 @@ impl Oracle<'_> {
             for mapping in &task.mappings {
                 let (region, it) = (mapping.region, &self.record.regions[mapping.region]);
                 let mapped = Support::before(mapping.attached, now).min(Support::before(mapping.detached, now).not());
-                let touched = |write| mapped.min(self.touched(index, region, write, mapping.attached.start, now));
+                let assumed = Support::of(false, on_dead && death.unheard.contains(&region));
+                let touched =
+                    |write| mapped.min(self.touched(index, region, write, mapping.attached.start, now).max(assumed));
                 let depends = present.min(match task.class.depends_on {
                     _ if task.private == Some(region) => Support::Certain,
                     DependsOn::Nothing => Support::No,

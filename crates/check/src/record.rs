@@ -175,7 +175,7 @@ pub struct Region {
     pub healed: Vec<Span>,
     /// Each `reset`.
     pub emptied: Vec<Span>,
-    /// For a volume, each time by which the rack had said that unflushed writes were gone.
+    /// For a volume, a moment of each outage in which it may have lost unflushed writes.
     pub rollbacks: Vec<Nanos>,
 }
 
@@ -208,6 +208,9 @@ pub struct Death {
     pub copies: BTreeMap<RegionIndex, Copies>,
     /// Volumes whose every copy may have lost unflushed writes by then.
     pub rolled_back: Vec<RegionIndex>,
+    /// Regions whose blades may not have been heard since a failover. A task on a dead processor is then assumed to
+    /// have touched them, since both ends of its edge are gone.
+    pub unheard: Vec<RegionIndex>,
     /// The tasks that the rack says failed.
     pub tasks: Vec<TaskIndex>,
     /// The regions that the rack says broke.

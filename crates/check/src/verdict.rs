@@ -4,7 +4,6 @@ use crate::linear::{self, Access, Kind};
 use crate::record::{Action, NEVER, Nanos, Op, Outcome, Record, Region, Span};
 use crate::{durable, fence, oracle};
 use serde::Serialize;
-use std::collections::BTreeSet;
 use std::fmt;
 
 /// Complaints kept for one promise. Further ones are only counted.
@@ -203,20 +202,31 @@ fn check_order(region: &Region, ops: &[&Op], declared: &[Span], tally: &mut Tall
 }
 
 /// A page's history, cut at each rollback. After one, the page starts with any one of its earlier values.
+///
+/// An operation that spans a rollback may belong to either side, so such a read proves nothing and such a write may
+/// take effect on both.
 fn eras(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> impl Iterator<Item = Vec<Access>> {
-    let era = |op: &Op| region.rollbacks.iter().copied().filter(|time| *time <= op.start).max();
-    let mut earlier = BTreeSet::new();
-    ops.chunk_by(move |a, b| era(a) == era(b)).map(move |ops| {
-        let maybe = |value, span| Access { value, kind: Kind::MaybeWrite, span };
-        let mut accesses: Vec<_> = ops.iter().filter_map(|op| access(op, deadline(op))).collect();
-        if let Some(time) = era(ops[0]) {
-            accesses.extend(earlier.iter().map(|value| maybe(*value, Span::at(time.saturating_sub(1)))));
+    let began = |op: &Op| region.rollbacks.iter().copied().filter(|time| *time <= op.start).max();
+    let mut earlier: Vec<Access> = Vec::new();
+    ops.chunk_by(move |a, b| began(a) == began(b)).map(move |ops| {
+        let start = began(ops[0]).unwrap_or(0).saturating_sub(1);
+        let end = region.rollbacks.iter().copied().filter(|time| *time > ops[0].start).min().unwrap_or(NEVER);
+        let revived = |old: &Access| Access {
+            kind: Kind::MaybeWrite,
+            span: Span { start, end: old.span.end.max(start) },
+            ..*old
+        };
+        let mut accesses: Vec<_> =
+            earlier.iter().filter(|old| old.value != 0 || old.span.end > start).map(revived).collect();
+        for access in ops.iter().filter_map(|op| access(op, deadline(op))) {
+            match (access.kind, access.span.end > end) {
+                (Kind::Read, true) => {}
+                (_, true) => accesses.push(Access { kind: Kind::MaybeWrite, ..access }),
+                (_, false) => accesses.push(access),
+            }
+            earlier.extend((end != NEVER && access.kind != Kind::Read).then_some(access));
         }
-        if !region.rollbacks.is_empty() {
-            earlier.extend(accesses.iter().filter(|it| it.kind != Kind::Read && it.value != 0).map(|it| it.value));
-        }
-        let reset = |span: &Span| Access { value: 0, kind: Kind::Write, span: *span };
-        accesses.extend(region.emptied.iter().map(reset));
+        accesses.extend(region.emptied.iter().map(|span| Access { value: 0, kind: Kind::Write, span: *span }));
         accesses
     })
 }

@@ -43,6 +43,7 @@ fn declare(record: &mut Record, part: &str, tasks: &[TaskIndex], regions: &[Regi
         parts: part.split(',').map(String::from).collect(),
         copies: [(SHARED, copies)].into(),
         rolled_back: Vec::new(),
+        unheard: Vec::new(),
         tasks: tasks.into(),
         regions: regions.into(),
     });

@@ -136,6 +136,13 @@ impl Rig {
                 .filter_map(|(region, id)| Some((*region, self.copies_before(*id)?)))
                 .collect(),
             rolled_back: self.witness.rolled_back.iter().copied().collect(),
+            unheard: self
+                .witness
+                .regions
+                .iter()
+                .filter(|(_, id)| self.unheard(**id))
+                .map(|(region, _)| *region)
+                .collect(),
             tasks: tasks.clone(),
             regions: first.regions.iter().map(|name| index_in(name)).collect(),
         };
@@ -150,6 +157,14 @@ impl Rig {
             self.diary.borrow_mut().record.expect(Promise::PromptNotice, !runs, complaint);
         }
         self.diary.borrow_mut().record.deaths.push(death);
+    }
+
+    /// Whether, after a failover, every copy of some extent may have been out of the new switch's reach.
+    fn unheard(&self, region: RegionId) -> bool {
+        let view = &self.witness.before;
+        let silent = |life: &Incarnation| self.holder(view, *life).is_none_or(|part| part.troubled);
+        let mut groups = view.groups.values().filter(|row| row.region == region);
+        view.active.is_some_and(|active| active.epoch.0 > 1) && groups.any(|row| row.members.iter().all(silent))
     }
 
     fn copies_before(&self, region: RegionId) -> Option<Copies> {
