@@ -204,6 +204,10 @@ impl Group {
         call: Call,
         answer: FromBlade<'_>,
     ) {
+        // Even from an abandoned opening: while one member is dead, every opening is abandoned until it is declared.
+        if let (FromBlade::Opened { ledger, .. }, true) = (&answer, self.assignment.wants_writers) {
+            turn.tell(Letter::Writers(self.id, ledger.writers().collect()));
+        }
         if matches!(&self.phase, Phase::Opening(opening) if opening.call == call) {
             self.opening_answered(turn, from, answer);
         } else if self.transfers.call() == Some(call) {

@@ -7,7 +7,7 @@
 use super::choose::{Choice, Remembered, choose};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
-use crate::mail::{Commit, Holder, Letter, Mail};
+use crate::mail::{Commit, Holder, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::ledger::Ledger;
@@ -100,9 +100,6 @@ impl Group {
         let Some(sender) = opening.candidates.iter_mut().find(|candidate| candidate.life == from) else { return };
         match (answer, &opening.goal) {
             (FromBlade::Opened { position, ledger, .. }, None) => {
-                if self.assignment.wants_writers {
-                    turn.tell(Letter::Writers(self.id, ledger.writers().collect()));
-                }
                 (sender.answer, sender.owes) = (Some((position, ledger)), false);
             }
             (FromBlade::Patch { patch, .. }, Some(goal)) => {

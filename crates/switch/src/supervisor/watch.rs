@@ -19,8 +19,8 @@ const SLEEP_MAX: Duration = Duration::from_millis(100);
 const REDIAL_SOON: Duration = Duration::from_millis(1);
 const QUICK_REDIALS: u32 = 4;
 
-/// Heartbeats that ask for the blade's groups after one may have left it. The second finds a copy that opened late.
-const SWEEPS: u8 = 2;
+/// A blade is asked for its groups when one may have left it, and this often besides, for a copy that opened late.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What is known of one life of one part.
 pub struct Peer {
@@ -39,7 +39,7 @@ pub struct Peer {
     link: Option<LinkId>,
     due: Time,
     dials: u32,
-    sweeps: u8,
+    sweep_at: Time,
 }
 
 #[derive(Default)]
@@ -83,7 +83,7 @@ impl Watch {
             link: None,
             due: Time(0),
             dials: 0,
-            sweeps: SWEEPS,
+            sweep_at: Time(0),
         }
     }
 
@@ -140,7 +140,7 @@ impl Watch {
 
     /// Has every blade asked which copies it holds, so that those with no place there are freed.
     pub fn sweep(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.sweeps = SWEEPS);
+        self.peers.values_mut().for_each(|peer| peer.sweep_at = Time(0));
     }
 
     /// Takes the event if it is on a link to a blade, and says whether it was.
@@ -183,12 +183,15 @@ impl Watch {
                 let link = *peer.link.get_or_insert_with(|| {
                     let link = io.dial(&row.endpoint(Lane::Control));
                     io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });
-                    (peer.dials, peer.sweeps) = (peer.dials + 1, SWEEPS);
+                    peer.dials += 1;
                     link
                 });
-                let sweeps = self.reign.0 != 0 && peer.sweeps > 0;
-                peer.sweeps -= u8::from(sweeps);
-                io.say(link, &if sweeps { ToBlade::List } else { ToBlade::Ping });
+                if self.reign.0 != 0 && peer.sweep_at <= now {
+                    peer.sweep_at = now + SWEEP_INTERVAL;
+                    io.say(link, &ToBlade::List);
+                } else {
+                    io.say(link, &ToBlade::Ping);
+                }
                 peer.due = now + row.detect.heartbeat;
             }
             self.planned = self.planned.min(peer.due);
