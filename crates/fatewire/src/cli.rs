@@ -1,5 +1,4 @@
 //! What every subcommand shares: options, errors and output.
-#![allow(dead_code, reason = "until the subcommands land")]
 
 use clap::error::ErrorKind;
 use fatewire_client::{Options, TaskKind};
@@ -128,6 +127,11 @@ pub fn complain(text: &str) {
         |letter: char| if letter.is_control() { letter.escape_default().collect() } else { letter.to_string() };
     let line = format!("fatewire: {}\n", text.chars().map(escape).collect::<String>());
     let _ = std::io::stderr().write_all(line.as_bytes());
+}
+
+/// The text of the last line that another `fatewire` process printed on stderr.
+pub fn complaint(stderr: &[u8]) -> String {
+    String::from_utf8_lossy(stderr).lines().last().unwrap_or_default().trim_start_matches("fatewire: ").to_owned()
 }
 
 /// `run` passes on its program's status, so its own failures need one that programs leave alone.

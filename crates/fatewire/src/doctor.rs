@@ -126,7 +126,7 @@ fn trial(global: &Global) -> anyhow::Result<Finding> {
     let mut command = Command::new("/proc/self/exe");
     command.arg("--dir").arg(&global.dir).args(global.tenant.iter().flat_map(|tenant| ["--tenant", tenant]));
     let output = command.args(["run", "--local", "16MiB", "--", "true"]).output()?;
-    let complaint = String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("fatewire: ").to_owned();
+    let complaint = crate::cli::complaint(&output.stderr);
     Ok(if output.status.success() {
         (Verdict::Ok, "`true` ran as a task".into())
     } else {

@@ -1,5 +1,4 @@
 //! Sizes and times as people write them. The parsers suit clap's `value_parser`.
-#![allow(dead_code, reason = "until the subcommands land")]
 
 use bytesize::ByteSize;
 use std::time::Duration;

@@ -56,7 +56,7 @@ impl Sort {
 
     fn complaint(&mut self) -> anyhow::Result<String> {
         let text = std::io::read_to_string(self.0.stderr.as_mut().expect("it is piped"))?;
-        Ok(text.lines().last().unwrap_or_default().trim_start_matches("fatewire: ").to_owned())
+        Ok(crate::cli::complaint(text.as_bytes()))
     }
 }
 

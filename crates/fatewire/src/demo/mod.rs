@@ -2,7 +2,7 @@
 
 mod actor;
 
-use crate::cli::Global;
+use crate::cli::{self, Global};
 use crate::launch::{down, ready, up};
 use actor::{Actor, Library, Sort};
 use anyhow::{Context, bail, ensure};
@@ -89,8 +89,8 @@ impl Stage<'_> {
             let size = crate::units::show_size(actor::BYTES as u64);
             self.say(&format!("\n2. Three unmodified programs each take in {size}, and keep {} local.", actor::LOCAL))?;
         } else {
-            let why = String::from_utf8_lossy(&trial.stderr);
-            self.say(&format!("\n2. No unmodified program can be paged here:\n     {}", why.trim()))?;
+            let why = cli::complaint(&trial.stderr);
+            self.say(&format!("\n2. No unmodified program can be paged here:\n     {why}"))?;
             self.say("   So three tasks of the client library each store data on the memory blades.")?;
         }
         let start = |role| -> anyhow::Result<Box<dyn Actor>> {
@@ -157,7 +157,7 @@ impl Stage<'_> {
     /// Runs a command, and shows it with its output.
     fn show(&self, args: &[&str]) -> anyhow::Result<()> {
         let output = self.command(args).output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        ensure!(output.status.success(), "{}", cli::complaint(&output.stderr));
         self.say(&format!("   $ fatewire {}", args.join(" ")))?;
         String::from_utf8_lossy(&output.stdout).lines().try_for_each(|line| self.say(format!("   {line}").trim_end()))
     }

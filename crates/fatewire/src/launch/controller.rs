@@ -68,7 +68,7 @@ fn list(global: &Global, mut reports: Reports) -> anyhow::Result<()> {
 }
 
 /// Whether a majority of the replicas other than `name` have caught up in every rack.
-fn others_suffice(config: &Config, reports: &Reports, name: &str) -> bool {
+pub(super) fn others_suffice(config: &Config, reports: &Reports, name: &str) -> bool {
     let others = || reports.iter().filter(|(other, _)| *other != name).flat_map(|(_, report)| report);
     config.racks().into_iter().all(|rack| {
         let caught_up = others().filter(|report| report.racks.iter().any(|it| it.rack == rack && it.caught_up));

@@ -1,11 +1,127 @@
 //! `fatewire restart`.
 
-use crate::cli::Global;
+use super::{controller, process, ready};
+use crate::cli::{self, Global};
+use crate::operate::domain::{self, WhatIf};
+use crate::operate::{Session, parts};
+use crate::part::lock;
+use anyhow::{bail, ensure};
+use fatewire_config::{Config, Part};
+use fatewire_rack::status::{PartHealth, Status};
+use fatewire_wire::command::Refusal;
+use fatewire_wire::view::PartKind;
+use signal_hook::consts::SIGINT;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Stop parts and start them afresh, one at a time
+/// Stop parts and start them afresh, one at a time, as for an upgrade
+///
+/// Each is drained first, and the next waits until it has rejoined and every rebuild has ended. So only the tasks
+/// on restarted processor blades end. Ctrl-C stops after the part in hand.
 #[derive(clap::Args)]
-pub struct Args {}
+#[command(after_help = "Examples:
+  fatewire restart r0-mem1
+  fatewire restart --all")]
+pub struct Args {
+    /// The parts, in order
+    #[arg(required_unless_present = "all", value_name = "PART")]
+    parts: Vec<String>,
+    /// Every part of this host, or with --rack its switches and blades in that rack
+    #[arg(long, conflicts_with = "parts")]
+    all: bool,
+    /// Do not drain or ask what it would cost, so that tasks and data may die as at a crash
+    #[arg(long)]
+    force: bool,
+}
 
-pub fn run(_: &Global, _: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    session.require_operator("restart")?;
+    let config = session.config.clone();
+    let mut chosen = super::local_parts(&config, &args.parts)?;
+    if args.all {
+        let in_rack =
+            |part: &&Part| global.rack.is_none_or(|rack| part.rack == rack && part.kind != PartKind::Controller);
+        chosen.extend(config.local().filter(in_rack));
+        // Processors go last, so that tasks that come back on them find a rack that is done.
+        chosen.sort_by_key(|part| std::cmp::Reverse(part.kind));
+    }
+    let interrupted = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register_conditional_default(SIGINT, interrupted.clone())?;
+    signal_hook::flag::register(SIGINT, interrupted.clone())?;
+
+    for (done, part) in chosen.iter().enumerate() {
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted before {}", part.name);
+        if args.force || lock::holder(&config.folder, &part.name)?.is_none() {
+            replace_process(&config, part)?;
+        } else {
+            restart_gently(global, &mut session, part)?;
+        }
+        if chosen.len() > 1 {
+            cli::complain(&format!("restarted {} ({} of {})", part.name, done + 1, chosen.len()));
+        }
+    }
+    let names: Vec<_> = chosen.iter().map(|part| part.name.as_str()).collect();
+    global.print(&serde_json::json!({ "restarted": names }), || format!("restarted {}", names.join(", ")))
+}
+
+/// Stops the part if it runs, starts it, and waits until it has joined and its rack serves.
+fn replace_process(config: &Config, part: &Part) -> anyhow::Result<()> {
+    let turn = super::take_turn(&config.folder)?;
+    process::stop_all(&config.folder, [part.name.as_str()])?;
+    process::spawn_all(config, &[part])?;
+    drop(turn);
+    match ready::wait(ready::PATIENCE, || ready::serving(config, &[part]))? {
+        None => Ok(()),
+        Some(lack) => bail!("{} was started again, but {lack}; `fatewire status` shows why", part.name),
+    }
+}
+
+fn restart_gently(global: &Global, session: &mut Session, part: &Part) -> anyhow::Result<()> {
+    let name = &part.name;
+    let before = await_rebuilds(session, part, u64::MAX)?;
+    let config = session.config.clone();
+    if part.kind == PartKind::Controller && config.controllers().len() > 1 {
+        let spared = controller::others_suffice(&config, &session.client.reports(), name);
+        ensure!(spared, "the other replicas could not do without {name}; start them first, or add --force");
+    }
+    // A part that the operator drained stays so, and one that is not live has nothing to hand over.
+    let row = before.parts.iter().find(|row| row.name == *name);
+    let live = row.is_some_and(|row| row.state == PartHealth::Live);
+    let undrain = live && row.is_some_and(|row| !row.drained);
+
+    let handed_over = if live { hand_over(global, session, part) } else { Ok(()) };
+    let restarted = handed_over.and_then(|()| replace_process(&config, part));
+    restarted.and(if undrain { parts::undrain_part(session, name) } else { Ok(()) })?;
+    await_rebuilds(session, part, degraded_groups(&before)).map(drop)
+}
+
+/// Moves the part's copies or role away, or if they have nowhere to go, makes sure that nothing would die with it.
+fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Result<()> {
+    let Err(refusal) = parts::drain_part(session, &part.name, true) else { return Ok(()) };
+    if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
+        return Err(refusal);
+    }
+    let (_, cost) = domain::foresee(global, &WhatIf { parts: vec![part.name.clone()], tasks: Vec::new() })?;
+    match cost.regions.first().or(cost.tasks.first()) {
+        Some(first) => bail!("{refusal}; or add --force, though {} would not survive", first.name),
+        None => Ok(()),
+    }
+}
+
+fn degraded_groups(status: &Status) -> u64 {
+    status.racks.iter().map(|rack| rack.degraded_groups).sum()
+}
+
+/// The status of the part's rack, once no copy is being built and at most `degraded` groups lack one.
+fn await_rebuilds(session: &mut Session, part: &Part, degraded: u64) -> anyhow::Result<Status> {
+    let rack = session.config.rack((part.kind != PartKind::Controller).then_some(part.rack))?;
+    let mut status = session.current(rack, false)?;
+    parts::wait(|| {
+        let busy = status.racks.iter().find(|rack| rack.rebuilding_groups > 0 || rack.degraded_groups > degraded);
+        let Some(copied) = busy.map(|rack| crate::units::show_size(rack.copied_bytes)) else { return Ok(None) };
+        status = session.current(rack, false).unwrap_or_else(|_| status.clone());
+        Ok(Some(format!("rack {rack} is rebuilding; {copied} copied")))
+    })?;
+    Ok(status)
 }

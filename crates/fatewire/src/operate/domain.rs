@@ -21,10 +21,10 @@ use serde_json::json;
 pub struct WhatIf {
     /// Parts of one rack, which die together
     #[arg(required_unless_present = "tasks")]
-    parts: Vec<String>,
+    pub parts: Vec<String>,
     /// A task that crashes
     #[arg(long = "task", value_name = "TASK")]
-    tasks: Vec<String>,
+    pub tasks: Vec<String>,
 }
 
 /// Show the chain of edges that killed a task
@@ -63,13 +63,14 @@ fn rack_of_all(session: &mut Session, global: &Global, parts: &[String]) -> anyh
     Ok(session.config.rack(racks.first().copied().or(global.rack))?)
 }
 
-pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
+/// The rack that `args` is about, and who in it would die.
+pub fn foresee(global: &Global, args: &WhatIf) -> anyhow::Result<(RackId, Description)> {
     // Only the operator may ask the switch. With --tenant, the controller then tells that tenant's share.
     let mut operator = Session::open(&Global { tenant: None, ..global.clone() })?;
     operator.require_operator("what-if")?;
     let rack = rack_of_all(&mut operator, global, &args.parts)?;
     let status = operator.client.status(&[rack], !args.tasks.is_empty())?;
-    let seeds = seeds(global, &status, &args)?;
+    let seeds = seeds(global, &status, args)?;
     let mut link = operator.ask_switch(&status, Question::WhatIf(seeds.clone()))?;
     let Ok(switch::Answer::WhatIf(domain)) = link.receive(operator.config.timing.command_deadline()) else {
         bail!("the active switch, which knows who touched what, does not answer; try again once `status` shows one");
@@ -77,6 +78,11 @@ pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
     let Answer::Describe(told) = Session::open(global)?.ask(rack, Query::Describe { seeds, domain })? else {
         bail!("the controller answered another question");
     };
+    Ok((rack, told))
+}
+
+pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
+    let (rack, told) = foresee(global, &args)?;
     let names = |casualties: &[Casualty]| casualties.iter().map(|it| it.name.clone()).collect::<Vec<_>>();
     let value = json!({
         "parts": args.parts, "rack": rack, "tasks": names(&told.tasks), "regions": names(&told.regions),

@@ -15,7 +15,8 @@ fn every_tested_example_works() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let pages = root.join("docs").read_dir().unwrap().map(|entry| entry.unwrap().path());
     let pages = pages.filter(|page| page.extension().is_some_and(|ending| ending == "md"));
-    let scripts = pages.chain([root.join("README.md")]).map(|page| (script(&std::fs::read_to_string(&page).unwrap()), page));
+    let scripts =
+        pages.chain([root.join("README.md")]).map(|page| (script(&std::fs::read_to_string(&page).unwrap()), page));
     let scripts: Vec<_> = scripts.filter(|(script, _)| !script.is_empty()).collect();
     assert!(scripts.len() >= 3, "the examples were not found");
 

@@ -4,5 +4,7 @@ mod browser;
 mod harness;
 
 mod controller;
+mod docs;
 mod launch;
+mod nbd;
 mod page;
