@@ -59,9 +59,10 @@ impl Mounted {
         if self.root().is_none() {
             return Ok(());
         }
-        // `umount` alone writes nothing while another mount namespace has the file system, and reports no write error.
+        // `umount` alone reports no write error, and writes nothing while another mount namespace has the file system.
         let synced = run(Command::new("sync").arg("--file-system").arg(&self.path));
-        let unmounted = run(Command::new("umount").arg(&self.path)).or_else(|_busy| {
+        let closed = run(Command::new("mount").args(["-o", "remount,ro"]).arg(&self.path));
+        let unmounted = closed.and_then(|()| run(Command::new("umount").arg(&self.path))).or_else(|_busy| {
             self.shut_down(Cached::Flush)?;
             run(Command::new("umount").arg("--lazy").arg(&self.path))
         });

@@ -2,6 +2,7 @@
 
 use super::region::{Common, Shelf};
 use crate::cli::Global;
+use std::process::ExitCode;
 
 /// Create, list and mount mirrored storage
 #[derive(clap::Args)]
@@ -18,10 +19,12 @@ pub struct Args {
 enum Action {
     #[command(flatten)]
     Common(Common),
+    Mount(super::mount::Args),
 }
 
-pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
-        Action::Common(action) => Shelf::open(global, true)?.act(action),
+        Action::Common(action) => Shelf::open(global, true)?.act(action).map(|()| ExitCode::SUCCESS),
+        Action::Mount(args) => super::mount::run(global, args),
     }
 }

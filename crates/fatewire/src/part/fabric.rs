@@ -3,11 +3,14 @@
 use anyhow::Context;
 use fatewire_blade::{Blade, Keeper, Server, Store};
 use fatewire_config::{Config, Part};
+use fatewire_disk::DiskStore;
 use fatewire_net::{Listener, Options};
 use fatewire_switch::{Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Boot, PipelineId};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 /// What a part needs to listen and to join.
 fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
@@ -32,4 +35,16 @@ pub fn blade(config: &Config, part: &Part, store: impl Store) -> anyhow::Result<
     let keeper = Keeper::new(blade.clone(), uplink);
     let server = move |id| Server::new(blade.clone(), id);
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
+}
+
+/// A blade that is asked to stop syncs first, so that `down` keeps even the writes that nobody flushed.
+pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+    let store = DiskStore::open(&config.data_dir(part))?;
+    let (sync, mut signals) = (store.syncer(), Signals::new([SIGINT, SIGTERM])?);
+    std::thread::spawn(move || {
+        signals.forever().next();
+        let synced = sync().inspect_err(|error| tracing::error!(%error, "stopping without a last sync"));
+        std::process::exit(synced.is_err().into());
+    });
+    blade(config, part, store)
 }

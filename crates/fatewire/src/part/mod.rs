@@ -7,7 +7,6 @@ use crate::cli::{self, Global};
 use anyhow::{Context, bail};
 use fatewire_blade::MemoryStore;
 use fatewire_config::{Config, Part};
-use fatewire_disk::DiskStore;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
 use std::os::unix::fs::DirBuilderExt;
@@ -70,6 +69,6 @@ fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
 
         PartKind::Switch => fabric::switch(config, part),
         PartKind::Memory => fabric::blade(config, part, MemoryStore),
-        PartKind::Storage => fabric::blade(config, part, DiskStore::open(&config.data_dir(part))?),
+        PartKind::Storage => fabric::storage_blade(config, part),
     }
 }

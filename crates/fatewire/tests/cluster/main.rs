@@ -1,10 +1,13 @@
 //! Tests on real processes. Each starts a cluster of its own through [`harness::Cluster`].
 
 mod browser;
+mod drive;
 mod harness;
 
 mod controller;
 mod docs;
+mod files;
 mod launch;
 mod nbd;
 mod page;
+mod storage;

@@ -1,0 +1,84 @@
+//! `fatewire volume mount`: a task that keeps a file system on a volume.
+
+use crate::background::{self, Caller};
+use crate::cli::{Global, TaskArgs};
+use anyhow::{Context, bail, ensure};
+use fatewire_client::{Event, Task, TaskKind};
+use fatewire_config::Config;
+use fatewire_files::{Mounted, Remote};
+use fatewire_rack::status::TaskHealth;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+/// How often the task looks for a signal, and for an unmount by somebody else.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Keep an ext4 file system on a volume, until `fatewire stop`, `umount` or `fatewire down` (needs root)
+///
+/// A blank volume is formatted first. If the task fails, the file system gives I/O errors until you unmount it.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  fatewire volume create data --size 10GiB
+  fatewire volume mount data /mnt/data --name data-mount
+  fatewire stop data-mount")]
+pub struct Args {
+    /// The volume
+    #[arg(value_name = "NAME")]
+    volume: String,
+    /// The folder to mount it on, which is made if need be
+    path: PathBuf,
+    #[command(flatten)]
+    task: TaskArgs,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    background::detach(|caller| {
+        let config = global.config()?;
+        let task = Task::open_in(&config, &args.task.options(global, TaskKind::Export, vec![args.volume.clone()]))?;
+        let served = serve(global, &config, &args, &task, caller);
+        let closed = task.close(served.is_err().into());
+        served.with_context(|| format!("cannot mount {}", args.volume)).and(Ok(closed?))
+    })
+}
+
+fn serve(global: &Global, config: &Config, args: &Args, task: &Task, caller: Caller) -> anyhow::Result<()> {
+    let volume = &task.maps()[0];
+    ensure!(volume.durable, "it is a region; make a volume with `fatewire volume create`");
+    check_alone(global, config, task, &args.volume)?;
+    let signalled = Arc::new(AtomicBool::new(false));
+    for signal in [SIGHUP, SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, signalled.clone())?;
+    }
+    let mut events = task.events()?;
+
+    let mounted = Mounted::new(Remote::new(task, volume), &args.path)?;
+    let report = serde_json::json!({ "task": task.name(), "volume": args.volume, "path": args.path.to_string_lossy() });
+    let text = || format!("mounted {0} on {1:?}; `fatewire stop {2}` unmounts it", args.volume, args.path, task.name());
+    let announced = global.print(&report, text).and_then(|()| caller.release());
+    while announced.is_ok() && !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
+        match events.next(Some(LOOK_INTERVAL)) {
+            Some(Event::Stop) => break,
+            Some(Event::Failed(_) | Event::Ended) => return Ok(mounted.fail()?),
+            _ => {}
+        }
+    }
+    announced.and(Ok(mounted.unmount()?))
+}
+
+/// Two writers would wreck the file system. Each asks only after it has mapped the volume, so one sees the other.
+fn check_alone(global: &Global, config: &Config, task: &Task, volume: &str) -> anyhow::Result<()> {
+    let (tenant, credentials) = config.tenant(global.tenant.as_deref())?;
+    let status = fatewire_controller::Client::new(config, &credentials)?.status(&[task.rack()], true)?;
+    ensure!(!status.stale, "without a controller majority, nobody can say whether it is in use; see `fatewire status`");
+    let others = status.tasks.iter().filter(|other| other.tenant == tenant && other.name != task.name());
+    for other in others.filter(|other| other.state == TaskHealth::Running) {
+        if other.maps.iter().any(|(_, name)| name == volume) {
+            bail!("task {0} is using it; end that with `fatewire stop {0}`", other.name);
+        }
+    }
+    Ok(())
+}

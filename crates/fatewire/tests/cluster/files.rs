@@ -1,0 +1,249 @@
+//! `volume mount` and `run --map`, under unmodified programs.
+
+use crate::harness::{Background, Cluster, Output, output, wait_until};
+use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+/// Builds and runs a C program from scratch, again and again. The build is read back from the volume, not the cache.
+const BUILD: &str = r#"
+    mkdir mnt/src && cd mnt/src
+    for n in 1 2 3 4 5 6; do printf 'int f%s(void) { static int t[50000] = {%s}; return t[0]; }' $n $n > f$n.c; done
+    echo 'int f1(), f2(), f3(), f4(), f5(), f6(); int main() { return f1()+f2()+f3()+f4()+f5()+f6() != 21; }' > main.c
+    printf 'main: main.o f1.o f2.o f3.o f4.o f5.o f6.o\n' > Makefile
+    until [ -e ../../enough ]; do
+        rm -f main ./*.o; make -s -j2; sync main; dd if=main iflag=nocache count=0 status=none; ./main; echo built
+    done"#;
+
+/// Prints the number of each row once its transaction has committed. Below `extra`, SQLite does not sync the removal
+/// of its journal, so a power cut may undo the last commit on any disk.
+const INSERT: &str = r#"
+    sqlite3 mnt/db 'create table if not exists rows (id integer primary key, body blob)'
+    until [ -e enough ]; do
+        sqlite3 mnt/db 'pragma synchronous = extra; insert into rows (body) values (randomblob(9000)) returning id' > row
+        cat row
+    done"#;
+
+fn start_shell(cluster: &Cluster, script: &str) -> Background {
+    Background::spawn(cluster.program("sh").args(["-ec", script]))
+}
+
+fn shell(cluster: &Cluster, script: &str) -> Output {
+    start_shell(cluster, script).finish()
+}
+
+fn start_mapped(cluster: &Cluster, options: &[&str], program: &[&str]) -> Background {
+    cluster.spawn(&[&["run", "--local", "16MiB"], options, &["--"], program].concat())
+}
+
+/// Runs a script that sees `data` as `file`.
+fn mapped(cluster: &Cluster, script: &str) -> Output {
+    start_mapped(cluster, &["--map", "data:file"], &["sh", "-ec", script]).finish()
+}
+
+fn with(kind: &str, size: &str) -> Cluster {
+    let cluster = Cluster::up();
+    cluster.ok(&[kind, "create", "data", "--size", size]);
+    cluster
+}
+
+/// The volume `data` on `mnt`, as the task `mount`. It leaves no mount behind.
+struct Mount(PathBuf);
+
+impl Mount {
+    fn new(cluster: &Cluster) -> Self {
+        cluster.ok(&["volume", "mount", "data", "mnt", "--name", "mount"]);
+        Self(cluster.scratch("mnt"))
+    }
+
+    fn is_there(&self) -> bool {
+        let device = |path: PathBuf| fs::metadata(path).ok().map(|found| found.dev());
+        device(self.0.clone()) != device(self.0.parent().unwrap().into())
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+fn await_lines(program: &mut Background, more: usize) {
+    let goal = program.stdout().lines().count() + more;
+    wait_until("the program to make progress", || {
+        assert!(program.is_running(), "{}", program.stderr());
+        program.stdout().lines().count() >= goal
+    });
+}
+
+/// Checks the database, the rows that `committed` lists, and then the file system, all from a new mount.
+fn check_rows_and_file_system(cluster: &Cluster, committed: &str) {
+    let _mount = Mount::new(cluster);
+    assert_eq!(shell(cluster, "sqlite3 mnt/db 'pragma integrity_check'").ok(), "ok\n");
+    let rows = shell(cluster, "sqlite3 mnt/db 'select id from rows where length(body) = 9000 order by id'").ok();
+    assert!(!committed.is_empty() && rows.starts_with(committed), "committed:\n{committed}\nfound:\n{rows}");
+    cluster.ok(&["stop", "mount"]);
+    mapped(cluster, "e2fsck -fn file").ok();
+}
+
+#[test]
+fn ext4_holds_a_build_and_a_database_through_kills_and_pauses_of_blades_and_the_switch() {
+    let cluster = with("volume", "256MiB");
+    let mount = Mount::new(&cluster);
+    let mut programs = [BUILD, INSERT].map(|script| start_shell(&cluster, script));
+    for (kill, switch) in [(true, false), (false, false), (true, true), (false, true), (true, false)] {
+        programs.iter_mut().for_each(|program| await_lines(program, 2));
+        let blade = cluster.wait_region("data", RegionHealth::Healthy).blades.swap_remove(0);
+        cluster.with_role(Role::Standby);
+        let part = if switch { cluster.with_role(Role::Active).name } else { blade };
+        if kill {
+            cluster.kill(&part);
+        } else {
+            cluster.pause(&part);
+            std::thread::sleep(Duration::from_secs(2));
+        }
+        programs.iter_mut().for_each(|program| await_lines(program, 2));
+        if kill {
+            cluster.start(&part)
+        } else {
+            cluster.resume(&part)
+        }
+        cluster.wait_part(&part, PartHealth::Live);
+    }
+    fs::write(cluster.scratch("enough"), "").unwrap();
+    let [_, committed] = programs.map(|program| program.finish().ok());
+
+    cluster.ok(&["stop", "mount"]);
+    assert!(!mount.is_there());
+    check_rows_and_file_system(&cluster, &committed);
+}
+
+#[test]
+fn a_failed_mount_gives_errors_and_keeps_every_committed_row() {
+    let cluster = with("volume", "64MiB");
+    let mount = Mount::new(&cluster);
+    fs::write(mount.0.join("cached"), "in the page cache").unwrap();
+    let mut inserts = start_shell(&cluster, INSERT);
+    await_lines(&mut inserts, 20);
+
+    cluster.kill(&cluster.wait_task("mount", |_| true).processor);
+    let inserts = inserts.finish();
+    assert!(!inserts.status.success());
+    wait_until("even cached reads to fail", || {
+        fs::read(mount.0.join("cached")).is_err_and(|error| error.raw_os_error() == Some(5))
+    });
+    assert!(fs::write(mount.0.join("new"), "").is_err());
+
+    cluster.wait_task("mount", |task| task.state == TaskHealth::Failed);
+    drop(mount);
+    check_rows_and_file_system(&cluster, &inserts.stdout);
+}
+
+#[test]
+fn stop_umount_and_down_each_unmount_and_keep_what_was_never_synced() {
+    let cluster = with("volume", "64MiB");
+    let mut expected = String::new();
+    for way in ["stop", "umount", "busy", "down"] {
+        let mount = Mount::new(&cluster);
+        let mut file = File::options().create(true).append(true).open(mount.0.join("log")).unwrap();
+        file.write_all(way.as_bytes()).unwrap();
+        expected += way;
+        let still_open = (way == "busy").then_some(file);
+        match way {
+            "umount" => output(Command::new("umount").arg(&mount.0)).ok(),
+            "down" => cluster.ok(&["down"]) + &cluster.ok(&["up", "--detach"]),
+            _ => cluster.ok(&["stop", "mount"]),
+        };
+        assert!(!mount.is_there(), "{way}");
+        assert!(still_open.is_none_or(|mut file| file.write_all(b"late").is_err()));
+        cluster.wait_task("mount", |task| task.state == TaskHealth::Exited);
+    }
+    let mount = Mount::new(&cluster);
+    assert_eq!(fs::read_to_string(mount.0.join("log")).unwrap(), expected);
+}
+
+#[test]
+fn mount_refuses_whatever_could_destroy_data() {
+    let cluster = with("volume", "64MiB");
+    let mount = |name: &str, path: &str| cluster.run(&["volume", "mount", name, path]);
+    mapped(&cluster, "printf precious | dd of=file bs=1M seek=63 conv=notrunc status=none").ok();
+    mount("data", "mnt").refused("not ext4");
+    assert_eq!(
+        mapped(&cluster, "tail -c 1M file | head -c 8; fallocate --punch-hole --length 64M file").ok(),
+        "precious"
+    );
+
+    let _mount = Mount::new(&cluster);
+    mount("data", "elsewhere").refused("task mount is using it");
+    cluster.ok(&["volume", "create", "small", "--size", "1MiB"]);
+    cluster.ok(&["region", "create", "memory", "--size", "64MiB"]);
+    mount("small", "mnt").refused("already mounted");
+    mount("small", "elsewhere").refused("too small");
+    mount("memory", "elsewhere").refused("it is a region");
+    mount("missing", "elsewhere").refused("missing");
+    assert!(cluster.status().tasks.iter().all(|task| task.state != TaskHealth::Failed));
+}
+
+#[test]
+fn a_mapped_file_has_a_fixed_size_and_is_seen_by_its_task_alone() {
+    let cluster = with("region", "8KiB");
+    fs::write(cluster.scratch("file"), "the host's").unwrap();
+    let script = "echo hello > file; stat -c %s file; head -n 1 file; cat file | wc -c
+        truncate -s 1 file 2>&- || echo fixed; head -c 9000 /dev/zero 2>&- > file || echo full";
+    assert_eq!(mapped(&cluster, script).ok(), "8192\nhello\n8192\nfixed\nfull\n");
+    assert_eq!(fs::read_to_string(cluster.scratch("file")).unwrap(), "the host's");
+
+    for (map, complaint) in [("data", "NAME:PATH"), ("data:.", "not a regular file"), ("missing:file", "missing")] {
+        let refusal = start_mapped(&cluster, &["--map", map], &["true"]).finish();
+        assert_eq!(refusal.status.code(), Some(125));
+        refusal.refused(complaint);
+    }
+}
+
+#[test]
+fn a_mapped_file_is_never_stale_and_cannot_be_shared_through_mmap() {
+    let cluster = with("region", "1MiB");
+    // Each side waits for the other's last number, through one descriptor that stays open.
+    let rally = "
+import mmap, os, sys
+fd, side = os.open('file', os.O_RDWR), int(sys.argv[1])
+try:
+    mmap.mmap(fd, 4096, mmap.MAP_SHARED)
+    sys.exit('a shared mmap was allowed')
+except OSError:
+    pass
+for number in range(side, 200, 2):
+    while os.pread(fd, 1, 5000)[0] != number:
+        pass
+    os.pwrite(fd, bytes([number + 1]), 5000)";
+    let sides = ["0", "1"].map(|side| start_mapped(&cluster, &["--map", "data:file"], &["python3", "-c", rally, side]));
+    sides.into_iter().for_each(|side| drop(side.finish().ok()));
+}
+
+#[test]
+fn a_mapped_file_moves_data_to_and_from_memory_that_is_paged_out() {
+    let cluster = with("volume", "64MiB");
+    // Each of the two buffers is thrice the local cap.
+    let script = "head -c 48M /dev/urandom > source; dd if=source of=file bs=48M conv=fsync status=none
+        dd if=file of=back bs=48M count=1 status=none; cmp source back";
+    mapped(&cluster, script).ok();
+}
+
+#[test]
+fn a_program_that_is_inside_a_mapped_read_dies_with_its_domain() {
+    let cluster = Cluster::up();
+    cluster.ok(&["region", "create", "data", "--size", "64MiB", "--fate", "unmirrored", "--on", "r0-mem0"]);
+    let script = "while cat file > /dev/null; do echo read; done; echo saw an error";
+    let mut reader = start_mapped(&cluster, &["--map", "data:file"], &["sh", "-c", script]);
+    await_lines(&mut reader, 2);
+
+    cluster.kill("r0-mem0");
+    let reader = reader.finish();
+    assert_eq!(reader.status.code(), Some(123), "{reader:?}");
+    assert!(reader.stderr.contains("r0-mem0") && !reader.stdout.contains("error"), "{reader:?}");
+    assert!(cluster.status().parts.iter().all(|part| part.state == PartHealth::Live || part.name == "r0-mem0"));
+}
