@@ -41,7 +41,7 @@ impl Drive {
     pub fn restore_power(&self) {
         wait_until("the drive to be unused", || self.unmount(&[]));
         // Removing the folder also unmounts it from the namespaces of other tests' tasks.
-        fs::remove_dir(&self.path).and_then(|()| fs::create_dir(&self.path)).unwrap();
+        fs::remove_dir_all(&self.path).and_then(|()| fs::create_dir(&self.path)).unwrap();
         self.mount();
         assert_ne!(fs::read(self.path.join(CANARY)).unwrap_or_default(), b"unsynced", "the cut dropped nothing");
     }
