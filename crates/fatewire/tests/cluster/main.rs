@@ -11,3 +11,4 @@ mod launch;
 mod nbd;
 mod page;
 mod storage;
+mod tasks;

@@ -1,0 +1,202 @@
+//! The processor's state machine through the orders of events that real processes rarely show.
+
+mod bench;
+
+use bench::*;
+use fatewire_port::gate::{Pass, State};
+use fatewire_processor::{ClientId, Signal};
+use fatewire_wire::command::TaskKind::{Library, Run};
+use fatewire_wire::command::{Command, Refusal, Reply};
+use fatewire_wire::domain::{Edge, Touch};
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::processor::{self, Question};
+use fatewire_wire::switch::{ToProcessor, ToSwitch};
+use fatewire_wire::view::{Change, PartKind, PartState, TaskState};
+use fatewire_wire::*;
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn hold(serial: u64, tasks: &[u64]) -> ToProcessor {
+    ToProcessor::Hold { serial, tasks: tasks.iter().copied().map(TaskId).collect() }
+}
+
+fn notice(tasks: &[u64]) -> ToProcessor {
+    ToProcessor::Notice(tasks.iter().map(|id| (TaskId(*id), "its blade died".into())).collect())
+}
+
+fn ended(command: &Command) -> Vec<u64> {
+    let Command::EndTasks { tasks } = command else { panic!("{command:?} ends no task") };
+    tasks.iter().map(|(id, _)| id.0).collect()
+}
+
+#[test]
+fn a_hold_is_confirmed_only_once_every_program_is_frozen_for_that_hold() {
+    let mut bench = Bench::new();
+    let (library, program) = (bench.open(10, Library), bench.open(20, Run));
+    bench.switch_says(&hold(1, &[10, 20]));
+    assert_eq!((library.state(), program.state()), (State::Held(1), State::Held(1)));
+    assert_eq!(bench.heard(), [(20, FromProcessor::Ring)], "a library task sleeps through a hold");
+
+    bench.switch_says(&hold(2, &[10]));
+    assert_eq!((bench.to_switch(), program.state()), (vec![ToSwitch::Held(2)], State::Open));
+    bench.switch_says(&hold(3, &[10, 20]));
+    bench.say(20, FromTask::Frozen(1));
+    assert_eq!(bench.to_switch(), [], "it has thawed since that hold");
+    bench.say(20, FromTask::Frozen(2));
+    assert_eq!(bench.to_switch(), [ToSwitch::Held(3)]);
+}
+
+#[test]
+fn every_gate_shuts_before_anyone_is_woken_and_a_second_notice_changes_nothing() {
+    let mut bench = Bench::new();
+    let gates = [10, 20, 30].map(|id| bench.open(id, Library));
+    bench.update([10, 20, 30].map(|id| task_row(id, TaskState::Failed("first".into()))).into());
+    let open_at_each_ring: Vec<_> = bench.processor.host().sent.drain(..).map(|(.., open)| open).collect();
+    assert_eq!(open_at_each_ring, [0, 0, 0]);
+
+    bench.switch_says(&notice(&[10, 20, 30]));
+    assert_eq!((bench.heard(), gates[0].cause()), (vec![], "first".into()));
+    bench.pass(SECOND);
+    assert_eq!(ended(&bench.proposal().1), [10, 20, 30], "one command confirms them all");
+}
+
+#[test]
+fn a_hold_or_a_notice_that_overtakes_an_admission_still_reaches_the_task() {
+    let mut bench = Bench::new();
+    bench.ask_to_open(10, Library, "ann");
+    bench.ask_to_open(20, Library, "ann");
+    let requests = bench.proposals();
+    bench.switch_says(&hold(1, &[10, 20]));
+    bench.switch_says(&notice(&[20]));
+    bench.settle(requests[0].0, admitted(10));
+    bench.settle(requests[1].0, admitted(20));
+    assert_eq!((bench.gate(10).state(), bench.gate(20).state()), (State::Held(1), State::Failed));
+}
+
+#[test]
+fn a_new_switch_hears_the_touches_of_a_crashed_task_and_the_old_one_is_shut_out() {
+    let mut bench = Bench::new();
+    let (crashed, alive) = (bench.open(10, Library), bench.open(20, Library));
+    crashed.pass(crashed.cell(MapId(11)).unwrap(), Generation(4), Edge::WROTE, SwitchEpoch(1));
+    bench.vanish(10);
+    let (request, command) = bench.proposal();
+    assert!(matches!(command, Command::Condemn { tasks } if tasks[0].0 == TaskId(10)));
+    bench.settle(request, Ok(Reply::Done(Version(1))));
+
+    bench.update(vec![promotion(2)]);
+    let touches = vec![Touch { mapping: MapId(11), generation: Generation(4), edge: Edge::WROTE }];
+    assert_eq!(bench.to_switch()[0], ToSwitch::Report { processor: ME, switch: SwitchEpoch(2), touches });
+    let cell = alive.cell(MapId(21)).unwrap();
+    assert_eq!(alive.pass(cell, Generation(0), Edge::READ, SwitchEpoch(1)), Pass::OtherReign);
+    assert_eq!(bench.heard(), [(20, FromProcessor::Ring)]);
+}
+
+#[test]
+fn an_admission_that_commits_after_its_refusal_leaves_no_row() {
+    let mut bench = Bench::new();
+    bench.ask_to_open(10, Library, "ann");
+    bench.pass(4 * SECOND);
+    assert!(matches!(bench.heard()[..], [(10, FromProcessor::Answer(Err(Refusal::NoMajority(_))))]));
+    bench.proposals();
+
+    // Either row may be the open admission's, so neither may be ended yet.
+    bench.ask_to_open(20, Library, "ann");
+    bench.update(vec![task_row(10, TaskState::Running), task_row(20, TaskState::Running)]);
+    bench.pass(SECOND);
+    let (request, _) = bench.proposal();
+    bench.settle(request, admitted(20));
+    bench.pass(SECOND);
+    assert_eq!(ended(&bench.proposal().1), [10]);
+}
+
+#[test]
+fn a_client_that_leaves_during_its_admission_ends_cleanly() {
+    let mut bench = Bench::new();
+    bench.ask_to_open(10, Library, "ann");
+    let (request, _) = bench.proposal();
+    bench.vanish(10);
+    bench.settle(request, admitted(10));
+    assert_eq!((ended(&bench.proposal().1), bench.processor.task_count()), (vec![10], 0));
+}
+
+#[test]
+fn a_close_without_a_majority_is_refused_in_time_and_recorded_later() {
+    let mut bench = Bench::new();
+    let gate = bench.open(10, Library);
+    bench.say(10, FromTask::Call(Call::Close(7)));
+    assert_eq!(gate.state(), State::Ended);
+    bench.pass(4 * SECOND);
+    assert!(matches!(bench.heard().last(), Some((10, FromProcessor::Answer(Err(Refusal::NoMajority(_)))))));
+    bench.vanish(10);
+    let (request, command) = bench.proposals().pop().unwrap();
+    assert_eq!(command, Command::EndTasks { tasks: vec![(TaskId(10), 7)] }, "its going is no crash");
+    bench.settle(request, Ok(Reply::Done(Version(1))));
+    assert_eq!(bench.processor.task_count(), 0);
+}
+
+#[test]
+fn a_close_that_loses_to_a_declaration_says_so() {
+    let mut bench = Bench::new();
+    bench.open(10, Library);
+    bench.say(10, FromTask::Call(Call::Close(0)));
+    let (request, _) = bench.proposal();
+    bench.switch_says(&notice(&[10]));
+    bench.settle(request, Ok(Reply::Done(Version(1))));
+    assert_eq!(bench.heard().pop(), Some((10, FromProcessor::Answer(Err(Refusal::Fenced("its blade died".into()))))));
+}
+
+#[test]
+fn a_pager_that_ignores_its_notice_is_woken_and_then_killed() {
+    let mut bench = Bench::new();
+    bench.open(10, Run);
+    bench.switch_says(&notice(&[10]));
+    bench.pass(SECOND);
+    assert_eq!(bench.processor.host().signals, [(ClientId(10), Signal::Continue)]);
+    assert_eq!(bench.proposals(), [], "its program has had no signal yet");
+    bench.pass(10 * SECOND);
+    assert_eq!(bench.processor.host().signals[1..], [(ClientId(10), Signal::Kill)]);
+    bench.vanish(10);
+    bench.pass(SECOND);
+    assert_eq!(ended(&bench.proposal().1), [10]);
+}
+
+#[test]
+fn a_lease_counts_from_the_beat_and_wakes_only_a_pager_that_may_have_frozen() {
+    let mut bench = Bench::new();
+    let (gate, asked) = (bench.open(10, Run), bench.now);
+    bench.pass(SECOND / 10);
+    bench.switch_says(&ToProcessor::Lease { asked, length: SECOND });
+    assert_eq!((gate.lease(), bench.heard()), (asked + SECOND, vec![(10, FromProcessor::Ring)]));
+    bench.switch_says(&ToProcessor::Lease { asked: bench.now, length: SECOND });
+    assert_eq!((gate.lease(), bench.heard()), (bench.now + SECOND, vec![]));
+}
+
+#[test]
+fn a_processor_that_learns_of_its_death_tells_every_task_first() {
+    let mut bench = Bench::new();
+    let gate = bench.open(10, Library);
+    bench.update(vec![Change::Part(ME.part, part("proc", PartKind::Processor, PartState::Dead))]);
+    assert_eq!((bench.processor.exit(), bench.heard()), (Some(Exit::Fenced), vec![(10, FromProcessor::Ring)]));
+    assert_eq!(gate.cause(), "its processor blade proc was declared dead");
+}
+
+#[test]
+fn a_tenant_neither_opens_nor_sees_nor_stops_another_tenants_task() {
+    let mut bench = Bench::new();
+    bench.ask_to_open(5, Library, "bob");
+    assert!(matches!(bench.heard()[..], [(5, FromProcessor::Answer(Err(Refusal::Invalid(_))))]));
+    let gate = bench.open(10, Library);
+    for (link, tenant, visible, state) in [(LinkId(90), "bob", 0, State::Open), (LinkId(91), "ann", 1, State::Ended)] {
+        bench.event(Event::Accepted(link, Identity::Tenant(tenant.into())));
+        bench.event(Event::Frame(link, &encode(&Question::Tasks)));
+        assert!(matches!(&bench.take(link)[..], [processor::Answer::Tasks(tasks)] if tasks.len() == visible));
+        bench.event(Event::Frame(link, &encode(&Question::Stop(TaskId(10)))));
+        assert_eq!(gate.state(), state);
+    }
+    let (request, _) = bench.proposal();
+    bench.settle(request, Ok(Reply::Done(Version(1))));
+    bench.say(10, FromTask::Call(Call::Close(0)));
+    assert_eq!(bench.heard().pop(), Some((10, FromProcessor::Answer(Ok(Answer::Done)))));
+}
