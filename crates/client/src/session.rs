@@ -34,13 +34,20 @@ pub(crate) struct Session {
 struct Inbox {
     buffer: Vec<u8>,
     answer: Option<Result<Answer, Refusal>>,
+    favour: Option<Result<Option<OwnedFd>, String>>,
     advice: VecDeque<String>,
     ended: bool,
 }
 
 impl Session {
     pub fn new(socket: PacketSocket, processor: &str, patience: Duration) -> Self {
-        let inbox = Inbox { buffer: vec![0; PACKET_BYTES_MAX], answer: None, advice: VecDeque::new(), ended: false };
+        let inbox = Inbox {
+            buffer: vec![0; PACKET_BYTES_MAX],
+            answer: None,
+            favour: None,
+            advice: VecDeque::new(),
+            ended: false,
+        };
         let (gate, calling) = Default::default();
         Self { socket, processor: processor.into(), patience, gate, inbox: Mutex::new(inbox), calling }
     }
@@ -63,23 +70,32 @@ impl Session {
         let mut owed = lock(&self.calling);
         let (waiter, deadline) = (Waiter::new(self)?, Instant::now() + self.patience);
         if *owed {
-            let _ = self.await_answer(&waiter, deadline)?;
+            let _ = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
         }
         // Unread rings must not leave the answer without room.
         self.read()?;
         *owed = self.socket.send(&packet, None).is_ok();
-        let answer = self.await_answer(&waiter, deadline)?;
+        let answer = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
         *owed = false;
         answer.map_err(|refusal| self.verdict().unwrap_or(refusal.into()))
     }
 
-    fn await_answer(&self, waiter: &Waiter, deadline: Instant) -> Result<Result<Answer, Refusal>, Error> {
+    /// See [`FromTask::Favour`]. After an error, ask no more.
+    pub fn favour(&self, given: Option<BorrowedFd<'_>>, patience: Duration) -> Result<Option<OwnedFd>, Error> {
+        let waiter = Waiter::new(self)?;
+        self.read()?;
+        self.socket.send(&encode(&FromTask::Favour), given)?;
+        let done = self.await_mail(&waiter, Instant::now() + patience, |inbox| inbox.favour.take())?;
+        Ok(done.map_err(Refusal::Invalid)?)
+    }
+
+    fn await_mail<T>(&self, waiter: &Waiter, deadline: Instant, take: fn(&mut Inbox) -> Option<T>) -> Result<T, Error> {
         let gone = |how: &str| Error::Unreachable(format!("{} {how}; see `fatewire status`", self.processor));
         loop {
             let late = Instant::now() >= deadline;
             self.read()?;
             let mut inbox = lock(&self.inbox);
-            match inbox.answer.take() {
+            match take(&mut inbox) {
                 Some(answer) => return Ok(answer),
                 None if inbox.ended => {
                     let failure = self.verdict().filter(|verdict| matches!(verdict, Error::Failed(_)));
@@ -110,19 +126,20 @@ impl Session {
     fn read(&self) -> io::Result<()> {
         let inbox = &mut *lock(&self.inbox);
         while !inbox.ended {
-            let message = match self.socket.receive(&mut inbox.buffer) {
+            let (message, file) = match self.socket.receive(&mut inbox.buffer) {
                 Received::Nothing => break,
-                Received::End => None,
-                Received::Packet(length, file) => {
-                    if let Some(file) = file {
-                        let _ = self.gate.set(Gate::open(file)?);
-                    }
-                    decode(&inbox.buffer[..length]).ok()
-                }
+                Received::End => (None, None),
+                Received::Packet(length, file) => (decode(&inbox.buffer[..length]).ok(), file),
             };
             match message {
                 Some(FromProcessor::Ring) => {}
-                Some(FromProcessor::Answer(answer)) => inbox.answer = Some(answer),
+                Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
+                Some(FromProcessor::Answer(answer)) => {
+                    if let Some(file) = file {
+                        let _ = self.gate.set(Gate::open(file)?);
+                    }
+                    inbox.answer = Some(answer);
+                }
                 Some(FromProcessor::Advice(text)) => {
                     inbox.advice.drain(..inbox.advice.len().saturating_sub(ADVICE_MAX - 1));
                     inbox.advice.push_back(text);

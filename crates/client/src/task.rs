@@ -12,8 +12,10 @@ use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
 use fatewire_wire::{PROTOCOL_VERSION, RackId};
 use std::collections::BTreeSet;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// A handle to a task. Clones share it, and any thread may use one.
 ///
@@ -146,6 +148,11 @@ impl Task {
     /// For a `run` task: confirms that its program has had the signal for [`crate::Event::Failed`].
     pub fn signalled(&self) {
         self.session().say(&FromTask::Signalled);
+    }
+
+    /// For a `run` task without privilege: has the processor blade enable `userfaultfd`, or with none open the device.
+    pub fn favour(&self, userfaultfd: Option<BorrowedFd<'_>>, patience: Duration) -> Result<Option<OwnedFd>, Error> {
+        self.session().favour(userfaultfd, patience)
     }
 
     pub(crate) fn session(&self) -> &Session {

@@ -14,6 +14,7 @@
 #[allow(dead_code, reason = "some of it is for the stub")]
 #[path = "../stub/abi.rs"]
 mod abi;
+mod borrowed;
 mod budget;
 mod clock;
 mod crew;
@@ -33,9 +34,8 @@ mod table;
 mod tenant;
 mod trace;
 
-use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use fatewire_sys::uffd::{Uffd, Watch};
 pub use supervise::{Ending, Job};
@@ -95,13 +95,12 @@ pub trait Privilege {
 
 /// The privilege that this process has itself.
 #[derive(Debug)]
-pub struct OwnPrivilege(File);
+pub struct OwnPrivilege(OwnedFd);
 
 impl OwnPrivilege {
     /// Opens the device.
     pub fn new() -> Result<Self, Failure> {
-        let device = File::options().read(true).write(true).open("/dev/userfaultfd");
-        device.map(Self).map_err(|error| Failure::NoPrivilege(error.to_string()))
+        fatewire_sys::uffd::open_device().map(Self).map_err(|error| Failure::NoPrivilege(error.to_string()))
     }
 }
 

@@ -13,7 +13,7 @@ use fatewire_port::gate::{Gauge, State};
 use crate::abi::PAGE;
 use crate::evict::GROWTH_PAGES_MIN;
 use crate::rack::PrivateRegion;
-use crate::{Exit, Failure, News, OwnPrivilege, Tenant};
+use crate::{Exit, Failure, News, Tenant};
 
 /// A wait that lasts this long is explained.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -70,8 +70,7 @@ impl Job<'_> {
         let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
-        let tenant = Tenant::start(self.command, self.local_bytes, remote, Box::new(OwnPrivilege::new()?))?;
-        task.gate().gauge(Gauge::Pid).store(tenant.pid().cast_unsigned().into(), Relaxed);
+        let tenant = Tenant::start(self.command, self.local_bytes, remote, crate::borrowed::privilege(task)?)?;
         Ok(Supervisor { task, say, events, tenant, fate: None, kill_at: None, stopping: false, wait: None })
     }
 }
@@ -96,6 +95,9 @@ impl Supervisor<'_> {
         let mut exit = loop {
             while let Some(event) = self.events.try_next() {
                 self.obey(event);
+            }
+            if self.tenant.has_started() {
+                self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
             }
             let limit = self.enforce();
             match self.tenant.turn(Some(self.events.as_fd()), limit) {

@@ -220,6 +220,9 @@ impl<H: Host> Processor<H> {
     }
 
     fn keep_switch_link(&mut self, now: Time, io: &mut impl Io<Local>) -> Time {
+        if self.link.is_in_doubt(now) {
+            self.uplink.prod(now);
+        }
         let Some((me, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
             return Time::NEVER;
         };

@@ -19,6 +19,8 @@ pub(crate) struct SwitchLink {
     /// When to beat, or with no link to dial.
     due: Time,
     redial: Duration,
+    /// The switch has not spoken since the last beat.
+    unanswered: bool,
     /// The hold that has yet to be confirmed on this link.
     owed: Option<u64>,
 }
@@ -41,7 +43,12 @@ impl SwitchLink {
 
     /// The switch has spoken, so it accepted the report.
     pub fn heard(&mut self) {
-        self.redial = Duration::ZERO;
+        (self.redial, self.unanswered) = (Duration::ZERO, false);
+    }
+
+    /// Whether a dial or a beat is due, and the last went unanswered. The switch may then have a successor.
+    pub fn is_in_doubt(&self, now: Time) -> bool {
+        self.due <= now && self.unanswered
     }
 
     pub fn lost(&mut self, now: Time) {
@@ -78,7 +85,7 @@ impl SwitchLink {
                 link
             });
             io.say(link, &ToSwitch::Beat(now));
-            self.due = now + heartbeat;
+            (self.due, self.unanswered) = (now + heartbeat, true);
         }
         if self.link.is_some() {
             // A new specification may have asked for quicker beats.

@@ -139,7 +139,7 @@ impl Rack {
             }
             Command::Unmap { task, mapping } => self.unmap(task, mapping)?,
             Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),
-            Command::EndTasks { tasks } => tasks.into_iter().for_each(|(task, status)| self.end_task(task, status)),
+            Command::EndTasks { tasks } => self.end_tasks(&tasks)?,
             Command::EndAttempts(ends) => ends.into_iter().for_each(|(id, nth, how)| self.end_attempt(id, nth, how)),
             Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,

@@ -182,6 +182,15 @@ impl Rack {
         }
     }
 
+    /// A close must not be answered as clean while its task is on its way to being declared dead.
+    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, i32)]) -> Step {
+        tasks.iter().for_each(|(task, status)| self.end_task(*task, *status));
+        match tasks.iter().any(|(task, _)| self.view().tasks.contains_key(task)) {
+            true => Err(Refusal::Busy("a task that was closing is being declared dead".to_owned())),
+            false => Ok(()),
+        }
+    }
+
     pub(crate) fn end_task(&mut self, task: TaskId, status: i32) {
         let Some(row) = self.view().tasks.get(&task) else { return };
         match row.state {

@@ -88,6 +88,11 @@ pub enum FillError {
     Gone,
 }
 
+/// Opens the device from which a process can make a userfaultfd that also serves its system calls.
+pub fn open_device() -> io::Result<OwnedFd> {
+    Ok(std::fs::File::options().read(true).write(true).open("/dev/userfaultfd")?.into())
+}
+
 /// A non-blocking userfaultfd.
 #[derive(Debug)]
 pub struct Uffd(OwnedFd);

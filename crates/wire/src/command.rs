@@ -214,7 +214,7 @@ pub enum Command {
     /// Condemns tasks that failed by themselves.
     Condemn { tasks: Vec<(TaskId, Cause)> },
     /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.
-    /// A condemned task stays until it has been declared.
+    /// A condemned task stays until it has been declared, and until then the answer is [`Refusal::Busy`].
     EndTasks { tasks: Vec<(TaskId, i32)> },
     /// Places a detached task. The sender vouches that `caller`, on its host, asked. Answers [`Reply::Placed`].
     AddService { processor: Incarnation, caller: Account, service: Box<NewService> },

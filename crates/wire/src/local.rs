@@ -28,6 +28,9 @@ pub enum FromTask {
     Signalled,
     /// The task has failed by itself, in this way.
     Crash(Cause),
+    /// A pager without privilege asks for a step that needs it: to enable the userfaultfd that the packet carries, or
+    /// with none, for an open `/dev/userfaultfd`. It does not wait behind a call.
+    Favour,
 }
 
 /// What a task can ask for.
@@ -57,6 +60,8 @@ pub enum FromProcessor {
     Ring,
     /// A region that it maps has broken, and its class lets it live.
     Advice(String),
+    /// How a [`FromTask::Favour`] ended. The packet carries the device, if that was asked for.
+    Favour(Result<(), String>),
 }
 
 /// What a call yields.

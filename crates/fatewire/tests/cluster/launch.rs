@@ -10,7 +10,7 @@ use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-const NOBODY: u32 = 65534;
+pub const NOBODY: u32 = 65534;
 
 fn open(cluster: &Cluster, options: Options, map: &str) -> Task {
     Task::open(cluster.dir(), &Options { maps: vec![map.into()], ..options }).unwrap()
@@ -31,7 +31,7 @@ fn read(cluster: &Cluster, name: &str, length: usize) -> Vec<u8> {
 }
 
 /// A copy of the binary for an ordinary user, who may be unable to reach the checkout.
-fn as_nobody(cluster: &Cluster, args: &[&str]) -> Command {
+pub fn as_nobody(cluster: &Cluster, args: &[&str]) -> Command {
     let copy = cluster.scratch("fatewire");
     if !copy.exists() {
         output(Command::new("install").arg(FATEWIRE).arg(&copy)).ok();

@@ -11,4 +11,5 @@ mod launch;
 mod nbd;
 mod page;
 mod storage;
+mod services;
 mod tasks;

@@ -5,6 +5,7 @@ use fatewire_net::{Authority, Driver, Interest};
 use fatewire_port::gate::Gate;
 use fatewire_sys::account::peer_groups;
 use fatewire_sys::packet::{PacketSocket, Received};
+use fatewire_sys::uffd::{Uffd, Watch, open_device};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
 use fatewire_wire::service::Account;
@@ -36,6 +37,18 @@ struct Client {
 }
 
 impl Client {
+    /// Takes, for a client that has shown a tenant's credential, a step of its pager's that needs root.
+    fn do_favour(&self, userfaultfd: Option<OwnedFd>) {
+        let done = match userfaultfd.map(Uffd::from) {
+            Some(uffd) => {
+                Watch::supported().and_then(|watch| uffd.enable(watch.unwrap_or(Watch::Writes))).map(|()| None)
+            }
+            None => open_device().map(Some),
+        };
+        let packet = encode(&FromProcessor::Favour(done.as_ref().map(drop).map_err(ToString::to_string)));
+        let _ = self.socket.send(&packet, done.iter().flatten().next().map(AsFd::as_fd));
+    }
+
     fn account(&self) -> io::Result<Account> {
         Ok(Account { uid: self.peer.uid.as_raw(), gid: self.peer.gid.as_raw(), groups: peer_groups(&self.socket)? })
     }
@@ -95,11 +108,12 @@ impl Clients {
             let Some(client) = self.clients.get(&id) else { return };
             match client.socket.receive(&mut self.buffer) {
                 Received::Nothing => return,
-                Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => match message {
+                Received::Packet(length, file) if let Ok(message) = decode(&self.buffer[..length]) => match message {
                     FromTask::Call(call @ Call::Detach { .. }) => match client.account() {
                         Ok(account) => heard.push(Local::Detach(id, account, call)),
                         Err(_) => self.remove(id, heard),
                     },
+                    FromTask::Favour if !self.strangers.contains(&id) => client.do_favour(file),
                     message => heard.push(Local::Message(id, message)),
                 },
                 Received::Packet(..) | Received::End => self.remove(id, heard),
