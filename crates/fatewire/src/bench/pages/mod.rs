@@ -137,6 +137,7 @@ fn drive(tasks: &[Closing], share: u64, args: &Args, stop: &AtomicBool) -> anyho
     let filled = on_threads(&mut clients, |(_, own, client)| client.fill(own.clone()))?;
     ensure!(filled.errors == 0, "cannot fill the pages: {}", filled.first_trouble.unwrap_or_default());
 
+    eprintln!("measuring for {:?}, after {WARM_UP:?} of warm-up", args.seconds);
     let begin = fatewire_net::now();
     let (start, end) = (begin + WARM_UP, begin + WARM_UP + args.seconds);
     let tally = on_threads(&mut clients, |(index, _, client)| {

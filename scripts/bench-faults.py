@@ -1,0 +1,155 @@
+#!/usr/bin/env python3
+"""Measures what a failure costs the survivors, on a fresh rack under a fixed offered load.
+
+  stalls   kills and pauses a memory blade, the active switch and the controller leader; gives the longest stall
+  rebuild  moves a memory blade's copies elsewhere; gives the rate, and p99 with and without it
+  busy     keeps every core oversubscribed; counts deaths, all of which would be false
+
+Prints one JSON line. Exits non-zero if a client got a wrong answer or an error.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from typing import Any
+
+CORES = len(os.sched_getaffinity(0))
+PAUSE_SECONDS = 2
+WARM_UP_SECONDS = 1
+
+Json = dict[str, Any]
+
+
+class Rack:
+    """A running rack, and the load that is offered to it."""
+
+    def __init__(self, binary: str, folder: str, rate: int, size: str) -> None:
+        self.command = [binary, "--dir", folder]
+        self.load = ["bench", "pages", "--json", f"--rate={rate}", f"--size={size}"]
+
+    def run(self, *args: str) -> str:
+        return subprocess.run([*self.command, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def status(self) -> Json:
+        status: Json = json.loads(self.run("status", "--json"))
+        return status
+
+    def events(self, kind: str) -> list[Json]:
+        events = map(json.loads, self.run("events", "--json").splitlines())
+        return [event for event in events if event["event"] == kind]
+
+    def victim(self, what: str) -> Json:
+        """The part with this role, or the memory blade that most tasks use."""
+        status = self.status()
+        used = [blade for task in status["tasks"] if task["state"] == "running" for blade in task["blades"]]
+        parts: list[Json] = [part for part in status["parts"] if what in (part["role"], part["kind"])]
+        return max(parts, key=lambda part: used.count(part["name"]))
+
+    def under_load(self, seconds: int, disturb: Callable[[], object]) -> Json:
+        """Calls `disturb` as soon as the load is being measured."""
+        argv = [*self.command, *self.load, f"--seconds={seconds}"]
+        with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
+            assert bench.stderr is not None
+            if not (line := bench.stderr.readline()).startswith("measuring"):
+                sys.exit(f"the load did not start: {line}")
+            time.sleep(WARM_UP_SECONDS)
+            disturb()
+            output, errors = bench.communicate()
+        if bench.returncode:
+            sys.exit(f"the load failed: {output}{errors}")
+        figures: Json = json.loads(output)
+        return figures
+
+    def heal(self) -> None:
+        while dead := [part for part in self.status()["parts"] if part["state"] != "live"]:
+            for part in dead:
+                if not os.path.exists(f"/proc/{part['pid']}/exe"):
+                    self.run("start", part["name"])
+            time.sleep(0.2)
+
+
+def stalls(rack: Rack, args: argparse.Namespace) -> Json:
+    def fault(what: str, pause: bool) -> None:
+        pid = rack.victim(what)["pid"]
+        time.sleep(0.3)
+        os.kill(pid, signal.SIGSTOP if pause else signal.SIGKILL)
+        if pause:
+            time.sleep(PAUSE_SECONDS)
+            os.kill(pid, signal.SIGCONT)
+
+    cases: dict[str, Callable[[], object]] = {
+        "nothing": lambda: None,
+        "memory_crash": lambda: fault("memory", pause=False),
+        "switch_crash": lambda: fault("active", pause=False),
+        "leader_crash": lambda: fault("leader", pause=False),
+        "memory_pause": lambda: fault("memory", pause=True),
+        "switch_pause": lambda: fault("active", pause=True),
+        "leader_pause": lambda: fault("leader", pause=True),
+    }
+    found: dict[str, list[float]] = {name: [] for name in cases}
+    for _ in range(args.repeats):
+        for name, disturb in cases.items():
+            figures = rack.under_load(3 if name.endswith("pause") else 2, disturb)
+            found[name].append(round(figures["longest_stall_ms"], 1))
+            rack.heal()
+    return {"longest_stall_ms": found}
+
+
+def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
+    runs = []
+    for _ in range(args.repeats):
+        moved: Json = {}
+
+        def drain(moved: Json = moved) -> None:
+            blade = rack.victim("memory")
+            rack.run("drain", blade["name"])
+            took_ns = rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]
+            moved.update(gib=round(blade["placed_bytes"] / 2**30, 2), seconds=round(took_ns / 1e9, 2))
+            moved["gib_per_s"] = round(blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2)
+            rack.run("undrain", blade["name"])
+
+        before = rack.under_load(2, lambda: None)["p99_us"]
+        during = rack.under_load(2, drain)["p99_us"]
+        runs.append({**moved, "p99_us_before": round(before), "p99_us_during": round(during)})
+    return {"rebuilds": runs}
+
+
+def busy(rack: Rack, args: argparse.Namespace) -> Json:
+    hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(4 * CORES)]
+    try:
+        figures = rack.under_load(args.seconds, lambda: None)
+    finally:
+        for hog in hogs:
+            hog.kill()
+            hog.wait()
+    deaths = [event["cause"] for event in rack.events("declared")]
+    return {"seconds": args.seconds, "false_deaths": deaths, "ops_per_s": figures["ops_per_s"]}
+
+
+def main() -> None:
+    modes = {"stalls": stalls, "rebuild": rebuild, "busy": busy}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("mode", choices=modes)
+    parser.add_argument("--binary", default="fatewire")
+    parser.add_argument("--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second")
+    parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
+        rack = Rack(args.binary, folder, args.rate, args.size)
+        rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}")
+        try:
+            print(json.dumps(modes[args.mode](rack, args)))
+        finally:
+            rack.run("down")
+
+
+if __name__ == "__main__":
+    main()
