@@ -176,9 +176,12 @@ impl<B: Backend> Front<B> {
         self.forget(now, link, false);
     }
 
-    /// Sends a frame that the peer must answer, on a new link if need be.
+    /// Sends a frame that the peer must answer, on a new link if one is due.
     fn ask(&mut self, now: Time, id: ReplicaId, frame: &[u8], io: &mut impl Io<Mail>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.link.is_none() && now < peer.due {
+            return self.backend.lost(id, false);
+        }
         if peer.link.is_none() || peer.due == Time::NEVER {
             peer.due = now + SILENCE + self.timing.slack();
         }
@@ -220,7 +223,17 @@ impl<B: Backend> Machine for Front<B> {
     fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
         match event {
             Event::Accepted(link, Identity::Port(..)) => io.close(link),
-            Event::Accepted(link, identity) => drop(self.clients.insert(link, Client { identity, rack: None })),
+            Event::Accepted(link, identity) => {
+                let is_back =
+                    |peer: &&mut Peer| matches!(&identity, Identity::Part(name) if *name == peer.endpoint.name);
+                self.peers
+                    .values_mut()
+                    .filter(|peer| peer.link.is_none())
+                    .find(is_back)
+                    .into_iter()
+                    .for_each(|peer| peer.due = now);
+                self.clients.insert(link, Client { identity, rack: None });
+            }
             Event::Frame(link, frame) => {
                 if self.receive(now, link, frame, io).is_err() {
                     self.close(now, link, io);

@@ -17,6 +17,7 @@ use openraft::raft::TransferLeaderRequest;
 use openraft::{Instant, LogIdOptionExt, ReadPolicy, SnapshotPolicy};
 use serde::Serialize;
 use std::error::Error;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 use tokio::sync::Semaphore;
@@ -179,7 +180,12 @@ impl Group {
                 Err(Ok(peers.name(leader).to_owned()))
             }
             _ if outnumbered => Err(Err(format!("{me} cannot reach {}; see `fatewire status`", peers.list(down)))),
-            _ if leads => Err(Err(format!("{me} does not hear from enough replicas; see `fatewire status`"))),
+            _ if leads => {
+                let heard = |id: &ReplicaId| metrics.heartbeat.as_ref()?.get(id).copied()?;
+                let silent =
+                    peers.list(peers.others().filter(|id| heard(id).is_none_or(|at| at.elapsed() >= patience)));
+                Err(Err(format!("{me} hears nothing from {silent}; a command that it had taken may yet take effect")))
+            }
             _ => Err(Err(format!("{me} hears no leader; see `fatewire status`"))),
         }
     }
@@ -204,7 +210,14 @@ impl Group {
             return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
         };
         let unix_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |span| span.as_nanos().try_into().unwrap_or(u64::MAX));
-        let committed = raft.client_write(Arc::new(Record::Command { sender, id, command, unix_ns })).await;
+        let mut commit = pin!(raft.client_write(Arc::new(Record::Command { sender, id, command, unix_ns })));
+        // A leader that has lost its majority stays the leader, so the sender would otherwise wait with no reason.
+        let committed = loop {
+            match timeout(HEARTBEAT, &mut commit).await {
+                Ok(committed) => break committed,
+                Err(_) => self.leading()?,
+            };
+        };
         committed.ok().and_then(|response| response.data).ok_or_else(|| self.deposed())
     }
 

@@ -8,6 +8,7 @@ use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use fatewire_wire::command::{Command, Quota};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};
+use serde_json::json;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -168,9 +169,10 @@ fn lose_the_leader(step: Step, for_good: bool) {
     let (reader, mut found) = (open(&cluster, "reader", "mirrored", "frail").unwrap(), [0; 4]);
     reader.port().unwrap().read(&reader.maps()[0], 0, &mut found).unwrap();
     assert_eq!(&found, b"kept");
-    let declared: Vec<_> = cluster.events().into_iter().filter(|event| event["event"] == "declared").collect();
-    assert_eq!(declared.len(), 1, "{declared:?}");
-    assert_eq!(declared[0]["tasks"], serde_json::json!(["victim"]));
+    let declared = cluster.events().into_iter().filter(|event| event["event"] == "declared");
+    let mut wanted = vec![json!(["r0-mem2", ["victim"]])];
+    wanted.extend(for_good.then(|| json!([leader, []])));
+    assert_eq!(declared.map(|event| json!([event["part"], event["tasks"]])).collect::<Vec<_>>(), wanted);
     bystander.carries_on();
 }
 
@@ -327,25 +329,46 @@ fn a_damaged_log_stops_its_replica_and_replace_brings_it_back() {
     tenant.carries_on();
 }
 
+/// Copies of two replicas' disks, which hold all that has been committed so far.
+fn back_up_followers(cluster: &Cluster) -> Vec<(String, Vec<u8>)> {
+    let [leader, second, third] = three(cluster);
+    // Two commits on, a replica that has applied the last one has flushed what came before them.
+    for name in ["filler-1", "filler-2"] {
+        create(cluster, name);
+        let applied = report(cluster, &leader).unwrap().applied;
+        wait_until("the followers to apply it", || {
+            [&second, &third].iter().all(|it| report(cluster, it).unwrap().applied >= applied)
+        });
+    }
+    [second, third].map(|name| (name.clone(), back_up(cluster, &name))).into()
+}
+
+/// Kills every replica, starts two from those copies, and names the one that stays missing.
+fn lose_the_tail(cluster: &Cluster, copies: Vec<(String, Vec<u8>)>) -> String {
+    let mut names = replicas(cluster);
+    cluster.kill_all(&names);
+    for (name, copy) in copies {
+        std::fs::write(log_of(cluster, &name), copy).unwrap();
+        cluster.ok(&["start", &name, "--no-wait"]);
+        wait_until("it to run", || report(cluster, &name).is_some());
+        names.retain(|other| *other != name);
+    }
+    names.remove(0)
+}
+
 #[test]
 fn after_a_forced_recovery_that_loses_commands_numbers_still_only_rise() {
     let cluster = Cluster::up();
     create(&cluster, "old");
-    let names = three(&cluster);
-    let applied = report(&cluster, &names[0]).unwrap().applied;
-    wait_until("the followers to have it", || names.iter().all(|it| report(&cluster, it).unwrap().applied >= applied));
-    let copies = names[1..].iter().map(|name| (log_of(&cluster, name), back_up(&cluster, name))).collect::<Vec<_>>();
+    let copies = back_up_followers(&cluster);
     create(&cluster, "lost");
     let orphan = open(&cluster, "orphan", "mirrored", "lost").unwrap();
     orphan.port().unwrap().write(&orphan.maps()[0], 0, b"secret").unwrap();
     let version = cluster.status().racks[0].version;
-    cluster.kill_all(&names);
-    copies.into_iter().for_each(|(log, copy)| std::fs::write(log, copy).unwrap());
-    cluster.ok(&["start", &names[1], &names[2], "--no-wait"]);
-    wait_until("both to run", || names[1..].iter().all(|it| report(&cluster, it).is_some()));
+    let lost = lose_the_tail(&cluster, copies);
 
-    cluster.run(&["controller", "replace", &names[0]]).refused("would be lost");
-    let forced = cluster.run(&["controller", "replace", &names[0], "--force"]);
+    cluster.run(&["controller", "replace", &lost]).refused("would be lost");
+    let forced = cluster.run(&["controller", "replace", &lost, "--force"]);
     assert!(forced.stderr.contains("are lost"), "{forced:?}");
     forced.ok();
     assert!(has_region(&cluster, "old") && !has_region(&cluster, "lost"));
@@ -356,6 +379,38 @@ fn after_a_forced_recovery_that_loses_commands_numbers_still_only_rise() {
     fresh.port().unwrap().read(&fresh.maps()[0], 0, &mut found).unwrap();
     assert_eq!(found, [0; 6]);
     assert!(orphan.port().and_then(|mut port| port.write(&orphan.maps()[0], 0, b"late")).is_err());
+}
+
+#[test]
+fn a_rack_serves_again_after_a_forced_recovery_forgets_deaths_and_a_takeover() {
+    let cluster = Cluster::up();
+    cluster.ok(&["region", "create", "kept", "--size", "1MiB", "--on", "r0-mem0,r0-mem1"]);
+    let writer = open(&cluster, "writer", "mirrored", "kept").unwrap();
+    let mut port = writer.port().unwrap();
+    port.write(&writer.maps()[0], 0, b"old").unwrap();
+    let copies = back_up_followers(&cluster);
+    let active = cluster.with_role(Role::Active).name;
+    for part in ["r0-mem1", &active, "r0-disk0"] {
+        cluster.kill(part);
+        cluster.start(part);
+        cluster.wait_region("kept", RegionHealth::Healthy);
+    }
+    port.write(&writer.maps()[0], 0, b"new").unwrap();
+    let lost = lose_the_tail(&cluster, copies);
+    cluster.ok(&["controller", "replace", &lost, "--force"]);
+
+    cluster.wait_for("every part to be live in its present process", |status| {
+        status
+            .parts
+            .iter()
+            .all(|it| it.state == PartHealth::Live && cluster.pid(&it.name) == Some(it.pid))
+            .then_some(())
+    });
+    cluster.wait_region("kept", RegionHealth::Healthy);
+    let (reader, mut found) = (open(&cluster, "reader", "mirrored", "kept").unwrap(), [0; 3]);
+    reader.port().unwrap().read(&reader.maps()[0], 0, &mut found).unwrap();
+    assert_eq!(&found, b"new");
+    cluster.ok(&["scrub"]);
 }
 
 #[test]
