@@ -17,6 +17,8 @@ use std::time::Duration;
 /// A peer that owes an answer for this long is dialled afresh, in case the link alone is stuck.
 const SILENCE: Duration = Duration::from_secs(3);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// Unanswered calls on an operator's or a tenant's link. One more closes it.
+const CALLS_MAX: usize = 64;
 
 /// What the rest of the replica posts to the front.
 #[derive(Debug)]
@@ -71,6 +73,8 @@ pub trait Backend {
 struct Client {
     identity: Identity,
     rack: Option<RackId>,
+    /// Calls that have yet to be answered.
+    owed: usize,
 }
 
 #[derive(Default)]
@@ -122,6 +126,10 @@ impl<B: Backend> Front<B> {
             return Ok(());
         };
         if frame.first() == Some(&CALL_TAG) {
+            client.owed += 1;
+            if client.owed > CALLS_MAX && !matches!(client.identity, Identity::Part(_)) {
+                return Err(Malformed);
+            }
             self.backend.call(link, client.identity.clone(), frame.to_vec());
             return Ok(());
         }
@@ -209,7 +217,10 @@ impl<B: Backend> Front<B> {
                     }
                 }
             }
-            Mail::Send(link, frame) => io.send(link, &frame, &[]),
+            Mail::Send(link, frame) => {
+                self.clients.entry(link).and_modify(|client| client.owed = client.owed.saturating_sub(1));
+                io.send(link, &frame, &[]);
+            }
             Mail::Close(link) => self.close(now, link, io),
             Mail::Call(peer, frame) => self.ask(now, peer, &frame, io),
             Mail::Failed(reason) => self.exit = Some(Exit::Failed(reason)),
@@ -232,7 +243,7 @@ impl<B: Backend> Machine for Front<B> {
                     .find(is_back)
                     .into_iter()
                     .for_each(|peer| peer.due = now);
-                self.clients.insert(link, Client { identity, rack: None });
+                self.clients.insert(link, Client { identity, rack: None, owed: 0 });
             }
             Event::Frame(link, frame) => {
                 if self.receive(now, link, frame, io).is_err() {

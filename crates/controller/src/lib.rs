@@ -32,8 +32,8 @@ use std::sync::Arc;
 /// The name of the log in a replica's folder.
 pub const LOG_FILE: &str = "raft.redb";
 
-/// Threads that run the groups. More than one, so that a storm in one rack does not hold up the others.
-const WORKERS: usize = 4;
+/// Threads that run the groups. One group is quickest on one, and several keep a storm in one rack from the others.
+const WORKERS_MAX: usize = 4;
 
 /// Why a replica cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +64,11 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let part = config.part(name)?;
     let credentials = &config.authority()?.part(name);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(WORKERS).thread_name("raft").enable_all().build()?;
+    // Only workers park, so the threads that answer queries and build snapshots stay ordinary.
+    thread_local!(static URGENT: () = fatewire_net::run_urgently());
+    builder.on_thread_unpark(|| URGENT.with(|()| ()));
+    let runtime =
+        builder.worker_threads(config.racks().len().clamp(1, WORKERS_MAX)).thread_name("raft").enable_all().build()?;
     let _entered = runtime.enter();
 
     let mut driver = Driver::new(credentials)?;

@@ -177,6 +177,7 @@ impl Rack {
         self.state.view.version.0 += FAR;
         self.state.view.last_id += FAR;
         self.state.history.skip(FAR);
+        self.end_switches("its tables may hold rows that the controller has lost");
         self.take_update()
     }
 

@@ -106,6 +106,14 @@ impl Rack {
         }
     }
 
+    /// Ends the life of every switch, so that each starts afresh from the committed rows.
+    pub(crate) fn end_switches(&mut self, why: &str) {
+        let switches = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Switch);
+        for life in switches.filter_map(|(id, _)| self.view().life(*id)).collect::<Vec<_>>() {
+            self.condemn_part(life, Verdict::Failed(why.to_owned()));
+        }
+    }
+
     /// Starts a live part on the road to its declaration.
     fn condemn_part(&mut self, life: Incarnation, verdict: Verdict) {
         match self.view().alive(life) {

@@ -267,7 +267,11 @@ impl Uplink {
                 _ => {}
             }
         };
+        let listed = |view: &View| self.me.and_then(|me| view.alive(me)).is_some_and(|row| row.boot == self.join.boot);
+        let was_listed = listed(&self.view);
         self.view.apply(&update);
+        // A forced recovery of the controller can forget a join.
+        let forgotten = was_listed && !listed(&self.view);
         // A replica that lags may show rows from before the join, so only a later epoch or a death counts.
         let ends_me = |change: &Change| match (change, self.me) {
             (Change::Part(part, row), Some(me)) if *part == me.part => row
@@ -275,7 +279,7 @@ impl Uplink {
                 .is_none_or(|row| row.epoch > me.epoch || (row.epoch == me.epoch && row.state == PartState::Dead)),
             _ => false,
         };
-        if update.changes.iter().any(ends_me) {
+        if forgotten || update.changes.iter().any(ends_me) {
             self.heard.push_back(Heard::Fenced);
         }
         Some(Heard::Update(update))
