@@ -19,6 +19,10 @@ const EXTENT_PAGES_MIN: u64 = 256;
 /// An extent is at most this fraction of a blade, so that a dead blade's extents fit the gaps left on the others.
 const EXTENTS_PER_BLADE: u64 = 32;
 
+fn longest_extent(blade_pages: u64) -> u64 {
+    (blade_pages / EXTENTS_PER_BLADE).clamp(EXTENT_PAGES_MIN, EXTENT_PAGES_MAX.into())
+}
+
 /// An extent that has a place, and no id yet.
 pub(crate) struct Planned {
     pages: u32,
@@ -55,7 +59,10 @@ impl<'r> Ring<'r> {
     pub fn of(rack: &'r Rack, kind: PartKind) -> Self {
         let mut hosts = BTreeMap::new();
         let mut ranked = Vec::new();
-        for (id, row) in rack.view().parts.iter().filter(|(_, row)| row.kind == kind) {
+        let mut rows: Vec<_> = rack.view().parts.iter().filter(|(_, row)| row.kind == kind).collect();
+        // Ids follow the order of joining, which differs from run to run.
+        rows.sort_by_key(|(_, row)| (row.name.len(), &row.name));
+        for (id, row) in rows {
             let info = &rack.state.parts[id];
             let fresh = (hosts.len(), 0);
             let (host, rank) = hosts.entry(&info.host).or_insert(fresh);
@@ -77,9 +84,23 @@ impl<'r> Ring<'r> {
         self.blades[(2 * usize::from(pipeline.0) + nth) % self.blades.len()].id
     }
 
-    /// Whether `pages` more would eat into the blade's share of the room for rebuilding one other blade.
-    fn strained(&self, blade: &Blade, pages: u64) -> bool {
-        self.blades.len() > 3 && blade.free - pages < blade.capacity / (self.blades.len() as u64 - 1)
+    /// The room that a blade keeps for rebuilding another. A dead blade's load must fit on all but itself and its
+    /// mirror, each of which may waste almost an extent. Three blades need no share each: see [`Ring::budget`].
+    fn reserve(&self, blade: &Blade) -> u64 {
+        match self.blades.len() as u64 {
+            ..=3 => 0,
+            blades => (blade.capacity + (blades - 2) * longest_extent(blade.capacity)) / (blades - 1),
+        }
+        .min(blade.capacity / 2)
+    }
+
+    /// The pages, every copy counted, that may be placed in all while any one blade can still be rebuilt. That room is
+    /// not kept twice: while a blade is out of use, it is the one that the room was kept for.
+    fn budget(&self) -> u64 {
+        let total: u64 = self.blades.iter().map(|blade| blade.capacity).sum();
+        let largest = self.blades.iter().map(|blade| blade.capacity).max().filter(|_| self.blades.len() > 2);
+        let reserves: u64 = self.blades.iter().map(|blade| self.reserve(blade)).sum();
+        (total - reserves.max(largest.unwrap_or(0))).min(self.open().map(|blade| blade.capacity).sum())
     }
 
     /// The best blade for one more copy.
@@ -90,11 +111,12 @@ impl<'r> Ring<'r> {
         let fits: Vec<_> = fits.collect();
         let most_free = fits.iter().map(|blade| blade.free).max()?;
         let rank = |blade: &&&Blade| {
+            let strained = blade.free - pages < self.reserve(blade);
             let crowded = blade.free < most_free / 4 * 3;
             let home = (0..2.max(beside.len() + 1)).any(|nth| self.home(pipeline, nth) == blade.id);
             let linked = self.rack.index.links.of(&(pipeline, blade.id)) > 0;
             let preferred = prefer.contains(&blade.id);
-            (shares_host(blade), self.strained(blade, pages), !preferred, crowded, !home, !linked, Reverse(blade.free))
+            (shares_host(blade), strained, !preferred, crowded, !home, !linked, Reverse(blade.free))
         };
         fits.iter().min_by_key(rank).map(|blade| blade.id)
     }
@@ -131,14 +153,6 @@ impl Rack {
         self.state.parts[&blade].capacity_pages.saturating_sub(self.index.pages_on.of(&blade))
     }
 
-    /// The pages, every copy counted, that may be placed in all while one blade's worth stays free for a rebuild. That
-    /// room is not kept twice: while a blade is out of use, it is the one that the room was kept for.
-    fn page_budget(ring: &Ring) -> u64 {
-        let total: u64 = ring.blades.iter().map(|blade| blade.capacity).sum();
-        let largest = ring.blades.iter().map(|blade| blade.capacity).max().filter(|_| ring.blades.len() > 2);
-        (total - largest.unwrap_or(0)).min(ring.open().map(|blade| blade.capacity).sum())
-    }
-
     /// Finds places for `pages` more of a region, changing nothing. `existing` is its layout so far, and `on` holds
     /// the blades that the user named.
     pub(crate) fn plan(
@@ -158,7 +172,7 @@ impl Rack {
         };
         // A rack that cannot give its groups all their copies is past keeping room for that.
         let replicas = self.state.class(&region.class).replicas;
-        let room = Self::page_budget(&ring).saturating_sub(self.index.pages_wanted.of(&kind)) / u64::from(replicas);
+        let room = ring.budget().saturating_sub(self.index.pages_wanted.of(&kind)) / u64::from(replicas);
         if pages > room && copies == usize::from(replicas) {
             return Err(full(room));
         }
@@ -166,7 +180,7 @@ impl Rack {
         let pipelines = self.state.settings.pipelines;
         let blade_pages = ring.open().map(|blade| blade.capacity).max().unwrap_or(0);
         let share = if region.spread { pages.div_ceil(pipelines.into()) } else { pages };
-        let longest = share.min(blade_pages / EXTENTS_PER_BLADE).clamp(EXTENT_PAGES_MIN, EXTENT_PAGES_MAX.into());
+        let longest = share.clamp(EXTENT_PAGES_MIN, longest_extent(blade_pages));
         let mut last = existing.last().map(|extent| {
             (extent.pipeline, self.view().groups[&extent.group].copies().map(|life| life.part).collect::<Vec<_>>())
         });

@@ -290,7 +290,11 @@ impl Rack {
         let index = &self.index;
         let holding =
             [&index.tenant_tasks, &index.tenant_memory, &index.tenant_storage].into_iter().flat_map(|held| held.keys());
-        let names: BTreeSet<_> = holding.chain(self.state.quotas.keys()).filter(|name| may_see(asker, name)).collect();
+        let names: BTreeSet<_> = holding
+            .chain(self.state.quotas.keys())
+            .chain(self.state.services.users.keys())
+            .filter(|name| may_see(asker, name))
+            .collect();
         let tenant = |name: &String| Tenant {
             name: name.clone(),
             rack: self.state.settings.rack,
@@ -298,6 +302,7 @@ impl Rack {
             memory_bytes: bytes(index.tenant_memory.of(name)),
             storage_bytes: bytes(index.tenant_storage.of(name)),
             tasks: index.tenant_tasks.of(name),
+            user: self.state.services.users.get(name).cloned(),
         };
         names.into_iter().map(tenant).collect()
     }

@@ -28,7 +28,7 @@ const STREAK_MAX: u32 = 30;
 pub(crate) struct Services {
     /// Those that have no row in the view wait for a processor.
     all: BTreeMap<ServiceId, Service>,
-    users: BTreeMap<String, String>,
+    pub users: BTreeMap<String, String>,
     /// A part has changed, so some may have lost their processor, or found one.
     pub unsettled: bool,
 }

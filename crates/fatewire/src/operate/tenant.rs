@@ -1,7 +1,7 @@
 //! `fatewire tenant`.
 
 use super::Session;
-use super::table::table;
+use super::table::{cell, table};
 use crate::cli::Global;
 use crate::units::{self, show_size};
 use fatewire_rack::query::{Answer, Query, Tenant};
@@ -12,7 +12,8 @@ use fatewire_wire::command::{Command, Quota};
 #[command(after_help = "Examples:
   fatewire tenant list
   fatewire tenant set builds --memory 64GiB --tasks 500
-  fatewire tenant set builds --memory unlimited")]
+  fatewire tenant set builds --memory unlimited
+  fatewire tenant user builds builder")]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
@@ -24,6 +25,12 @@ enum Action {
     List,
     /// Set a tenant's limits in each rack. Those not given stay, and nothing that it holds is taken away
     Set(Set),
+    /// Name the user that runs a tenant's detached tasks on other hosts than their caller's
+    User {
+        name: String,
+        /// An account on those hosts [default: none, which keeps its tasks on their caller's host]
+        user: Option<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -64,30 +71,49 @@ fn tenants(session: &mut Session) -> anyhow::Result<Vec<Tenant>> {
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut session = Session::open(global)?;
-    let mut listed = tenants(&mut session)?;
-    if let Action::Set(Set { name, memory, storage, tasks }) = args.action {
-        for rack in session.racks.clone() {
-            let old =
-                listed.iter().find(|it| it.name == name && it.rack == rack).map(|it| it.quota).unwrap_or_default();
-            let pick = |new: Option<Limit>, old| new.map_or(old, |Limit(limit)| limit);
-            let quota = Quota {
-                memory: pick(memory, old.memory),
-                storage: pick(storage, old.storage),
-                tasks: pick(tasks, old.tasks),
-            };
-            session.commit(rack, Command::SetQuota { tenant: name.clone(), quota })?;
+    let changed = match args.action {
+        Action::List => None,
+        Action::Set(set) => Some(set_quota(&mut session, set)?),
+        Action::User { name, user } => {
+            for rack in session.racks.clone() {
+                session.commit(rack, Command::SetUser { tenant: name.clone(), user: user.clone() })?;
+            }
+            Some(name)
         }
-        listed = tenants(&mut session)?.into_iter().filter(|tenant| tenant.name == name).collect();
-    }
-    global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS", listed.iter().map(row)))
+    };
+    let mut listed = tenants(&mut session)?;
+    listed.retain(|tenant| changed.as_ref().is_none_or(|name| *name == tenant.name));
+    global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS,USER", listed.iter().map(row)))
 }
 
-fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks }: &Tenant) -> [String; 5] {
+fn set_quota(session: &mut Session, Set { name, memory, storage, tasks }: Set) -> anyhow::Result<String> {
+    let listed = tenants(session)?;
+    for rack in session.racks.clone() {
+        let old = listed.iter().find(|it| it.name == name && it.rack == rack).map(|it| it.quota).unwrap_or_default();
+        let pick = |new: Option<Limit>, old| new.map_or(old, |Limit(limit)| limit);
+        let quota = Quota {
+            memory: pick(memory, old.memory),
+            storage: pick(storage, old.storage),
+            tasks: pick(tasks, old.tasks),
+        };
+        session.commit(rack, Command::SetQuota { tenant: name.clone(), quota })?;
+    }
+    Ok(name)
+}
+
+fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks, user }: &Tenant) -> [String; 6] {
     let used = |held: &u64, limit: Option<u64>, show: fn(u64) -> String| match limit {
         Some(limit) => format!("{} of {}", show(*held), show(limit)),
         None => show(*held),
     };
     let (memory, storage) =
         (used(memory_bytes, quota.memory, show_size), used(storage_bytes, quota.storage, show_size));
-    [name.clone(), rack.to_string(), memory, storage, used(tasks, quota.tasks, |count| count.to_string())]
+    [
+        name.clone(),
+        rack.to_string(),
+        memory,
+        storage,
+        used(tasks, quota.tasks, |count| count.to_string()),
+        cell(user.as_ref()),
+    ]
 }

@@ -1,0 +1,9 @@
+//! The state machine, driven as its switch, its processors and its operator drive it.
+
+mod deaths;
+mod lives;
+mod placement;
+mod policy;
+mod rebuilds;
+mod rig;
+mod walk;
