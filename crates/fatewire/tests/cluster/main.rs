@@ -10,6 +10,6 @@ mod files;
 mod launch;
 mod nbd;
 mod page;
-mod storage;
 mod services;
+mod storage;
 mod tasks;

@@ -57,6 +57,9 @@ pub struct Args {
     /// Their writes a second, all together
     #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
+    /// How long each library task's process stays after its notice, before it exits
+    #[arg(long, value_name = "TIME", default_value = "0", value_parser = crate::units::time)]
+    linger: Duration,
     /// How many times to do it
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -190,12 +193,14 @@ fn judge(scene: &Scene, board: &Board, timeline: &Timeline, events: &[Event], si
     let noticed = |row| row >= scene.writers || board.time(row, Field::Notice).is_some();
     let missed = rows().filter(|row| !(strangers.remove(&scene.member_name(*row)) && noticed(*row))).count()
         + scene.doomed_regions().iter().filter(|name| !strangers.remove(*name)).count();
-    let last_notice = rows().filter_map(|row| board.time(row, Field::Notice)).fold(signal, Time::max);
+    let notices = || rows().filter_map(|row| board.time(row, Field::Notice));
+    let last_notice = notices().fold(signal, Time::max);
     Ok(Figures {
         missed,
         extra: strangers.len(),
         late_acks: rows().filter(|row| board.time(*row, Field::Alive) > Some(declared)).count(),
         kill_to_declared_ms: milliseconds(declared.since(timeline.killed)),
+        declared_to_first_notice_ms: milliseconds(notices().min().unwrap_or(declared).since(declared)),
         declared_to_last_notice_ms: milliseconds(last_notice.since(declared)),
         kill_to_last_notice_ms: milliseconds(last_notice.since(timeline.killed)),
         kill_to_last_exit_ms: milliseconds(timeline.last_exit.since(timeline.killed)),

@@ -16,6 +16,7 @@ pub struct Figures {
     /// Bystanders' reads that did not return what they had written.
     pub wrong: u64,
     pub kill_to_declared_ms: f64,
+    pub declared_to_first_notice_ms: f64,
     pub declared_to_last_notice_ms: f64,
     pub kill_to_last_notice_ms: f64,
     pub kill_to_last_exit_ms: f64,
@@ -44,6 +45,7 @@ impl Report {
             late_acks: one.late_acks + other.late_acks,
             wrong: one.wrong + other.wrong,
             kill_to_declared_ms: one.kill_to_declared_ms.max(other.kill_to_declared_ms),
+            declared_to_first_notice_ms: one.declared_to_first_notice_ms.max(other.declared_to_first_notice_ms),
             declared_to_last_notice_ms: one.declared_to_last_notice_ms.max(other.declared_to_last_notice_ms),
             kill_to_last_notice_ms: one.kill_to_last_notice_ms.max(other.kill_to_last_notice_ms),
             kill_to_last_exit_ms: one.kill_to_last_exit_ms.max(other.kill_to_last_exit_ms),
@@ -75,6 +77,7 @@ impl Report {
             let _ = writeln!(text, "{name:<30}{:>10.1}{:>10.1}", all[all.len() / 2], figure(&self.worst));
         };
         line("kill to declaration", |run| run.kill_to_declared_ms);
+        line("declaration to first notice", |run| run.declared_to_first_notice_ms);
         line("declaration to last notice", |run| run.declared_to_last_notice_ms);
         line("kill to last notice", |run| run.kill_to_last_notice_ms);
         line("kill to last exit", |run| run.kill_to_last_exit_ms);
