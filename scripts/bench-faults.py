@@ -21,7 +21,7 @@ from typing import Any
 
 CORES = len(os.sched_getaffinity(0))
 PAUSE_SECONDS = 2
-WARM_UP_SECONDS = 1
+WARM_UP_SECONDS = 0.55
 
 Json = dict[str, Any]
 
