@@ -3,7 +3,7 @@
 //! A write to a region is safe once acknowledged. A write to a volume is safe once a flush that began after its
 //! acknowledgement is acknowledged. Unlike linearizability, this must hold across a loss of power too.
 
-use crate::record::{Action, NEVER, Op, Record, Region};
+use crate::record::{Action, NEVER, Op, Record, Region, Span};
 use crate::{Promise, Tally};
 use std::collections::HashMap;
 
@@ -43,7 +43,7 @@ fn safe_writes<'a>(region: &Region, ops: &[&'a Op]) -> Vec<(u64, &'a Op)> {
         let flushed = |write: &Op| {
             let (_, end) = flushes[..flushes.partition_point(|(start, _)| *start > write.end)].last()?;
             // A flush cannot save a write that the rack has already said is lost.
-            (!region.rollbacks.iter().any(|time| (write.start..*end).contains(time))).then_some(*end)
+            (!region.rollbacks.iter().any(|at| at.overlaps(Span { start: write.start, end: *end }))).then_some(*end)
         };
         safe = safe.into_iter().filter_map(|(_, write)| Some((flushed(write)?, write))).collect();
     }

@@ -175,8 +175,8 @@ pub struct Region {
     pub healed: Vec<Span>,
     /// Each `reset`.
     pub emptied: Vec<Span>,
-    /// For a volume, a moment of each outage in which it may have lost unflushed writes.
-    pub rollbacks: Vec<Nanos>,
+    /// For a volume, some moment of each outage in which it may have lost unflushed writes, in order.
+    pub rollbacks: Vec<Span>,
 }
 
 impl Region {

@@ -206,11 +206,11 @@ fn check_order(region: &Region, ops: &[&Op], declared: &[Span], tally: &mut Tall
 /// An operation that spans a rollback may belong to either side, so such a read proves nothing and such a write may
 /// take effect on both.
 fn eras(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> impl Iterator<Item = Vec<Access>> {
-    let began = |op: &Op| region.rollbacks.iter().copied().filter(|time| *time <= op.start).max();
+    let began = |op: &Op| region.rollbacks.iter().map(|at| at.end).filter(|end| *end <= op.start).max();
     let mut earlier: Vec<Access> = Vec::new();
     ops.chunk_by(move |a, b| began(a) == began(b)).map(move |ops| {
         let start = began(ops[0]).unwrap_or(0).saturating_sub(1);
-        let end = region.rollbacks.iter().copied().filter(|time| *time > ops[0].start).min().unwrap_or(NEVER);
+        let end = region.rollbacks.iter().filter(|at| at.end > ops[0].start).map(|at| at.start).min().unwrap_or(NEVER);
         let revived = |old: &Access| Access {
             kind: Kind::MaybeWrite,
             span: Span { start, end: old.span.end.max(start) },

@@ -57,7 +57,7 @@ fn broken(record: &Record) -> Vec<Promise> {
 /// The promises broken by one task that does these things in turn, ten apart.
 fn after(region: RegionIndex, actions: &[Action], rollbacks: &[Nanos]) -> Vec<Promise> {
     let mut record = rack(&[Class::MIRRORED]);
-    record.regions[region].rollbacks = rollbacks.into();
+    record.regions[region].rollbacks = rollbacks.iter().copied().map(Span::at).collect();
     for (action, step) in actions.iter().zip(1..) {
         done(&mut record, 0, region, *action, step * 10);
     }

@@ -2,6 +2,7 @@
 
 mod background;
 mod bench;
+mod chaos;
 mod cli;
 mod completions;
 mod demo;
@@ -68,6 +69,7 @@ commands! {
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Doctor(doctor::Args) => doctor::run,
     Bench(bench::Args) => bench::run,
+    Chaos(chaos::Args) => chaos::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,
 }

@@ -110,7 +110,7 @@ impl Rig {
         let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
         let record = &mut self.diary.borrow_mut().record;
         if may_go_back {
-            record.regions[volume].rollbacks.push(self.now());
+            record.regions[volume].rollbacks.push(Span::at(self.now()));
         }
         if admitted {
             let complaint = || format!("r{volume} lost writes with fewer faults than copies");

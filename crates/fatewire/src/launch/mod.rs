@@ -6,7 +6,7 @@ pub mod bundle;
 pub mod controller;
 pub mod down;
 mod loopback;
-mod process;
+pub mod process;
 pub mod ready;
 pub mod restart;
 pub mod start;

@@ -66,13 +66,13 @@ pub fn last_words(folder: &Folder, part: &str) -> String {
 }
 
 /// A running part. Signals go through a pidfd, so they never reach a process that took over its pid.
-struct Running<'a> {
+pub struct Running<'a> {
     name: &'a str,
     pidfd: OwnedFd,
 }
 
 impl<'a> Running<'a> {
-    fn find(folder: &Folder, name: &'a str) -> anyhow::Result<Option<Self>> {
+    pub fn find(folder: &Folder, name: &'a str) -> anyhow::Result<Option<Self>> {
         let Some(pid) = lock::holder(folder, name)? else { return Ok(None) };
         let pidfd = match rustix::process::pidfd_open(pid, PidfdFlags::empty()) {
             Err(Errno::SRCH) => return Ok(None),
@@ -82,7 +82,7 @@ impl<'a> Running<'a> {
         Ok((lock::holder(folder, name)? == Some(pid)).then_some(Self { name, pidfd }))
     }
 
-    fn signal(&self, signal: Signal) -> anyhow::Result<()> {
+    pub fn signal(&self, signal: Signal) -> anyhow::Result<()> {
         match rustix::process::pidfd_send_signal(&self.pidfd, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error).with_context(|| format!("cannot signal {}", self.name)),

@@ -1,0 +1,89 @@
+//! A task that uses the client library.
+
+use super::now;
+use super::scene::{Scene, place};
+use super::worker::{Client, Noticed, Wish};
+use fatewire_check::record::{Action, Op, Outcome};
+use fatewire_check::stamp;
+use fatewire_client::pipelined::{self, Completion, Error, Time};
+use fatewire_client::{Event, Events, Options, PAGE_SIZE, Port, Task};
+use std::time::Duration;
+
+struct Library<'a> {
+    wish: &'a Wish,
+    task: Task,
+    port: Port,
+    events: Events,
+}
+
+pub fn options(scene: &Scene) -> Options {
+    Options { tenant: Some(scene.tenant.clone()), rack: Some(scene.rack), ..Options::default() }
+}
+
+pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>, String> {
+    let options = Options {
+        name: Some(wish.name.clone()),
+        class: Some(wish.class.name.to_owned()),
+        group: wish.group.clone(),
+        on: Some(wish.processor.clone()),
+        maps: wish.maps.iter().map(|region| scene.regions[*region].name.clone()).collect(),
+        ..options(scene)
+    };
+    let task = Task::open_in(&scene.config, &options).map_err(|error| error.to_string())?;
+    let options = pipelined::Options { spin: Duration::ZERO, direct_after: 16, ..task.port_options() };
+    let (port, events) =
+        task.port_with(options).and_then(|port| Ok((port, task.events()?))).expect("there are descriptors");
+    Ok(Box::new(Library { wish, task, port, events }))
+}
+
+fn complete(op: &mut Op, Completion { at, result, .. }: Completion<'_>) {
+    (op.pending, op.end) = (at.0.max(op.start), now());
+    op.outcome = match result {
+        Ok(image) => {
+            if let Action::Read(value) = &mut op.action {
+                *value = stamp::read(image, place(op.region, op.page));
+            }
+            Outcome::Done
+        }
+        Err(Error::Broken(_)) => Outcome::Broken,
+        Err(_) => Outcome::Failed,
+    };
+}
+
+impl Client for Library<'_> {
+    fn perform(&mut self, ops: &mut [Op]) -> Result<(), Noticed> {
+        let (port, mut image) = (self.port.pipelined(), [0; PAGE_SIZE]);
+        for (token, &Op { region, page, action, .. }) in (0..).zip(ops.iter()) {
+            let request = match action {
+                Action::Read(_) => pipelined::Op::Read { page },
+                Action::Discard => pipelined::Op::Discard { page, pages: 1 },
+                Action::Flush => pipelined::Op::Flush { page },
+                Action::Write(value) => {
+                    stamp::fill(&mut image, place(region, page), value);
+                    pipelined::Op::Write { page, offset: 0, data: &image }
+                }
+            };
+            let attachment = &self.task.maps()[self.wish.slot(region)];
+            // A request that the port refuses stays unanswered, and the notice that explains it comes next.
+            let _ = port.attach(attachment).and_then(|()| port.submit(token, attachment.mapping, request));
+        }
+        while port.outstanding() > 0 {
+            port.poll(Time::NEVER, |done| complete(&mut ops[usize::try_from(done.token).expect("an index")], done));
+        }
+        self.rest(Duration::ZERO)
+    }
+
+    fn rest(&mut self, span: Duration) -> Result<(), Noticed> {
+        match self.events.next(Some(span)) {
+            Some(Event::Failed(_) | Event::Ended) => Err(Noticed(now())),
+            Some(_) => self.rest(Duration::ZERO),
+            None => Ok(()),
+        }
+    }
+
+    fn close(self: Box<Self>) -> bool {
+        self.task.close(0).is_ok()
+    }
+
+    fn crash(self: Box<Self>) {}
+}
