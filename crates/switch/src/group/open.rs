@@ -6,7 +6,7 @@
 
 use super::choose::{Choice, Remembered, choose};
 use super::sequence::Stream;
-use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
+use super::{Group, Past, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Holder, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
@@ -171,6 +171,9 @@ impl Group {
                 return None;
             }
         };
+        // Writes of an earlier reign that this pipeline never saw are in no ledger, so must not be sent again.
+        let unseen = |past: &Past| winner.seq > past.confirmed + past.unconfirmed.len() as u64;
+        let lost_writes = lost_writes || self.past.as_ref().is_some_and(unseen);
         // Ledgers do not outlive a blade, so the winners get this pipeline's, less what they never applied.
         let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
         for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > winner.seq) {

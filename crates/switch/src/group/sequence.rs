@@ -76,10 +76,13 @@ impl Stream {
 
 impl Group {
     /// Whether a request for this page of the extent can start now.
-    pub fn has_room(&self, request: &Request, page: u32) -> bool {
+    ///
+    /// A volume sequences nothing while an absent member is still in its row. That member's disk may hold other writes
+    /// under the next numbers, and could pass for the furthest copy.
+    pub fn has_room(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, request: &Request, page: u32) -> bool {
         let writes = matches!(request.op, Op::Write | Op::Discard);
         let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
-        self.serving() && !(writes && blocked())
+        self.serving() && !(writes && (blocked() || self.durable() && !self.settled(turn)))
     }
 
     /// Starts a request that has been admitted.

@@ -150,7 +150,7 @@ impl Pipeline {
             return Some(Wait::Tables("the switch is loading the extent's rule"));
         };
         let page = u32::try_from(request.page.get() - extent.first).expect("the page lies in the extent");
-        if !group.has_room(request, page) {
+        if !group.has_room(&mut Turn { now, io, shared: &mut self.shared }, request, page) {
             return Some(Wait::Group(extent.group));
         }
         let edge = match request.op {
