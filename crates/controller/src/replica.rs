@@ -99,7 +99,7 @@ impl Replica {
         group.ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
     }
 
-    /// Joins the rack, so that this life has an epoch, and then tells the rack when time passes.
+    /// Joins the rack, so that this life has an epoch, and then does what the rack asks of a leader.
     async fn tend(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
         let me = self.credentials.identity();
         let id = |serial| RequestId { client: self.join.boot.0, serial };
@@ -120,6 +120,7 @@ impl Replica {
         }
         for serial in 2.. {
             sleep(fatewire_rack::TICK).await;
+            group.step_aside().await;
             if group.wants_tick() {
                 drop(group.propose(Identity::Operator, id(serial), Command::Tick, None).await);
             }

@@ -5,7 +5,7 @@ use super::log::Log;
 use super::machine::{Reader, StateMachine};
 use super::peers::{Network, PeerCall, Peers, Rejection};
 use super::recovery::{Recovery, Standing};
-use super::{Raft, Record, ReplicaId, Snapshot};
+use super::{Raft, Record, ReplicaId, Snapshot, Types};
 use crate::calls::{self, RackReport};
 use crate::front::{Mail, Outbox};
 use fatewire_rack::Rack;
@@ -14,7 +14,7 @@ use fatewire_wire::controller::RequestId;
 use fatewire_wire::{Identity, RackId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
-use openraft::{Instant, LogIdOptionExt, ReadPolicy, SnapshotPolicy};
+use openraft::{Instant, LogIdOptionExt, RaftMetrics, ReadPolicy, SnapshotPolicy};
 use serde::Serialize;
 use std::error::Error;
 use std::pin::pin;
@@ -164,15 +164,25 @@ impl Group {
         self.recovery.excuse(replica);
     }
 
+    fn lately(&self, at: impl Instant) -> bool {
+        at.elapsed() < ELECTION_MAX + self.peers.timing.slack()
+    }
+
+    /// Whether this replica, as the leader, has had an answer from a follower lately.
+    fn hears(&self, metrics: &RaftMetrics<Types>, follower: ReplicaId) -> bool {
+        let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(&follower)?);
+        answered.is_some_and(|at| self.lately(*at)) && !self.peers.down().contains(&follower)
+    }
+
     /// The group, if this replica leads it and has no reason to doubt its majority.
     fn leading(&self) -> Result<&Raft, NotLeader> {
         let (raft, peers) = (self.raft().map_err(Err)?, &self.peers);
-        let (me, down, patience) = (peers.name(peers.me), peers.down(), ELECTION_MAX + peers.timing.slack());
+        let (me, down) = (peers.name(peers.me), peers.down());
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
         let leads = metrics.state.is_leader();
         let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let lately = heard.map_or(leads, |at| at.elapsed() < patience) || peers.count() == 1;
+        let lately = heard.map_or(leads, |at| self.lately(*at)) || peers.count() == 1;
         let outnumbered = peers.count() - down.len() as u64 <= peers.count() / 2;
         match metrics.current_leader {
             _ if leads && lately && !outnumbered => Ok(raft),
@@ -181,9 +191,7 @@ impl Group {
             }
             _ if outnumbered => Err(Err(format!("{me} cannot reach {}; see `fatewire status`", peers.list(down)))),
             _ if leads => {
-                let heard = |id: &ReplicaId| metrics.heartbeat.as_ref()?.get(id).copied()?;
-                let silent =
-                    peers.list(peers.others().filter(|id| heard(id).is_none_or(|at| at.elapsed() >= patience)));
+                let silent = peers.list(peers.others().filter(|id| !self.hears(&metrics, *id)));
                 Err(Err(format!("{me} hears nothing from {silent}; a command that it had taken may yet take effect")))
             }
             _ => Err(Err(format!("{me} hears no leader; see `fatewire status`"))),
@@ -237,7 +245,23 @@ impl Group {
 
     /// Whether the rack waits for time to pass.
     pub fn wants_tick(&self) -> bool {
-        self.reader.wants_tick()
+        self.reader.wishes().tick
+    }
+
+    /// If this replica leads and is drained, hands over to the follower that is furthest ahead and not drained.
+    pub async fn step_aside(&self) {
+        let drained = self.reader.wishes().drained;
+        let is_drained = |id: ReplicaId| drained.iter().any(|name| name == self.peers.name(id));
+        let Some(raft) = self.leading().ok().filter(|_| is_drained(self.peers.me)) else { return };
+        let heir = {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            let fit = self.peers.others().filter(|id| !is_drained(*id) && self.hears(&metrics, *id));
+            fit.max_by_key(|id| metrics.replication.as_ref().and_then(|matched| *matched.get(id)?))
+        };
+        if let Some(heir) = heir {
+            drop(raft.trigger().transfer_leader(heir).await);
+        }
     }
 
     /// How this replica stands.
@@ -284,6 +308,7 @@ impl Group {
             }
             (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
             (PeerCall::PreVote(rpc), Ok(raft)) => frame(serial, raft.pre_vote(rpc).await),
+            (PeerCall::HandOver(rpc), Ok(raft)) => frame(serial, raft.handle_transfer_leader(rpc).await),
             (PeerCall::Install(vote, meta, snapshot), Ok(raft)) => {
                 frame(serial, raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)
             }

@@ -9,7 +9,7 @@ use crate::front::{Mail, Outbox};
 use fatewire_rack::Rack;
 use fatewire_wire::RackId;
 use fatewire_wire::command::Outcome;
-use fatewire_wire::view::Update;
+use fatewire_wire::view::{PartKind, Update};
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::SnapshotMetaOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -47,20 +47,36 @@ impl State {
     }
 }
 
+/// What a rack asks of its leader. The apply path keeps it current, so that nobody wakes the reader to learn it.
+#[derive(Clone, Default)]
+pub struct Wishes {
+    /// Something waits for time to pass.
+    pub tick: bool,
+    /// Replicas that should not lead.
+    pub drained: Vec<String>,
+}
+
+impl Wishes {
+    fn of(rack: &Rack) -> Self {
+        let drained = rack.view().parts.values().filter(|row| row.drained && row.kind == PartKind::Controller);
+        Self { tick: rack.wants_tick(), drained: drained.map(|row| row.name.clone()).collect() }
+    }
+}
+
 /// The copy for queries and snapshots.
 pub struct Reader {
     state: Mutex<State>,
     /// Applied entries that `state` has yet to see. Each snapshot empties it.
     backlog: Mutex<Vec<Entry>>,
     caught_up: AtomicBool,
-    wants_tick: AtomicBool,
+    wishes: Mutex<Wishes>,
 }
 
 impl Reader {
     /// A reader of a rack that has yet to apply anything.
     pub fn new(rack: Rack) -> Arc<Self> {
         let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
-        Arc::new(Self { state, backlog: Mutex::default(), caught_up: false.into(), wants_tick: false.into() })
+        Arc::new(Self { state, backlog: Mutex::default(), caught_up: false.into(), wishes: Mutex::default() })
     }
 
     /// Whether this replica has applied all that it could have applied in an earlier life.
@@ -68,9 +84,9 @@ impl Reader {
         self.caught_up.load(Ordering::Acquire)
     }
 
-    /// Whether the rack waits for time to pass.
-    pub fn wants_tick(&self) -> bool {
-        self.wants_tick.load(Ordering::Relaxed)
+    /// What the rack asks of its leader.
+    pub fn wishes(&self) -> Wishes {
+        self.wishes.lock().clone()
     }
 
     /// Looks at the rack as of the last applied entry.
@@ -144,7 +160,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 responder.send(outcome);
             }
         }
-        self.snapshots.reader.wants_tick.store(self.state.rack.wants_tick(), Ordering::Relaxed);
+        *self.snapshots.reader.wishes.lock() = Wishes::of(&self.state.rack);
         Ok(())
     }
 

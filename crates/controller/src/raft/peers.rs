@@ -7,7 +7,10 @@ use fatewire_wire::{RackId, Timing};
 use openraft::alias::SnapshotMetaOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
-use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -28,6 +31,7 @@ pub enum PeerCall {
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     Install(Vote, SnapshotMetaOf<Types>, Arc<Rows>),
+    HandOver(TransferLeaderRequest<Types>),
     /// How far its log reaches.
     Standing,
     /// All of its log.
@@ -228,6 +232,14 @@ impl RaftNetworkV2<Types> for Network {
 
     async fn pre_vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
         Ok(self.call_by(PeerCall::PreVote(rpc), Instant::now() + self.peers.campaign()).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        rpc: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        Ok(self.call(PeerCall::HandOver(rpc)).await?)
     }
 
     async fn full_snapshot(

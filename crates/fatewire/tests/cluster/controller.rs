@@ -448,6 +448,16 @@ fn a_compacted_log_refills_a_follower_and_survives_a_cold_start() {
 }
 
 #[test]
+fn a_drained_leader_hands_over_to_a_replica_that_is_not_drained() {
+    let cluster = Cluster::up();
+    let [leader, second, third] = three(&cluster);
+    cluster.ok(&["drain", &second]);
+    cluster.ok(&["drain", &leader]);
+    assert_eq!(cluster.with_role(Role::Leader).name, third);
+    create(&cluster, "after");
+}
+
+#[test]
 fn a_single_replica_serves_and_restarts() {
     let cluster = Cluster::up_with(&["--controllers", "1"]);
     let tenant = Tenant::start(&cluster);
