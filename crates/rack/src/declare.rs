@@ -9,7 +9,7 @@ use fatewire_wire::domain::{Break, Domain, Edge, Seeds};
 use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 /// Ticks after which a switch that was told to recompute is taken to have dropped the matter.
@@ -30,7 +30,7 @@ impl Rack {
         let Proposal { mut seeds, held, touches, silent_for } = proposal;
         let view = self.view();
         seeds.parts.retain(|life, _| view.alive(*life).is_some());
-        let mut edges = BTreeMap::<_, Edge>::new();
+        let mut edges = HashMap::<_, Edge>::with_capacity(touches.len());
         for touch in touches {
             let edge = edges.entry((touch.mapping, touch.generation)).or_default();
             *edge = *edge | touch.edge;
@@ -59,19 +59,21 @@ impl Rack {
             return;
         }
         let story = Story::of(&self.state, seeds, domain);
-        let causes: Vec<_> = domain.failed.keys().map(|id| story.chain.line("it", story.tasks[id])).collect();
+        let mut lines = BTreeMap::new();
         let (mut incident, mut unconfirmed) = (Incident { silent_for, ..Incident::default() }, Vec::new());
         for life in seeds.parts.keys() {
-            let cause = story.chain.sentence(story.parts[&life.part]);
+            let cause = story.chain.line(&self.state.part_title(life.part), story.parts[&life.part]);
             incident.deaths.push(Death { part: self.state.part_name(life.part).to_owned(), epoch: life.epoch, cause });
             self.edit_part(life.part, |row| row.state = PartState::Dead);
         }
-        for (id, cause) in domain.failed.keys().zip(causes) {
+        assert_eq!(story.tasks.len(), domain.failed.len(), "every failure leads back to a seed");
+        for (id, link) in &story.tasks {
+            let cause = lines.entry(link).or_insert_with(|| story.chain.line("it", *link)).clone();
             let row = &self.view().tasks[id];
             let reachable = self.view().life(row.processor).is_some();
             let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), ..*row });
             unconfirmed.extend(reachable.then_some(*id));
-            incident.fallen.push((self.retire(*id, row), story.tasks[id]));
+            incident.fallen.push((self.retire(*id, row), *link));
         }
         for (id, how) in &domain.broken {
             let Some(info) = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Region) else { continue };

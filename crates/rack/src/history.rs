@@ -140,11 +140,11 @@ impl Incident {
             ..blank
         };
         if self.deaths.is_empty() {
-            let mut first = fallen.iter().map(|(_, link)| *link).filter(|link| self.chain.is_first_death(*link));
-            let Some(link) = first.next() else { return Vec::new() };
-            let cause = match (self.chain.sentence(link), first.count()) {
-                (sentence, 0) => sentence,
-                (sentence, others) => format!("{sentence}, and {} failed alone", count(others, "other task")),
+            let mut first = fallen.iter().filter(|(_, link)| self.chain.is_first_death(*link));
+            let Some((task, link)) = first.next() else { return Vec::new() };
+            let cause = match (self.chain.line(&format!("task {}", task.info.name), *link), first.count()) {
+                (line, 0) => line,
+                (line, others) => format!("{line}, and {} failed alone", count(others, "other task")),
             };
             return vec![Event { cause, ..event }];
         }
@@ -217,7 +217,7 @@ impl Rack {
             rack: self.state.settings.rack,
             unix_ns: incident.unix_ns,
             cause: incident.chain.line("it", link),
-            chain: incident.chain.sentences(link),
+            chain: incident.chain.sentences(&format!("task {name}"), link),
         })
     }
 }

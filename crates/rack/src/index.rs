@@ -8,8 +8,8 @@ use crate::rebuild::{Need, need};
 use crate::state::{RegionInfo, Shelf, State, TaskInfo};
 use fatewire_wire::view::{Change, GroupRow, MappingRow, PartKind, PartRow, RegionRow, TaskRow};
 use fatewire_wire::*;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Whether a row enters or leaves the index.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,23 +30,24 @@ impl<K> Default for Tally<K> {
 
 impl<K: Ord> Tally<K> {
     /// Returns whether the key appeared or went.
-    fn count(&mut self, way: Way, key: K, amount: u64) -> bool {
-        match (self.0.entry(key), way) {
-            _ if amount == 0 => return false,
-            (Entry::Vacant(entry), Way::In) => drop(entry.insert(amount)),
-            (Entry::Vacant(_), Way::Out) => unreachable!("only what was counted in is counted out"),
-            (Entry::Occupied(entry), Way::Out) if *entry.get() == amount => drop(entry.remove()),
-            (Entry::Occupied(mut entry), _) => {
-                *entry.get_mut() = if way == Way::In { entry.get() + amount } else { entry.get() - amount };
-                return false;
-            }
+    fn count<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, way: Way, key: &Q, amount: u64) -> bool
+    where
+        K: Borrow<Q>,
+    {
+        match (self.0.get_mut(key), way) {
+            _ if amount == 0 => {}
+            (None, Way::In) => return self.0.insert(key.to_owned(), amount).is_none(),
+            (None, Way::Out) => unreachable!("only what was counted in is counted out"),
+            (Some(sum), Way::Out) if *sum == amount => return self.0.remove(key).is_some(),
+            (Some(sum), Way::In) => *sum += amount,
+            (Some(sum), Way::Out) => *sum -= amount,
         }
-        true
+        false
     }
 
     pub fn of<Q: Ord + ?Sized>(&self, key: &Q) -> u64
     where
-        K: std::borrow::Borrow<Q>,
+        K: Borrow<Q>,
     {
         self.0.get(key).copied().unwrap_or(0)
     }
@@ -81,25 +82,21 @@ impl<K: Ord + Copy, V: Ord + Copy + Default> Relation<K, V> {
     }
 }
 
-/// Ids by tenant and name.
+/// Ids by tenant and name. It has no order, and so offers no iteration, which replicas would not agree on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Names<V>(BTreeMap<(String, String), V>);
+pub(crate) struct Names<V>(HashMap<String, HashMap<String, V>>);
 
 impl<V: Copy> Names<V> {
     fn link(&mut self, way: Way, tenant: &str, name: &str, value: V) {
-        let key = (tenant.to_owned(), name.to_owned());
-        match way {
-            Way::In => self.0.insert(key, value),
-            Way::Out => self.0.remove(&key),
-        };
+        if way == Way::In {
+            self.0.entry(tenant.to_owned()).or_default().insert(name.to_owned(), value);
+        } else if self.0.get_mut(tenant).is_some_and(|names| names.remove(name).is_some() && names.is_empty()) {
+            self.0.remove(tenant);
+        }
     }
 
     pub fn get(&self, tenant: &str, name: &str) -> Option<V> {
-        self.0.get(&(tenant.to_owned(), name.to_owned())).copied()
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = V> {
-        self.0.values().copied()
+        self.0.get(tenant)?.get(name).copied()
     }
 }
 
@@ -134,8 +131,9 @@ pub(crate) struct Index {
 }
 
 /// Each blade that keeps data for a group, once.
-pub(crate) fn holders(row: &GroupRow) -> BTreeSet<PartId> {
-    row.copies().map(|life| life.part).chain(row.former.iter().copied()).collect()
+pub(crate) fn holders(row: &GroupRow) -> impl Iterator<Item = PartId> {
+    let kept = || row.members.iter().map(|life| life.part).chain(row.former.iter().copied());
+    kept().chain(row.newcomer.map(|life| life.part).filter(|new| kept().all(|part| part != *new)))
 }
 
 impl Index {
@@ -151,7 +149,7 @@ impl Index {
 
     fn class_on(&mut self, way: Way, part: PartId, class: &str) {
         let classes = self.classes_on.entry(part).or_default();
-        if classes.count(way, class.to_owned(), 1) {
+        if classes.count(way, class, 1) {
             self.reclassed.insert(part);
         }
         if classes.0.is_empty() {
@@ -164,17 +162,17 @@ impl Index {
             self.region_names.link(way, &info.tenant, &info.name, id);
         }
         let usage = if info.shelf == Shelf::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
-        usage.count(way, info.tenant.clone(), info.pages);
+        usage.count(way, &info.tenant, info.pages);
     }
 
     fn task(&mut self, way: Way, id: TaskId, row: &TaskRow, info: Option<&TaskInfo>) {
         self.tasks_on.link(way, row.processor, id);
         let Some(info) = info else { return };
         self.task_names.link(way, &info.tenant, &info.name, id);
-        self.tenant_tasks.count(way, info.tenant.clone(), 1);
+        self.tenant_tasks.count(way, &info.tenant, 1);
         self.class_on(way, row.processor, &info.class);
         if let (Some(team), Some(group)) = (row.team, &info.group)
-            && self.team_sizes.count(way, team, 1)
+            && self.team_sizes.count(way, &team, 1)
         {
             self.teams.link(way, &info.tenant, group, team);
         }
@@ -190,12 +188,12 @@ impl Index {
         let region = &state.regions[&row.region];
         for part in holders(row) {
             self.groups_on.link(way, part, id);
-            self.pages_on.count(way, part, row.pages.into());
-            self.links.count(way, (row.pipeline, part), 1);
+            self.pages_on.count(way, &part, row.pages.into());
+            self.links.count(way, &(row.pipeline, part), 1);
             self.class_on(way, part, &region.class);
         }
-        self.pages_wanted.count(way, region.shelf.blades(), u64::from(row.pages) * u64::from(row.replicas));
-        self.rebuilding.count(way, row.pipeline, row.newcomer.is_some().into());
+        self.pages_wanted.count(way, &region.shelf.blades(), u64::from(row.pages) * u64::from(row.replicas));
+        self.rebuilding.count(way, &row.pipeline, row.newcomer.is_some().into());
         self.need(way, state, id);
     }
 

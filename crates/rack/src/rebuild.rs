@@ -61,7 +61,7 @@ impl Repairs {
         if new.is_none_or(|row| row.newcomer.is_none()) {
             self.leaving.remove(&id);
         }
-        let blades = |row: Option<&GroupRow>| row.map_or(0, |row| holders(row).len());
+        let blades = |row: Option<&GroupRow>| row.map_or(0, |row| holders(row).count());
         self.retry |= !self.parked.is_empty() && blades(new) < blades(old);
     }
 }
@@ -127,7 +127,7 @@ impl Rack {
         let row = &self.view().groups[&id];
         let kind = self.state.regions[&row.region].shelf.blades();
         let present: Vec<_> = present(&self.state, row).collect();
-        let away: Vec<_> = holders(row).into_iter().filter(|part| !present.contains(part)).collect();
+        let away: Vec<_> = holders(row).filter(|part| !present.contains(part)).collect();
         if let Some(back) = self.available(kind).find(|part| away.contains(part) && !self.contests_part(*part)) {
             return Some(back);
         }
@@ -184,7 +184,7 @@ impl Rack {
         lost_writes: Vec<TaskId>,
     ) -> Step {
         let row = self.group_at(id, epoch)?;
-        let (region, mut former) = (row.region, holders(row));
+        let (region, mut former) = (row.region, holders(row).collect::<BTreeSet<_>>());
         if row.floor.is_none() || members.is_empty() || !members.iter().all(|life| former.remove(&life.part)) {
             return invalid("a volume's group can settle only on one or more of the blades that hold it");
         }
@@ -241,7 +241,7 @@ impl Rack {
             Destination::Blade { from, to } => {
                 let source = self.part(&from)?.0;
                 let target = self.named_blades(&self.state.regions[&region], std::slice::from_ref(&to))?[0];
-                if !holders(row).contains(&source) || holders(row).contains(&target) {
+                if holders(row).all(|part| part != source) || holders(row).any(|part| part == target) {
                     return invalid(format!("to move mirror group {id}, {from} must hold a copy and {to} must not"));
                 } else if self.free_pages(target) < row.pages.into() || self.contests_part(target) {
                     return Err(Refusal::Full(format!(

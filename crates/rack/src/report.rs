@@ -41,11 +41,11 @@ impl Rack {
             removed: self.state.removed.iter().cloned().collect(),
         };
         let shelf = |shelf: Shelf| {
-            let wanted = |id: &RegionId| {
-                let info = &self.state.regions[id];
-                info.shelf == shelf && may_see(asker, &info.tenant)
-            };
-            self.index.region_names.all().filter(wanted).map(|id| self.region_status(id)).collect()
+            let wanted =
+                self.state.regions.iter().filter(|(_, info)| info.shelf == shelf && may_see(asker, &info.tenant));
+            let mut regions: Vec<_> = wanted.map(|(id, _)| self.region_status(*id)).collect();
+            regions.sort_unstable_by(|a, b| (&a.tenant, &a.name).cmp(&(&b.tenant, &b.name)));
+            regions
         };
         let mut parts: Vec<_> = view.parts.iter().map(|(id, row)| self.part_status(*id, row)).collect();
         parts.sort_by(|a, b| (a.kind, a.name.len(), &a.name).cmp(&(b.kind, b.name.len(), &b.name)));

@@ -5,7 +5,7 @@ use crate::tasks::one_line;
 use fatewire_wire::domain::{Break, Cause, Domain, Seeds};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// Links that one line spells out. A longer chain keeps its first links and its last two.
 const LINE_LINKS_MAX: usize = 6;
@@ -13,6 +13,7 @@ const LINE_LINKS_MAX: usize = 6;
 /// One step from a casualty towards the first death: "task a" "depends on region r".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Link {
+    /// Empty for a link that no other leads to, which all the tasks with its cause share.
     subject: String,
     predicate: String,
     /// The link whose subject the predicate ends with.
@@ -33,14 +34,10 @@ impl Chain {
         std::iter::successors(self.0.get(from), |link| self.0.get(link.next?))
     }
 
-    /// One link, by itself.
-    pub fn sentence(&self, link: usize) -> String {
-        format!("{} {}", self.0[link].subject, self.0[link].predicate)
-    }
-
-    /// A sentence for each link from this one to the end.
-    pub fn sentences(&self, from: usize) -> Vec<String> {
-        std::iter::successors(Some(from), |link| self.0[*link].next).map(|link| self.sentence(link)).collect()
+    /// A sentence for each link from this one to the end. The first is about `subject`.
+    pub fn sentences(&self, subject: &str, from: usize) -> Vec<String> {
+        let subjects = std::iter::once(subject).chain(self.walk(from).skip(1).map(|link| &*link.subject));
+        subjects.zip(self.walk(from)).map(|(subject, link)| format!("{subject} {}", link.predicate)).collect()
     }
 
     pub fn is_first_death(&self, link: usize) -> bool {
@@ -112,17 +109,26 @@ impl Story {
             follows.entry(leader).or_default().push(Node::Region(*id));
         }
         let mut ready = follows.remove(&None).unwrap_or_default();
+        let mut shared = HashMap::new();
         while let Some(node) = ready.pop() {
+            let followers = follows.remove(&Some(node));
             match node {
-                Node::Task(id) => story.task(state, id, &domain.failed[&id]),
+                Node::Task(id) => {
+                    let cause = &domain.failed[&id];
+                    let link = match followers {
+                        Some(_) => story.task(state, task_title(state, id), cause),
+                        None => *shared.entry(cause).or_insert_with(|| story.task(state, String::new(), cause)),
+                    };
+                    story.tasks.insert(id, link);
+                }
                 Node::Region(id) => story.region(state, id, &domain.broken[&id]),
             }
-            ready.extend(follows.remove(&Some(node)).unwrap_or_default());
+            ready.extend(followers.unwrap_or_default());
         }
         story
     }
 
-    fn task(&mut self, state: &State, id: TaskId, cause: &Cause) {
+    fn task(&mut self, state: &State, subject: String, cause: &Cause) -> usize {
         let depends = |region: &RegionId| match state.regions.get(region) {
             Some(info) if info.shelf == Shelf::Private => "depends on its private memory".to_owned(),
             _ => format!("depends on {}", region_title(state, *region)),
@@ -140,7 +146,7 @@ impl Story {
                 (format!("is in a group with {}", task_title(state, *other)), self.tasks.get(other).copied())
             }
         };
-        self.tasks.insert(id, self.chain.push(task_title(state, id), predicate, next));
+        self.chain.push(subject, predicate, next)
     }
 
     /// The link for a region that loses its copy on `blade`.

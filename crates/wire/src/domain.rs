@@ -68,7 +68,7 @@ pub enum Verdict {
 }
 
 /// The link in the chain that led to a task's failure.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Cause {
     /// It crashed, in this way.
     Crashed(String),
