@@ -21,6 +21,8 @@ const LANE_SPIN: Duration = Duration::from_micros(200);
 pub struct Options {
     /// One entry for each pipeline of the rack: the core that its lane is pinned to, if any.
     pub lane_cores: Vec<Option<usize>>,
+    /// Lanes poll briefly before they sleep. One such thread keeps a core awake, and a second only gets in its way.
+    pub spin: bool,
 }
 
 /// Lets the process open as many descriptors as its hard limit allows.
@@ -67,7 +69,9 @@ where
             failure: OnceLock::new(),
             run: Box::new(move |pipeline, mut driver| {
                 settle(options.lane_cores[usize::from(pipeline.0)]);
-                driver.spin(LANE_SPIN);
+                if options.spin {
+                    driver.spin(LANE_SPIN);
+                }
                 let mut machine = make_lane(pipeline);
                 loop {
                     driver.turn(&mut machine, Time::NEVER);

@@ -57,7 +57,7 @@ impl Part {
         let (authority, listener, (sender, closed)) = (Authority::generate(), listener(), mpsc::channel());
         let (address, credentials) = (listener.address(), authority.part("echo"));
         let echo = move |lane| Echo { lane, closed: sender.clone() };
-        let options = Options { lane_cores: vec![None; 2] };
+        let options = Options { lane_cores: vec![None; 2], spin: true };
         thread::spawn(move || {
             serve(listener, &credentials, echo(Lane::Control), move |p| echo(Lane::Data(p)), options)
         });

@@ -179,7 +179,9 @@ impl Scene {
         let status = match controller.status(&[self.rack], false) {
             Ok(status) if !status.stale => status,
             other => {
-                return Ok(Some(other.map_or_else(|why| why.to_string(), |_| "there is no controller majority".into())));
+                return Ok(Some(
+                    other.map_or_else(|why| why.to_string(), |_| "there is no controller majority".into()),
+                ));
             }
         };
         for part in &status.parts {

@@ -8,6 +8,7 @@ use fatewire_net::{Listener, Options};
 use fatewire_switch::{Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
+use fatewire_wire::view::PartKind;
 use fatewire_wire::{Boot, PipelineId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -18,7 +19,12 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
     let join = config.join(part, listener.address());
     let lane_cores = (0..config.pipelines).map(|lane| Some(config.lane_core(part.rack, PipelineId(lane)))).collect();
     let boot = join.boot;
-    Ok((listener, Uplink::new(part.rack, config.controllers(), config.timing, join), boot, Options { lane_cores }))
+    Ok((
+        listener,
+        Uplink::new(part.rack, config.controllers(), config.timing, join),
+        boot,
+        Options { lane_cores, spin: part.kind == PartKind::Switch },
+    ))
 }
 
 pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {

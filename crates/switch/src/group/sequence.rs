@@ -3,6 +3,9 @@
 //! A write gets the next sequence number, goes to every replica, and is acknowledged once all have applied it.
 //! A read goes to one member, and its answer is released once every earlier write to its page is on all replicas,
 //! so no one sees a value that a failure could take back.
+//!
+//! A read of a page that is already being fetched shares that answer, unless the page has been written since. Even an
+//! unconfirmed write counts: its task may have been declared dead, and nothing of a dead task may appear later.
 
 use super::{Group, Past};
 use crate::Map;
@@ -12,6 +15,7 @@ use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::page::{Op, Request, Status};
 use fatewire_wire::{Incarnation, Io, MapId, Position};
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
 
 struct Write {
@@ -20,8 +24,24 @@ struct Write {
     page: u32,
 }
 
+/// Those who get one answer. Nearly always there is one, and that takes no allocation.
+struct Audience {
+    first: Caller,
+    others: Vec<Caller>,
+}
+
+impl Audience {
+    fn of(first: Caller) -> Self {
+        Self { first, others: Vec::new() }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Caller> {
+        std::iter::once(&self.first).chain(&self.others)
+    }
+}
+
 struct Read {
-    caller: Caller,
+    audience: Audience,
     fetch: Fetch,
     /// The replica that was asked, and how much it will have applied by the time it answers.
     asked: Incarnation,
@@ -47,8 +67,10 @@ pub struct Stream {
     dirty: Map<u32, u64>,
     last_discard: u64,
     reads: Map<u64, Read>,
+    /// For each page, the ticket of a read in flight that no write has overtaken.
+    fetching: Map<u32, u64>,
     /// Answers, each with the sequence number that must be confirmed first.
-    gated: Vec<(u64, Caller, Vec<u8>)>,
+    gated: Vec<(u64, Audience, Vec<u8>)>,
     flushes: VecDeque<(u64, Caller)>,
 }
 
@@ -61,8 +83,8 @@ impl Stream {
     /// Everyone who waits for an answer.
     pub fn callers(&self) -> impl Iterator<Item = &Caller> {
         (self.writes.iter().map(|write| &write.caller))
-            .chain(self.reads.values().map(|read| &read.caller))
-            .chain(self.gated.iter().map(|(_, caller, _)| caller))
+            .chain(self.reads.values().flat_map(|read| read.audience.iter()))
+            .chain(self.gated.iter().flat_map(|(_, audience, _)| audience.iter()))
             .chain(self.flushes.iter().map(|(_, caller)| caller))
     }
 
@@ -97,15 +119,19 @@ impl Group {
         match request.op {
             Op::Write | Op::Discard if self.ledger.has(caller.origin.port, caller.slot.get(), caller.serial.get()) => {
                 turn.shared.counters.duplicates += 1;
-                self.release_at(turn, self.stream.sequenced, caller, &[]);
+                self.release_at(turn, self.stream.sequenced, Audience::of(caller), &[]);
             }
             Op::Write | Op::Discard => self.write(turn, caller, request, page, body),
             Op::Read | Op::Probe => {
                 turn.shared.counters.reads += 1;
+                let fetching = self.stream.fetching.get(&page).filter(|_| request.op == Op::Read);
+                if let Some(read) = fetching.and_then(|ticket| self.stream.reads.get_mut(ticket)) {
+                    return read.audience.others.push(caller);
+                }
                 let tag = if request.op == Op::Read { Tag::Read } else { Tag::Probe };
                 let fetch =
                     Fetch { tag, group: self.id.0.into(), ticket: 0.into(), page: page.into(), arg: request.arg };
-                self.read(turn, caller, fetch, Vec::new());
+                self.read(turn, Audience::of(caller), fetch, Vec::new());
             }
             Op::Flush => self.flush(turn, caller),
         }
@@ -118,9 +144,11 @@ impl Group {
         let seq = stream.sequenced;
         let tag = if request.op == Op::Discard {
             stream.last_discard = seq;
+            stream.fetching.clear();
             Tag::Discard
         } else {
             stream.dirty.insert(page, seq);
+            stream.fetching.remove(&page);
             Tag::Write
         };
         let apply = Apply {
@@ -149,7 +177,7 @@ impl Group {
     fn read(
         &mut self,
         turn: &mut Turn<'_, impl Io<Mail>>,
-        caller: Caller,
+        audience: Audience,
         mut fetch: Fetch,
         corrupt: Vec<Incarnation>,
     ) {
@@ -158,7 +186,7 @@ impl Group {
         let Some(replica) = sound.max_by_key(|replica| u64::from(replica.life.part.0) ^ spread) else {
             let reason = format!("no copy of page {} of extent {} passes its checksum", fetch.page, self.id);
             turn.shared.counters.refused += 1;
-            return turn.answer(&caller, Status::Corrupt, reason.as_bytes());
+            return audience.iter().for_each(|caller| turn.answer(caller, Status::Corrupt, reason.as_bytes()));
         };
         let stream = &mut self.stream;
         let gate = match fetch.tag {
@@ -168,7 +196,10 @@ impl Group {
         fetch.ticket = turn.serial().into();
         replica.operations += 1;
         turn.io.send(replica.link, fetch.as_bytes(), &[]);
-        let read = Read { caller, fetch, asked: replica.life, sequenced: stream.sequenced, gate, corrupt };
+        if fetch.tag == Tag::Read {
+            stream.fetching.insert(fetch.page.get(), fetch.ticket.get());
+        }
+        let read = Read { audience, fetch, asked: replica.life, sequenced: stream.sequenced, gate, corrupt };
         stream.reads.insert(fetch.ticket.get(), read);
     }
 
@@ -187,19 +218,24 @@ impl Group {
         self.advance(turn);
     }
 
-    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, caller: Caller, body: &[u8]) {
+    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {
         if gate <= self.stream.confirmed {
-            turn.acknowledge(&caller, body);
+            audience.iter().for_each(|caller| turn.acknowledge(caller, body));
         } else {
-            self.stream.gated.push((gate, caller, body.to_vec()));
+            self.stream.gated.push((gate, audience, body.to_vec()));
         }
     }
 
     pub fn fetched(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, head: &Fetched, body: &[u8]) {
         let Some(mut read) = self.stream.reads.remove(&head.ticket.get()) else { return };
+        if let Entry::Occupied(latest) = self.stream.fetching.entry(read.fetch.page.get())
+            && *latest.get() == head.ticket.get()
+        {
+            latest.remove();
+        }
         if head.tag == Tag::Corrupt {
             read.corrupt.push(read.asked);
-            return self.read(turn, read.caller, read.fetch, read.corrupt);
+            return self.read(turn, read.audience, read.fetch, read.corrupt);
         }
         for bad in read.corrupt {
             self.repair(turn, read.fetch.page.get(), read.asked, bad);
@@ -210,7 +246,7 @@ impl Group {
         } else if self.stream.writes.is_empty() && self.stream.flushes.is_empty() {
             self.stalled_rounds = 0;
         }
-        self.release_at(turn, read.gate, read.caller, body);
+        self.release_at(turn, read.gate, read.audience, body);
     }
 
     pub fn marked(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, mark: &Mark) {
@@ -240,8 +276,8 @@ impl Group {
                 }
                 turn.acknowledge(&write.caller, &[]);
             }
-            for (_, caller, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
-                turn.acknowledge(&caller, &body);
+            for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
+                audience.iter().for_each(|caller| turn.acknowledge(caller, &body));
             }
         }
         stream.flushed = stream.flushed.max(synced);
