@@ -27,7 +27,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
                 fatewire_pager::lab::dump();
                 return Ok(code.into());
             }
-            news => return Err(format!("{news:?}").into()),
+            news => { fatewire_pager::lab::dump(); return Err(format!("{news:?}").into()) }
         }
     }
 }

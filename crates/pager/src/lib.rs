@@ -18,6 +18,7 @@ mod borrowed;
 mod budget;
 mod clock;
 mod crew;
+mod escort;
 mod evict;
 mod evictor;
 pub mod heap;

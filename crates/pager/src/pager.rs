@@ -11,6 +11,7 @@ use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::budget::Budget;
 use crate::crew::{self, Crew, lock};
+use crate::escort::Escorts;
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
 use crate::space::{Origin, Space};
@@ -46,6 +47,7 @@ pub struct Pager {
     pub servers: Crew,
     /// Servers that are polling with nothing else to do.
     pub idle_servers: AtomicUsize,
+    pub escorts: Escorts,
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
     pub clock: AtomicU64,
@@ -78,8 +80,9 @@ impl Pager {
             listening: Mutex::default(),
             requests: Mutex::default(),
             request_bell,
-            servers: Crew::new(afford(8 << 10).min(cores.div_ceil(3)).min(tune!("SERVERS", 8) as usize)),
+            servers: Crew::new((1 + afford(8 << 10)).min(cores).min(tune!("SERVERS", 16) as usize)),
             idle_servers: 0.into(),
+            escorts: Escorts::default(),
             reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(tune!("RECLAIMERS", 6) as usize)),
             clock: 0.into(),
             last_fork: Mutex::default(),
@@ -114,6 +117,13 @@ impl Pager {
         // Neither can fail for a space that was added, and a failure would only keep a descriptor open.
         let _ = epoll::delete(&self.faults, &space.uffd);
         let _ = space.origin.anchor.set(space.place, None);
+    }
+
+    /// Says whether the listening server is to hear a space's faults.
+    pub fn listen_to(&self, space: &Space, listen: bool) {
+        let flags = if listen { epoll::EventFlags::IN } else { epoll::EventFlags::empty() };
+        // It fails only for a space that has been removed.
+        let _ = epoll::modify(&self.faults, &space.uffd, epoll::EventData::new_u64(space.place.into()), flags);
     }
 
     pub fn space(&self, place: u32) -> Option<Arc<Space>> {
@@ -153,7 +163,10 @@ impl Pager {
     fn recruit(self: &Arc<Self>, crew: fn(&Self) -> &Crew, enough: usize, name: &str, work: fn(&Arc<Self>) -> Failure) {
         if crew(self).recruit(enough) {
             let pager = Arc::clone(self);
-            let started = std::thread::Builder::new().name(name.into()).spawn(move || pager.fail(work(&pager)));
+            let started = std::thread::Builder::new().name(name.into()).spawn(move || {
+ crate::escort::release_from_core(None);
+ pager.fail(work(&pager));
+});
             if let Err(error) = started
                 && !crew(self).dismiss()
             {

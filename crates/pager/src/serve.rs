@@ -17,6 +17,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use crate::abi::PAGE;
 use crate::clock::Recency;
 use crate::crew::lock;
+use crate::escort::{self, Escort};
 use crate::pager::{Pager, REQUESTS, silence};
 use crate::readahead;
 use crate::remote::{Link, Request};
@@ -42,6 +43,8 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
         reads: 0,
         ready: VecDeque::new(),
         idle: false,
+        wakes: true,
+        invitation: None,
     };
     let mut worked = Instant::now();
     loop {
@@ -82,6 +85,10 @@ struct Server<'a> {
     ready: VecDeque<Run>,
     /// Whether this server is counted in [`Pager::idle_servers`].
     idle: bool,
+    /// Whether a fill wakes its waiters. An escort wakes them itself, last of all.
+    wakes: bool,
+    /// A space that this server is to escort, once it has nothing else in hand.
+    invitation: Option<Arc<Space>>,
 }
 
 impl Server<'_> {
@@ -101,6 +108,42 @@ impl Server<'_> {
                 self.pager.recruit_server(usize::MAX);
             }
         }
+        worked |= self.work()?;
+        if self.is_free()
+            && let Some(space) = self.invitation.take()
+        {
+            self.set_idle(false);
+            self.escort(&space)?;
+        }
+        Ok(worked)
+    }
+
+    fn is_free(&self) -> bool {
+        self.faults.is_empty() && self.fetching.is_empty() && self.ready.is_empty()
+    }
+
+    /// Serves one thread's faults from its own core, for as long as that goes well.
+    fn escort(&mut self, space: &Arc<Space>) -> Result<(), Failure> {
+        let Some(mut escort) = Escort::begin(self.pager, space) else { return Ok(()) };
+        self.wakes = false;
+        let mut pages = Vec::new();
+        loop {
+            space.receive(&mut pages)?;
+            self.faults.extend(pages.drain(..).map(|page| (Arc::clone(space), page)));
+            let began = Instant::now();
+            while !self.is_free() && began.elapsed() < escort::WAIT_MAX {
+                self.work()?;
+            }
+            if !self.is_free() || !escort.hand_over_core() {
+                self.wakes = true;
+                return Ok(());
+            }
+        }
+    }
+
+    /// Moves on the faults in hand.
+    fn work(&mut self) -> Result<bool, Failure> {
+        let mut worked = false;
         for _ in 0..self.faults.len() {
             let Some((space, page)) = self.faults.pop_front() else { break };
             if self.serve(&space, page)? {
@@ -131,9 +174,10 @@ impl Server<'_> {
         let pager = self.pager;
         self.set_idle(false);
         let retrying = !self.faults.is_empty() || !self.ready.is_empty();
+        let escorted = pager.escorts.any();
         match &mut self.link {
             Some(link) if self.reads > 0 => {
-                link.wait(Some(pager.faults.as_fd()), if retrying { RETRY } else { Duration::from_secs(1) });
+                link.wait(Some(pager.faults.as_fd()), if retrying || escorted { RETRY } else { Duration::from_secs(1) });
             }
             _ => {
                 if !retrying && pager.servers.rest(1) {
@@ -143,7 +187,7 @@ impl Server<'_> {
                 if evict::has_stale_slots(pager) {
                     pager.recruit_reclaimer(1);
                 }
-                let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
+                let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying || escorted);
                 let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
             }
         }
@@ -154,6 +198,7 @@ impl Server<'_> {
         let pager = self.pager;
         let Ok(_listening) = pager.listening.try_lock() else { return Ok(false) };
         // With others waiting for work, one space's faults are this server's share.
+        pager.escorts.relieve_stuck(pager);
         let mut events = [MaybeUninit::uninit(); 8];
         let share = if pager.idle_servers.load(Relaxed) > 1 { 1 } else { events.len() };
         let Ok((events, _)) = epoll::wait(&pager.faults, &mut events[..share], Some(&Timespec::default())) else {
@@ -167,6 +212,9 @@ impl Server<'_> {
             } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
                 space.receive(&mut pages)?;
                 self.faults.extend(pages.drain(..).map(|page| (Arc::clone(&space), page)));
+                if space.exclusive().habit.wants_escort() {
+                    self.invitation = Some(space);
+                }
                 pager.make_room();
             }
         }
@@ -210,9 +258,9 @@ impl Server<'_> {
                 count!("faults_resident", 1);
                 table.set(page, State::Filling);
                 drop(table);
-                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
+                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], self.wakes);
                 space.table().set(page, state);
-                if result.is_err() {
+                if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));
                 }
                 return Ok(true);
@@ -329,7 +377,7 @@ impl Server<'_> {
         let mut states = Vec::with_capacity(claimed.len());
         for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
             let offset = usize::try_from(pages[0] - run.first).unwrap_or(0) * PAGE_BYTES;
-            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], &mut states);
+            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], self.wakes, &mut states);
         }
         let pages = run.first..run.first + run.slots.len() as u64;
         if run.guessed {
@@ -346,7 +394,7 @@ impl Server<'_> {
             table.released.extend(run.slots.iter().flatten());
         }
         drop((table, events));
-        if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len() && !unfinished {
+        if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len() && !unfinished && self.wakes {
             space.uffd.wake(addresses(pages));
         }
         unfinished.then_some(run)
@@ -354,10 +402,10 @@ impl Server<'_> {
 }
 
 /// Fills adjacent pages, and appends each one's new state.
-fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], states: &mut Vec<State>) {
+fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], wake: bool, states: &mut Vec<State>) {
     let mut span = data.len();
     while !data.is_empty() {
-        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span]) {
+        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span], wake) {
             Ok(bytes) => (bytes, State::Resident),
             Err(FillError::Later) => (data.len(), State::Fetching),
             // The table does not know where `mprotect` and the like have split a mapping.

@@ -13,6 +13,7 @@ use fatewire_sys::uffd::{Message, Uffd};
 use crate::Failure;
 use crate::abi::{PAGE, area};
 use crate::crew::{self, lock};
+use crate::escort::Habit;
 use crate::evictor::Evictor;
 use crate::pager::Pager;
 use crate::table::{Census, Table};
@@ -59,6 +60,7 @@ pub struct Events {
     /// How many times pages have been remapped.
     pub remaps: u64,
     pub closed: bool,
+    pub habit: Habit,
 }
 
 impl Space {
@@ -120,7 +122,10 @@ impl Space {
         messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
         for message in messages {
             match message {
-                Message::Fault(address) => faults.push(address / PAGE),
+                Message::Fault { address, thread } => {
+                    faults.push(address / PAGE);
+                    events.habit.record(thread);
+                }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
                 Message::Unmap(addresses) => self.table().unmap(pages(addresses)),
                 // Events from different threads come in any order, so the tracer follows `mremap` itself.

@@ -13,6 +13,7 @@ const FEATURE_EVENT_FORK: u64 = 1 << 1;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_EVENT_REMOVE: u64 = 1 << 3;
 const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
+const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_WP_ASYNC: u64 = 1 << 15;
 const FEATURE_MOVE: u64 = 1 << 16;
 const FEATURE_RWP: u64 = 1 << 17;
@@ -63,8 +64,13 @@ impl Watch {
 /// What the kernel reports. The thread behind any but a fault carries on as soon as it has been read.
 #[derive(Debug)]
 pub enum Message {
-    /// A thread waits for the page at this address.
-    Fault(u64),
+    /// A thread waits for a page.
+    Fault {
+        /// An address in the page.
+        address: u64,
+        /// The thread's id, as it sees it.
+        thread: i32,
+    },
     /// The address space was copied, and this descriptor governs the copy.
     Fork(Uffd),
     /// Pages have moved to another address.
@@ -109,7 +115,7 @@ impl Uffd {
             Watch::Accesses => FEATURE_RWP | FEATURE_RWP_ASYNC,
             Watch::Writes => FEATURE_WP_ASYNC,
         };
-        Ok(self.call(request::API, &mut [API, EVENTS | watching, 0])?)
+        Ok(self.call(request::API, &mut [API, EVENTS | FEATURE_THREAD_ID | watching, 0])?)
     }
 
     /// Reports every fault on a missing page in `range` from now on.
@@ -124,9 +130,9 @@ impl Uffd {
         Ok(self.call(request, &mut [range.start, range.end - range.start, 1])?)
     }
 
-    /// Fills pages from `data` and wakes their waiters. Returns the bytes filled, which may be fewer than given.
-    pub fn fill(&self, address: u64, data: &[u8]) -> Result<usize, FillError> {
-        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, 0, 0];
+    /// Fills pages from `data`, and may `wake` their waiters. Returns the bytes filled, which may be fewer than given.
+    pub fn fill(&self, address: u64, data: &[u8], wake: bool) -> Result<usize, FillError> {
+        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, (!wake).into(), 0];
         match (self.call(request::COPY, &mut copy), usize::try_from(copy[4].cast_signed())) {
             (_, Ok(filled)) if filled > 0 => Ok(filled),
             (Err(Errno::EXIST), _) => Err(FillError::Present),
@@ -158,7 +164,7 @@ impl Uffd {
         for message in buffer[..length].chunks_exact(MESSAGE_BYTES) {
             let word = |index: usize| u64::from_ne_bytes(message.as_chunks().0[index]);
             into.push(match message[0] {
-                0x12 => Message::Fault(word(2)),
+                0x12 => Message::Fault { address: word(2), thread: i32::from_ne_bytes(message.as_chunks().0[6]) },
                 0x13 => {
                     let fd = i32::from_ne_bytes(message.as_chunks().0[2]);
                     // SAFETY: reading a fork message has just installed this descriptor, and nothing else owns it.

@@ -6,7 +6,7 @@
 mod calls;
 pub mod filter;
 mod inject;
-mod proc;
+pub mod proc;
 
 use std::collections::VecDeque;
 use std::io;

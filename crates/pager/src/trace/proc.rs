@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use fatewire_sys::ptrace::Tracee;
 
 fn read(id: Tracee, file: &str) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{}/{file}", id.0))?).into_owned())
+    Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())
 }
 
 /// A field of `stat`, numbered as in proc(5).
@@ -16,6 +16,11 @@ fn stat_field(id: Tracee, number: usize) -> io::Result<u64> {
     let stat = read(id, "stat")?;
     let field = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(number - 3));
     field.and_then(|field| field.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// The core on which a thread last ran.
+pub fn last_core(thread: i32) -> io::Result<usize> {
+    usize::try_from(stat_field(Tracee(thread), 39)?).map_err(io::Error::other)
 }
 
 pub fn heap_start(id: Tracee) -> io::Result<u64> {
