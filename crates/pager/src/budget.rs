@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use crate::abi::BATCH_PAGES;
+use crate::clock::{MOMENTS_PER_CAP, Moment};
 use crate::table::Census;
 
 /// The most that is kept free, so that faults need not wait for evictions.
@@ -15,11 +16,12 @@ pub struct Budget {
     /// A fork doubles the pages that are charged without using more memory. This much of the excess is tolerated
     /// while eviction works it off, so that the child need not wait for all of that.
     allowance: AtomicI64,
+    evicted: AtomicI64,
 }
 
 impl Budget {
     pub fn new(cap: i64) -> Self {
-        Self { cap, charged: 0.into(), pinned: 0.into(), allowance: 0.into() }
+        Self { cap, charged: 0.into(), pinned: 0.into(), allowance: 0.into(), evicted: 0.into() }
     }
 
     pub fn cap(&self) -> i64 {
@@ -51,6 +53,15 @@ impl Budget {
     /// How many pages must go for the reserve to be whole under the cap itself.
     pub fn excess(&self) -> i64 {
         self.charged() + self.reserve() - self.cap
+    }
+
+    pub fn count_evictions(&self, pages: usize) {
+        self.evicted.fetch_add(pages.cast_signed() as i64, Relaxed);
+    }
+
+    pub fn now(&self) -> Moment {
+        let [low, high, ..] = (self.evicted.load(Relaxed) * i64::from(MOMENTS_PER_CAP) / self.cap).to_le_bytes();
+        Moment::from_le_bytes([low, high])
     }
 
     pub fn tolerate(&self, pages: i64) {

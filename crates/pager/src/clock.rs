@@ -1,45 +1,58 @@
-//! The choice of victims: a clock whose hand marks pages, and comes back to see which marks are gone.
+//! The choice of victims: a clock on which each page has a number of turns to live.
+//!
+//! The kernel shows which pages have been written, but not which have been read. So a page earns a longer life in
+//! two ways: by being written, and by being wanted back soon after it was evicted.
 
-use crate::readahead::Accuracy;
 use crate::table::{CHUNK_PAGES, State, Table};
+use crate::tune;
 
-/// Turns of the hand that a page may go unused and stay, once it has been used on as many.
-const HEAT_MAX: u8 = 3;
+/// Steps of a [`Moment`] in the time that it takes to evict as many pages as may be local.
+pub const MOMENTS_PER_CAP: u16 = 256;
+const RANK_MAX: u8 = 7;
 
-/// What the hand knows of a local page.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Recency {
-    /// It has been filled since the hand last came, so its lack of a mark says nothing.
-    #[default]
-    Fresh,
-    /// It was fetched on a guess, and marked at once.
-    Guessed,
-    /// It was fetched on a guess and never used.
-    Unwanted,
-    Cold,
-    Warm,
-    Hot,
-    Hottest,
-}
+/// A time, counted in evictions. It wraps, which at worst misjudges one page once.
+pub type Moment = u16;
 
-impl Recency {
-    fn heat(self) -> u8 {
-        (self as u8).saturating_sub(Self::Cold as u8)
-    }
-
-    fn with_heat(heat: u8) -> Self {
-        [Self::Cold, Self::Warm, Self::Hot, Self::Hottest][usize::from(heat.min(HEAT_MAX))]
-    }
-}
-
-/// What the hand knows of a chunk.
+/// What the clock knows of a page.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ChunkHistory {
-    pub accuracy: Accuracy,
-    /// Visits in a row that found nearly every page in use.
-    busy_visits: u8,
-    /// Turns on which the hand passes by. Each visit costs the tenant a minor fault for each page in use.
-    rest: u8,
+pub struct Standing {
+    /// When it was last evicted.
+    pub evicted: Moment,
+    /// Two to this power is the life that it gets on arrival.
+    pub rank: u8,
+    /// Turns left, in all but the top bit. That bit says that the page has been marked since it arrived.
+    life: u8,
+}
+
+const MARKED: u8 = 0x80;
+
+impl Standing {
+    /// The rank that a page deserves when a thread wants it back at `now`.
+    pub fn rank_on_fault(self, now: Moment, streaming: bool) -> u8 {
+        let away = u64::from(now.wrapping_sub(self.evicted));
+        let (rank, usual) = (self.rank, usual_rank());
+        let rank = match away {
+            _ if away < tune!("SOON", 16) => rank.max(usual) + tune!("UP2", 2) as u8,
+            _ if away < tune!("NEAR", 96) => rank.max(usual) + tune!("UP1", 1) as u8,
+            _ if streaming => tune!("STREAM", 0) as u8,
+            _ if away < tune!("FAR", 256) => rank.max(usual),
+            _ => rank.saturating_sub(1).max(tune!("LOW", 2) as u8),
+        };
+        rank.min(tune!("RANKMAX", RANK_MAX as u64) as u8)
+    }
+
+    pub fn arrive(&mut self, rank: u8) {
+        (self.rank, self.life) = (rank, ((1_u16 << rank) as u8).min(!MARKED));
+    }
+
+    fn turns(self) -> u8 {
+        self.life & !MARKED
+    }
+}
+
+/// The rank of a page about which nothing is known.
+pub fn usual_rank() -> u8 {
+    tune!("USUAL", 2) as u8
 }
 
 /// One word of `/proc/PID/pagemap`.
@@ -47,12 +60,16 @@ pub struct ChunkHistory {
 pub struct Observation(pub u64);
 
 impl Observation {
-    fn was_used(self) -> bool {
-        self.0 >> 63 & 1 == 1 && self.0 >> 57 & 1 == 0
+    pub fn is_present(self) -> bool {
+        self.0 >> 63 & 1 == 1
+    }
+
+    fn is_unmarked(self) -> bool {
+        self.is_present() && self.0 >> 57 & 1 == 0
     }
 
     fn is_shared(self) -> bool {
-        self.0 >> 63 & 1 == 1 && self.0 >> 56 & 1 == 0
+        self.is_present() && self.0 >> 56 & 1 == 0
     }
 }
 
@@ -64,47 +81,34 @@ pub struct Victim {
     pub shared: bool,
 }
 
-/// Counts a chunk's local pages, and says whether the hand should [`visit`] it on this turn.
-pub fn approach(table: &mut Table, number: u64) -> (usize, bool) {
-    let Some(chunk) = table.chunk_mut(number) else { return (0, false) };
-    let local = chunk.entries.iter().filter(|entry| entry.is_local()).count();
-    let due = chunk.history.rest == 0;
-    chunk.history.rest = chunk.history.rest.saturating_sub(1);
-    (local, due && local > 0)
+/// Takes a turn from each of a chunk's local pages. Returns their number, and whether any is near enough to its end
+/// for the chunk to need [`inspect`]ing, which costs the tenant a minor fault for each page that it then writes.
+pub fn pass(table: &mut Table, number: u64) -> (u64, bool) {
+    let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
+    entries.filter(|entry| entry.is_local()).fold((0, false), |(local, due), entry| {
+        let turns = entry.standing.turns();
+        entry.standing.life -= u8::from(turns > 0);
+        (local + 1, due || turns == 0 || (entry.standing.life < tune!("MARKAT", 3) as u8 && entry.standing.rank > 0))
+    })
 }
 
-/// Ages a chunk's pages and appends those that are cold. Returns whether any page must be marked again.
-pub fn visit(table: &mut Table, number: u64, seen: &[Observation], victims: &mut Vec<Victim>) -> bool {
-    let mut accuracy = table.accuracy;
-    let Some(chunk) = table.chunk_mut(number) else { return false };
-    let (mut local, mut reused, mut unmarked) = (0_u32, 0, false);
-    for ((page, entry), seen) in (number * CHUNK_PAGES..).zip(&mut chunk.entries).zip(seen) {
+/// Renews the pages that have been written, and appends those whose life is over. Returns whether any needs a mark.
+pub fn inspect(table: &mut Table, number: u64, seen: &[Observation], victims: &mut Vec<Victim>) -> bool {
+    let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
+    let mut needs_marks = false;
+    for ((page, entry), seen) in (number * CHUNK_PAGES..).zip(entries).zip(seen) {
         if !matches!(entry.state(), State::Resident | State::Pinned) {
             continue;
         }
-        let used = seen.was_used();
-        local += 1;
-        unmarked |= used;
-        if entry.recency == Recency::Guessed {
-            accuracy.record(used);
-            chunk.history.accuracy.record(used);
+        let standing = &mut entry.standing;
+        if standing.life & MARKED != 0 && seen.is_unmarked() {
+            standing.life = standing.turns().max(tune!("WRITTEN", 6) as u8);
         }
-        let (recency, evict) = match (entry.recency, used) {
-            (Recency::Fresh, _) | (Recency::Guessed | Recency::Unwanted, true) => (Recency::Cold, false),
-            (Recency::Guessed | Recency::Unwanted, false) => (Recency::Unwanted, true),
-            (Recency::Cold, false) => (Recency::Cold, true),
-            (recency, false) => (Recency::with_heat(recency.heat() - 1), false),
-            (recency, true) => {
-                reused += 1;
-                (Recency::with_heat(recency.heat() + 1), false)
-            }
-        };
-        entry.recency = recency;
-        victims.extend(evict.then_some(Victim { page, shared: seen.is_shared() }));
+        if standing.turns() == 0 && standing.life & MARKED != 0 {
+            victims.push(Victim { page, shared: seen.is_shared() });
+        }
+        standing.life |= MARKED;
+        needs_marks |= seen.is_unmarked();
     }
-    let history = &mut chunk.history;
-    history.busy_visits = if reused * 8 >= local * 7 { (history.busy_visits + 1).min(3) } else { 0 };
-    history.rest = (1 << history.busy_visits) - 1;
-    table.accuracy = accuracy;
-    unmarked
+    needs_marks
 }

@@ -108,12 +108,12 @@ impl Reclaimer<'_> {
                 break;
             };
             *hand = number + 1;
-            let (local, due) = clock::approach(&mut table, number);
+            let (local, due) = clock::pass(&mut table, number);
             let chunk = number * CHUNK_PAGES..(number + 1) * CHUNK_PAGES;
             let mappings: Vec<_> = table.mapped.overlapping(&chunk).cloned().collect();
             drop((table, hand));
             let all = space.local_pages.load(Relaxed).max(1).cast_unsigned();
-            space.clock.fetch_add(local as u64 * TURN / all, Relaxed);
+            space.clock.fetch_add(local * TURN / all, Relaxed);
             if !due {
                 continue;
             }
@@ -123,7 +123,7 @@ impl Reclaimer<'_> {
             if page_map.is_none_or(|map| map.read_exact_at(words.as_mut_bytes(), chunk.start * 8).is_err()) {
                 words.fill(0);
             }
-            if clock::visit(&mut space.table(), number, &words.map(Observation), &mut victims) {
+            if clock::inspect(&mut space.table(), number, &words.map(Observation), &mut victims) {
                 for mapping in mappings {
                     let pages = mapping.start.max(chunk.start)..mapping.end.min(chunk.end);
                     // A page that misses its mark only looks used for one more turn.
@@ -235,6 +235,8 @@ impl Reclaimer<'_> {
         let contents: Vec<(&[u8], Option<Digest>)> = contents.map(|data| (data, digest(data))).collect();
         let mut contents = contents.into_iter();
 
+        self.pager.budget.count_evictions(taken);
+        let now = self.pager.budget.now();
         let (mut left, mut writes) = (Left::default(), Vec::new());
         let mut table = space.table();
         let mut slots = lock(&self.pager.slots);
@@ -248,7 +250,8 @@ impl Reclaimer<'_> {
                         return Err(self.out_of_room());
                     };
                     let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
-                    table.set(page, State::Absent).slot = Some(slot);
+                    let entry = table.set(page, State::Absent);
+ (entry.slot, entry.standing.evicted) = (Some(slot), now);
                     writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
                 }
                 (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),

@@ -3,14 +3,14 @@
 //! There is no table of streams. Each page remembers when it was last brought in, and how far into a run of faults
 //! that was, so a fault learns its stream from its neighbours, however many streams there are.
 
-use crate::clock::Recency;
-use crate::table::{CHUNK_PAGES, State, Table};
-use crate::tune;
+use std::ops::Range;
+
+use crate::clock::{self, Moment};
+use crate::table::{CHUNK_PAGES, Entry, State, Table};
+use crate::{count, tune};
 
 /// A window doubles with each fault in a stream, up to two to this power.
 const STREAK_MAX: i8 = 8;
-/// A neighbour counts as part of a stream if it was brought in within this many faults.
-const RECENT_FAULTS: u16 = 256;
 /// How many pages a stream may skip.
 const GAP_MAX: u64 = 2;
 
@@ -24,40 +24,10 @@ pub struct Trail {
     streak: i8,
 }
 
-/// A running share of guesses that were used.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Accuracy {
-    used: u16,
-    total: u16,
-}
-
-impl Accuracy {
-    pub fn record(&mut self, used: bool) {
-        if self.total == 256 {
-            (self.used, self.total) = (self.used / 2, self.total / 2);
-        }
-        self.used += u16::from(used);
-        self.total += 1;
-    }
-
-    fn percent(self) -> Option<u16> {
-        (self.total >= 16).then(|| self.used * 100 / self.total)
-    }
-}
-
-/// The pages that are worth bringing in for one fault, the most urgent first.
-#[derive(Debug)]
-pub struct Plan {
-    pub pages: Vec<u64>,
-    pub trail: Trail,
-    /// Whether all but the faulting page are guesses, whose use is to be measured.
-    pub guessed: bool,
-}
-
-/// Plans for a fault on an `Absent` or `Fetching` page, with at most `most` pages, all of them `Absent`.
-pub fn plan(table: &mut Table, page: u64, most: usize) -> Plan {
+/// Marks up to `most` pages as `Fetching` for a fault on an `Absent` or `Fetching` page, and returns them, the most
+/// urgent first. `is_ready` says whether a page's contents can be had now.
+pub fn plan(table: &mut Table, page: u64, most: usize, now: Moment, is_ready: impl Fn(Entry) -> bool) -> Vec<u64> {
     table.faults = table.faults.wrapping_add(1);
-    let table = &*table;
     let entry = table.get(page);
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
     let streak = match entry.state() {
@@ -65,50 +35,72 @@ pub fn plan(table: &mut Table, page: u64, most: usize) -> Plan {
         _ => streak_of_neighbours(table, page),
     };
     let streak = streak.clamp(-STREAK_MAX, STREAK_MAX);
-    let trail = Trail { fault: table.faults, streak };
-    let is_absent = |page: &u64| table.get(*page).state() == State::Absent;
+    let is_remote = entry.slot.is_some();
+    let power = if is_remote { streak.unsigned_abs().saturating_sub(tune!("LAG", 0) as u8) } else { (streak.unsigned_abs() * tune!("ZMUL", 2) as u8).min(tune!("ZMAX", 8) as u8) };
+    let window = (1 << power).min(most as u64);
+    let stream = if streak < 0 { (page + 1).saturating_sub(window)..page } else { page + 1..page + window };
+    let crowd = if is_remote && entry.state() == State::Absent { crowded_block(table, page) } else { page..page };
+    let is_stream = stream.end - stream.start + 1 >= crowd.end - crowd.start;
 
-    let around = if entry.slot.is_some() && entry.state() == State::Absent { reach_around(table, page) } else { 0 };
-    let window = 1 << (streak.unsigned_abs() + u8::from(entry.slot.is_none() && streak != 0));
-    let guessed = around > 1 && around >= window;
-    let pages = if guessed {
-        let block = page / around * around;
-        let was_wanted = |other: &u64| {
-            let entry = table.get(*other);
-            *other != page && entry.slot.is_some() && entry.recency != Recency::Unwanted
-        };
-        let others = (block.max(mapping.start)..(block + around).min(mapping.end)).filter(was_wanted);
-        std::iter::once(page).chain(others).filter(is_absent).take(most).collect()
-    } else if streak < 0 {
-        let below = (page + 1).saturating_sub(window.min(most as u64)).max(mapping.start)..page;
-        std::iter::once(page).chain(below).filter(is_absent).collect()
-    } else {
-        (page..(page + window).min(mapping.end)).filter(is_absent).take(most).collect()
+    let rank = match entry.state() {
+        State::Fetching => entry.standing.rank,
+        _ if is_remote => entry.standing.rank_on_fault(now, is_stream && u64::from(streak.unsigned_abs()) >= tune!("STREAMAT", 4)),
+        _ => clock::usual_rank(),
     };
-    Plan { pages, trail, guessed }
+    let others = if is_stream { stream } else { crowd };
+    let others = (others.start.max(mapping.start)..others.end.min(mapping.end)).filter(|other| *other != page);
+    let mut followers = Vec::new();
+    if is_remote && entry.state() == State::Absent {
+        let previous = std::mem::replace(&mut table.last_fault, page);
+        table.note_successor(previous, page);
+        let mut at = page;
+        while (followers.len() as u64) < tune!("CHAIN", 0) && let Some(next) = table.successor(at) {
+            followers.push(next);
+            at = next;
+        }
+        followers.retain(|next| table.get(*next).slot.is_some());
+    }
+    let mut pages = Vec::new();
+    for other in std::iter::once(page).chain(others).chain(followers) {
+        let entry = table.get(other);
+        let is_wanted = entry.slot.is_some() || is_stream;
+        if entry.state() != State::Absent || !is_wanted || !is_ready(entry) || pages.len() == most {
+            continue;
+        }
+        if other != page && entry.slot.is_some() { if is_stream { count!("ahead", 1) } else { count!("around", 1) } }
+        let trail = Trail { fault: table.faults, streak };
+        let entry = table.set(other, State::Fetching);
+        entry.trail = trail;
+        entry.standing.arrive(if other == page || is_stream { rank } else { rank.saturating_sub(tune!("GUESSDOWN", 0) as u8) });
+        pages.push(other);
+    }
+    pages
+}
+
+fn is_recent(table: &Table, entry: &Entry, faults: u64) -> bool {
+    entry.state() != State::Absent && u64::from(table.faults.wrapping_sub(entry.trail.fault)) < faults
 }
 
 /// The streak that a fault continues, upwards or downwards, or zero.
 fn streak_of_neighbours(table: &Table, page: u64) -> i8 {
     let recent = |neighbour: u64| {
         let entry = table.get(neighbour);
-        let age = table.faults.wrapping_sub(entry.trail.fault);
-        (entry.state() != State::Absent && age < RECENT_FAULTS).then_some(entry.trail.streak)
+        is_recent(table, &entry, tune!("RECENT", 256)).then_some(entry.trail.streak)
     };
     let up = (1..=GAP_MAX).find_map(|gap| recent(page.saturating_sub(gap))).map_or(0, |streak| streak.max(0) + 1);
     let down = (1..=GAP_MAX).find_map(|gap| recent(page + gap)).map_or(0, |streak| streak.min(0) - 1);
     if up >= -down { up } else { down }
 }
 
-/// The size of the aligned block to fetch around a fault, by how such guesses have fared nearby.
-fn reach_around(table: &Table, page: u64) -> u64 {
-    let nearby = table.chunk(page / CHUNK_PAGES).and_then(|chunk| chunk.history.accuracy.percent());
-    let good = tune!("GOOD", 40) as u16;
-    match nearby.or(table.accuracy.percent()) {
-        Some(percent) if percent >= good + 25 => tune!("AROUND", 16) * 2,
-        Some(percent) if percent >= good => tune!("AROUND", 16),
-        // An occasional guess keeps the measure alive.
-        _ if table.faults.is_multiple_of(64) => 8,
-        _ => 1,
-    }
+/// The largest aligned block around a page in which much has been brought in lately.
+fn crowded_block(table: &Table, page: u64) -> Range<u64> {
+    let Some(chunk) = table.chunk(page / CHUNK_PAGES) else { return page..page };
+    let is_crowded = |block: &Range<u64>| {
+        let size = block.end - block.start;
+        let entries = &chunk.entries[(block.start % CHUNK_PAGES) as usize..][..size as usize];
+        let recent = entries.iter().filter(|entry| is_recent(table, entry, tune!("CROWDAGE", 1024))).count() as u64;
+        recent >= tune!("CROWDMIN", 2) && recent * 100 >= size * tune!("CROWD", 25)
+    };
+    let blocks = (1..=tune!("CROWDMAX", 7)).rev().map(|power| page >> power << power..((page >> power) + 1) << power);
+    blocks.into_iter().find(is_crowded).unwrap_or(page..page)
 }

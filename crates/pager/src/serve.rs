@@ -15,7 +15,6 @@ use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
-use crate::clock::Recency;
 use crate::crew::lock;
 use crate::escort::{self, Escort};
 use crate::pager::{Pager, REQUESTS, silence};
@@ -23,7 +22,7 @@ use crate::readahead;
 use crate::remote::{Link, Request};
 use crate::slots::Slot;
 use crate::space::{Space, addresses};
-use crate::table::State;
+use crate::table::{Entry, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, count, evict, tune};
 
 /// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
@@ -70,7 +69,6 @@ struct Run {
     /// Empty for zeros.
     data: Vec<u8>,
     unanswered: usize,
-    guessed: bool,
 }
 
 struct Server<'a> {
@@ -276,34 +274,22 @@ impl Server<'_> {
         // Until a forked child has been seen to, its table may name pages that the fork wiped.
         let is_born = space.page_map.get().is_some();
         let most = if is_born { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
-        let plan = readahead::plan(&mut table, page, most);
-        let mut runs: Vec<Run> = Vec::new();
         let mut slots = lock(&pager.slots);
-        for other in plan.pages {
+        let is_ready = |entry: Entry| entry.slot.is_none_or(|slot| link_room > 0 && slots.is_readable(slot));
+        let mut runs: Vec<Run> = Vec::new();
+        for other in readahead::plan(&mut table, page, most, pager.budget.now(), is_ready) {
             let slot = table.get(other).slot;
-            if slot.is_some_and(|slot| link_room == 0 || !slots.is_readable(slot)) {
-                continue;
-            }
             slot.inspect(|slot| slots.share(*slot));
-            let guessed = plan.guessed && other != page;
-            if guessed {
-                count!("guessed", 1)
-            } else if slot.is_some() {
-                count!("fetched", 1)
-            } else {
-                count!("zeroed", 1)
-            }
-            let entry = table.set(other, State::Fetching);
-            (entry.trail, entry.recency) = (plan.trail, if guessed { Recency::Guessed } else { Recency::Fresh });
+            if slot.is_none() { count!("zeroed", 1) }
             let continues = |run: &&mut Run| {
-                let alike = run.slots[0].is_some() == slot.is_some() && run.guessed == guessed;
+                let alike = run.slots[0].is_some() == slot.is_some();
                 alike && run.first + run.slots.len() as u64 == other && run.slots.len() < RUN_PAGES_MAX
             };
             match runs.last_mut().filter(continues) {
                 Some(run) => run.slots.push(slot),
                 None => {
                     let (space, slots) = (Arc::clone(space), vec![slot]);
-                    runs.push(Run { space, first: other, slots, data: Vec::new(), unanswered: 0, guessed });
+                    runs.push(Run { space, first: other, slots, data: Vec::new(), unanswered: 0 });
                 }
             }
         }
@@ -380,10 +366,6 @@ impl Server<'_> {
             fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], self.wakes, &mut states);
         }
         let pages = run.first..run.first + run.slots.len() as u64;
-        if run.guessed {
-            // A page that misses its mark only counts as a good guess.
-            let _ = space.uffd.watch(addresses(pages.clone()), self.pager.watch);
-        }
 
         let mut table = space.table();
         for (page, state) in claimed.iter().zip(&states) {

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use crate::clock::{ChunkHistory, Recency};
-use crate::readahead::{Accuracy, Trail};
+use crate::clock::Standing;
+use crate::readahead::Trail;
 use crate::slots::Slot;
 
 /// Pages in a chunk, which is what one page table of the kernel's covers.
@@ -36,7 +36,8 @@ pub enum State {
 pub struct Entry {
     pub slot: Option<Slot>,
     state: State,
-    pub recency: Recency,
+    pub standing: Standing,
+    pub next: i32,
     pub trail: Trail,
 }
 
@@ -65,7 +66,6 @@ impl Entry {
 #[derive(Clone)]
 pub struct Chunk {
     pub entries: [Entry; CHUNK_PAGES as usize],
-    pub history: ChunkHistory,
 }
 
 /// How many pages are in each state.
@@ -111,7 +111,7 @@ pub struct Table {
     pub released: Vec<Slot>,
     /// Counts faults, as the time in [`Trail`]s.
     pub faults: u16,
-    pub accuracy: Accuracy,
+    pub last_fault: u64,
     /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
     pub eviction_paused: bool,
 }
@@ -127,12 +127,22 @@ impl Table {
 
     /// Changes a page's state, and returns its entry for further changes.
     pub fn set(&mut self, page: u64, state: State) -> &mut Entry {
-        let blank = || Box::new(Chunk { entries: [Entry::default(); _], history: ChunkHistory::default() });
+        let blank = || Box::new(Chunk { entries: [Entry::default(); _] });
         let entry = &mut self.chunks.entry(page / CHUNK_PAGES).or_insert_with(blank).entries[index(page)];
         self.census.count(entry.state, -1);
         self.census.count(state, 1);
         entry.state = state;
         entry
+    }
+
+    pub fn note_successor(&mut self, page: u64, next: u64) {
+        if let Some(chunk) = self.chunk_mut(page / CHUNK_PAGES) {
+            chunk.entries[index(page)].next = i32::try_from(next.wrapping_sub(page).cast_signed()).unwrap_or(0);
+        }
+    }
+
+    pub fn successor(&self, page: u64) -> Option<u64> {
+        Some(self.get(page).next).filter(|next| *next != 0).map(|next| page.wrapping_add_signed(next.into()))
     }
 
     /// Makes a page read as zeros.
