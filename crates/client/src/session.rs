@@ -80,12 +80,17 @@ impl Session {
         answer.map_err(|refusal| self.verdict().unwrap_or(refusal.into()))
     }
 
-    /// See [`FromTask::Favour`]. After an error, ask no more.
-    pub fn favour(&self, given: Option<BorrowedFd<'_>>, patience: Duration) -> Result<Option<OwnedFd>, Error> {
+    /// See [`FromTask::Favour`].
+    pub fn ask_favour(&self, given: Option<BorrowedFd<'_>>) -> io::Result<()> {
+        self.socket.send(&encode(&FromTask::Favour), given)
+    }
+
+    /// It must be the first favour that is asked.
+    pub fn borrow_device(&self) -> Result<Option<OwnedFd>, Error> {
         let waiter = Waiter::new(self)?;
         self.read()?;
-        self.socket.send(&encode(&FromTask::Favour), given)?;
-        let done = self.await_mail(&waiter, Instant::now() + patience, |inbox| inbox.favour.take())?;
+        self.ask_favour(None)?;
+        let done = self.await_mail(&waiter, Instant::now() + self.patience, |inbox| inbox.favour.take())?;
         Ok(done.map_err(Refusal::Invalid)?)
     }
 

@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 /// A handle to a task. Clones share it, and any thread may use one.
 ///
@@ -150,9 +149,15 @@ impl Task {
         self.session().say(&FromTask::Signalled);
     }
 
-    /// For a `run` task without privilege: has the processor blade enable `userfaultfd`, or with none open the device.
-    pub fn favour(&self, userfaultfd: Option<BorrowedFd<'_>>, patience: Duration) -> Result<Option<OwnedFd>, Error> {
-        self.session().favour(userfaultfd, patience)
+    /// For a `run` task without privilege: borrows the processor blade's `/dev/userfaultfd`.
+    pub fn userfaultfd_device(&self) -> Result<OwnedFd, Error> {
+        self.session().borrow_device()?.ok_or_else(|| garbled(self.session()))
+    }
+
+    /// For a `run` task without privilege: asks the processor blade to enable a userfaultfd. It does not wait, since
+    /// the caller has a lease to watch. Returns false if it must be asked again.
+    pub fn enable_userfaultfd(&self, userfaultfd: BorrowedFd<'_>) -> bool {
+        self.session().ask_favour(Some(userfaultfd)).is_ok()
     }
 
     pub(crate) fn session(&self) -> &Session {

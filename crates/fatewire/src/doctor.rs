@@ -7,7 +7,7 @@ use fatewire_config::Config;
 use fatewire_pager::{Failure, OwnPrivilege};
 use fatewire_rack::status::PartHealth;
 use fatewire_sys::priority::{self, Priority};
-use fatewire_sys::uffd::Watch;
+use fatewire_sys::uffd;
 use fatewire_wire::view::PartKind;
 use rustix::process::{Resource, getrlimit};
 use std::process::{Command, ExitCode};
@@ -96,20 +96,16 @@ fn sysctl(name: &str) -> Option<u64> {
 /// What `run` needs of the kernel.
 fn paging() -> Finding {
     let failed = |why: &dyn ToString| (Verdict::Failed, why.to_string());
-    match Watch::supported() {
+    match uffd::can_move_pages() {
         Err(error) => failed(&Failure::NoUserfaultfd(error)),
-        Ok(None) => failed(&Failure::OldKernel),
+        Ok(false) => failed(&Failure::OldKernel),
         _ if sysctl("kernel.io_uring_disabled") == Some(2) => {
             failed(&"`run` needs io_uring; set kernel.io_uring_disabled to 0")
         }
         _ if sysctl("kernel.yama.ptrace_scope") == Some(3) => {
             failed(&"`run` needs ptrace; boot with kernel.yama.ptrace_scope below 3")
         }
-        Ok(Some(Watch::Accesses)) => (Verdict::Ok, "userfaultfd can move pages, and see which are in use".into()),
-        Ok(Some(Watch::Writes)) => (
-            Verdict::Warning,
-            "userfaultfd sees writes but not reads, so `run` evicts less wisely than on Linux 7.3".into(),
-        ),
+        Ok(true) => (Verdict::Ok, "userfaultfd can move pages".into()),
     }
 }
 

@@ -127,7 +127,7 @@ impl Reclaimer<'_> {
                 for mapping in mappings {
                     let pages = mapping.start.max(chunk.start)..mapping.end.min(chunk.end);
                     // A page that misses its mark only looks used for one more turn.
-                    let _ = space.uffd.watch(addresses(pages), self.pager.watch);
+                    let _ = space.uffd.mark(addresses(pages));
                 }
             }
             if victims.len() * 2 >= self.pager.budget.batch() {

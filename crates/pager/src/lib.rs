@@ -14,7 +14,6 @@
 #[allow(dead_code, reason = "some of it is for the stub")]
 #[path = "../stub/abi.rs"]
 mod abi;
-mod borrowed;
 mod budget;
 mod clock;
 mod crew;
@@ -24,6 +23,7 @@ mod evictor;
 pub mod heap;
 pub mod lab;
 mod pager;
+mod privilege;
 mod rack;
 mod readahead;
 pub mod remote;
@@ -36,9 +36,8 @@ mod tenant;
 mod trace;
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use fatewire_sys::uffd::{Uffd, Watch};
+pub use privilege::{OwnPrivilege, Privilege};
 pub use supervise::{Ending, Job};
 pub use tenant::{Exit, LOCAL_BYTES_MIN, News, Tenant};
 
@@ -85,32 +84,3 @@ impl Failure {
     }
 }
 
-/// The two steps that an ordinary user may not take.
-pub trait Privilege {
-    /// An open `/dev/userfaultfd`, from which a process can make a userfaultfd that also serves its system calls.
-    fn device(&mut self) -> Result<BorrowedFd<'_>, Failure>;
-
-    /// Calls [`Uffd::enable`].
-    fn enable(&mut self, uffd: &Uffd, watch: Watch) -> Result<(), Failure>;
-}
-
-/// The privilege that this process has itself.
-#[derive(Debug)]
-pub struct OwnPrivilege(OwnedFd);
-
-impl OwnPrivilege {
-    /// Opens the device.
-    pub fn new() -> Result<Self, Failure> {
-        fatewire_sys::uffd::open_device().map(Self).map_err(|error| Failure::NoPrivilege(error.to_string()))
-    }
-}
-
-impl Privilege for OwnPrivilege {
-    fn device(&mut self) -> Result<BorrowedFd<'_>, Failure> {
-        Ok(self.0.as_fd())
-    }
-
-    fn enable(&mut self, uffd: &Uffd, watch: Watch) -> Result<(), Failure> {
-        uffd.enable(watch).map_err(|error| Failure::NoPrivilege(error.to_string()))
-    }
-}

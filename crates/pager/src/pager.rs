@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
-use fatewire_sys::uffd::{Uffd, Watch};
+use fatewire_sys::uffd::Uffd;
 use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::budget::Budget;
@@ -27,7 +27,6 @@ pub const REQUESTS: u64 = u64::MAX;
 
 pub struct Pager {
     pub remote: Arc<dyn Remote>,
-    pub watch: Watch,
     pub budget: Budget,
     pub slots: Mutex<Slots>,
     /// Held by the thread that is growing the region.
@@ -59,7 +58,7 @@ pub struct Pager {
 }
 
 impl Pager {
-    pub fn new(remote: Arc<dyn Remote>, cap: i64, watch: Watch, descriptors: u64) -> io::Result<Arc<Self>> {
+    pub fn new(remote: Arc<dyn Remote>, cap: i64, descriptors: u64) -> io::Result<Arc<Self>> {
         let places = u32::try_from(descriptors / DESCRIPTORS_PER_SPACE).unwrap_or(u32::MAX).min(SPACES_MAX);
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let (faults, request_bell) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, bell()?);
@@ -69,7 +68,6 @@ impl Pager {
         let afford = |pages_each: i64| 1 + usize::try_from(cap / pages_each).unwrap_or(0);
         Ok(Arc::new(Self {
             remote,
-            watch,
             budget: Budget::new(cap),
             slots: Mutex::default(),
             growth: Mutex::default(),

@@ -70,7 +70,7 @@ impl Job<'_> {
         let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
-        let tenant = Tenant::start(self.command, self.local_bytes, remote, crate::borrowed::privilege(task)?)?;
+        let tenant = Tenant::start(self.command, self.local_bytes, remote, crate::privilege::find(task)?)?;
         Ok(Supervisor { task, say, events, tenant, fate: None, kill_at: None, stopping: false, wait: None })
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::tenant::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
-use fatewire_sys::uffd::Watch;
+use fatewire_sys::uffd;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -94,7 +94,7 @@ impl Tenant {
         remote: Arc<dyn Remote>,
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
-        let watch = Watch::supported().map_err(Failure::NoUserfaultfd)?.ok_or(Failure::OldKernel)?;
+        uffd::can_move_pages().map_err(Failure::NoUserfaultfd)?.then_some(()).ok_or(Failure::OldKernel)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let first = Child::spawn(command, &filter::program(), &signals).map_err(Failure::NoPtrace)?;
         release_inherited_descriptors().map_err(Failure::step("give up inherited descriptors"))?;
@@ -103,7 +103,7 @@ impl Tenant {
             .map_err(Failure::step("raise the limit on open files"))?;
         if crate::tune!("EVERY", 0) > 0 { std::thread::spawn(|| loop { std::thread::sleep(Duration::from_secs(crate::tune!("EVERY", 0))); crate::lab::dump() }); }
         let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
-        let pager = Pager::new(remote, cap, watch, descriptors.unwrap_or(u64::MAX)).map_err(Failure::step("start"))?;
+        let pager = Pager::new(remote, cap, descriptors.unwrap_or(u64::MAX)).map_err(Failure::step("start"))?;
         let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread);
         tracer.freeze();
         Ok(Self {

@@ -6,7 +6,9 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
+use rustix::thread::{CapabilitySet, capabilities};
 
 const API: u64 = 0xAA;
 const FEATURE_EVENT_FORK: u64 = 1 << 1;
@@ -16,13 +18,10 @@ const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_WP_ASYNC: u64 = 1 << 15;
 const FEATURE_MOVE: u64 = 1 << 16;
-const FEATURE_RWP: u64 = 1 << 17;
-const FEATURE_RWP_ASYNC: u64 = 1 << 18;
 const EVENTS: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_EVENT_REMOVE | FEATURE_EVENT_UNMAP;
 
 const REGISTER_MISSING: u64 = 1 << 0;
 const REGISTER_WP: u64 = 1 << 1;
-const REGISTER_RWP: u64 = 1 << 3;
 const USER_MODE_ONLY: libc::c_int = 1;
 
 /// Ioctl numbers, without the direction and size that [`Uffd::call`] adds.
@@ -32,33 +31,24 @@ mod request {
     pub const COPY: u64 = 0x03;
     pub const ZEROPAGE: u64 = 0x04;
     pub const WRITEPROTECT: u64 = 0x06;
-    pub const RWPROTECT: u64 = 0x09;
     pub const API: u64 = 0x3F;
 }
 
-/// Which accesses to a watched page the kernel records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Watch {
-    /// Reads and writes, from Linux 7.3.
-    Accesses,
-    /// Writes only.
-    Writes,
+/// Whether this kernel can move pages out of a mapping, as Linux can from 6.8.
+pub fn can_move_pages() -> io::Result<bool> {
+    // SAFETY: the call takes only flags.
+    let fd = unsafe { libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC | USER_MODE_ONLY) };
+    let mut api = [API, 0, 0];
+    Uffd(crate::raw::new_fd(fd)?).call(request::API, &mut api)?;
+    Ok(api[1] & FEATURE_MOVE != 0)
 }
 
-impl Watch {
-    /// The best that this kernel offers, or `None` if it cannot move pages (before Linux 6.8).
-    pub fn supported() -> io::Result<Option<Self>> {
-        // SAFETY: the call takes only flags.
-        let fd = unsafe { libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC | USER_MODE_ONLY) };
-        let probe = Uffd(crate::raw::new_fd(fd)?);
-        let mut api = [API, 0, 0];
-        probe.call(request::API, &mut api)?;
-        Ok(match api[1] {
-            features if features & FEATURE_MOVE == 0 => None,
-            features if features & FEATURE_RWP_ASYNC == 0 => Some(Self::Writes),
-            _ => Some(Self::Accesses),
-        })
-    }
+/// Opens the device from which any process that holds it can make a userfaultfd that also serves its system calls.
+/// Fails unless this process could then [`Uffd::enable`] that.
+pub fn open_device() -> io::Result<OwnedFd> {
+    let device = std::fs::File::options().read(true).write(true).open("/dev/userfaultfd")?;
+    let may_enable = capabilities(None)?.effective.contains(CapabilitySet::SYS_PTRACE);
+    if may_enable { Ok(device.into()) } else { Err(Errno::PERM.into()) }
 }
 
 /// What the kernel reports. The thread behind any but a fault carries on as soon as it has been read.
@@ -94,40 +84,36 @@ pub enum FillError {
     Gone,
 }
 
-/// Opens the device from which a process can make a userfaultfd that also serves its system calls.
-pub fn open_device() -> io::Result<OwnedFd> {
-    Ok(std::fs::File::options().read(true).write(true).open("/dev/userfaultfd")?.into())
-}
-
 /// A non-blocking userfaultfd.
 #[derive(Debug)]
 pub struct Uffd(OwnedFd);
 
 impl Uffd {
-    /// Turns on the events and the watching that the pager relies on. Needs `CAP_SYS_PTRACE`.
-    pub fn enable(&self, watch: Watch) -> io::Result<()> {
+    /// Turns on the events and the marks that the pager relies on. Needs `CAP_SYS_PTRACE`.
+    pub fn enable(&self) -> io::Result<()> {
         // The descriptor may come from another user, and these request numbers mean something else to a device.
         let target = std::fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
         if target.as_os_str() != "anon_inode:[userfaultfd]" {
             return Err(Errno::BADF.into());
         }
-        let watching = match watch {
-            Watch::Accesses => FEATURE_RWP | FEATURE_RWP_ASYNC,
-            Watch::Writes => FEATURE_WP_ASYNC,
-        };
-        Ok(self.call(request::API, &mut [API, EVENTS | FEATURE_THREAD_ID | watching, 0])?)
+        Ok(self.call(request::API, &mut [API, EVENTS | FEATURE_THREAD_ID | FEATURE_WP_ASYNC, 0])?)
+    }
+
+    /// Whether [`Uffd::enable`] has been called, by any process.
+    pub fn is_enabled(&self) -> bool {
+        let mut fd = [PollFd::new(self, PollFlags::IN)];
+        poll(&mut fd, Some(&Timespec::default())).is_ok() && !fd[0].revents().contains(PollFlags::ERR)
     }
 
     /// Reports every fault on a missing page in `range` from now on.
-    pub fn register(&self, range: Range<u64>, watch: Watch) -> io::Result<()> {
-        let mode = REGISTER_MISSING | if watch == Watch::Accesses { REGISTER_RWP } else { REGISTER_WP };
+    pub fn register(&self, range: Range<u64>) -> io::Result<()> {
+        let mode = REGISTER_MISSING | REGISTER_WP;
         Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, mode, 0])?)
     }
 
-    /// Marks the present pages of `range`. The kernel clears a page's mark when it is next used.
-    pub fn watch(&self, range: Range<u64>, watch: Watch) -> io::Result<()> {
-        let request = if watch == Watch::Accesses { request::RWPROTECT } else { request::WRITEPROTECT };
-        Ok(self.call(request, &mut [range.start, range.end - range.start, 1])?)
+    /// Marks the pages of `range`. The kernel clears a page's mark when it is next written.
+    pub fn mark(&self, range: Range<u64>) -> io::Result<()> {
+        Ok(self.call(request::WRITEPROTECT, &mut [range.start, range.end - range.start, 1])?)
     }
 
     /// Fills pages from `data`, and may `wake` their waiters. Returns the bytes filled, which may be fewer than given.

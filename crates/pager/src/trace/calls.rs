@@ -211,7 +211,6 @@ impl Tracer {
     pub(super) fn exit_call(&mut self, id: Tracee) -> Handled {
         let Phase::Calling(call) = &self.thread(id).phase else { return self.resume(id, Resume::Run(0)) };
         let call = call.clone();
-        let watch = self.pager.watch;
         let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
         let space = Arc::clone(&image.space);
         let mut registers = id.registers()?;
@@ -247,7 +246,7 @@ impl Tracer {
             (Call::Break | Call::Fork | Call::Clone { .. }, _) => {}
         }
         // Registration fails if another thread has replaced the mapping already, or for a kind that cannot be paged.
-        if !new.is_empty() && space.uffd.register(addresses(new.clone()), watch).is_ok() {
+        if !new.is_empty() && space.uffd.register(addresses(new.clone())).is_ok() {
             space.table().map(new.clone());
             if image.locks_new_mappings {
                 let filled = new.take_while(|page| is_present(&space, *page));

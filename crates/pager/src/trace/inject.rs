@@ -53,6 +53,9 @@ enum Step {
         segments: Vec<Range<u64>>,
         handover: Option<(OwnedFd, Anchor)>,
     },
+    /// The stub has finished, and the userfaultfd may be waiting for the processor blade to enable it.
+    Enable { uffd: Uffd, origin: Origin, segments: Vec<Range<u64>>, asked: bool },
+    Done,
     StartEvictor,
 }
 
@@ -165,8 +168,8 @@ impl Tracer {
             }
             Step::Attach { handover, .. } if now.rdi == trap::CHANNEL => {
                 let socket = take_descriptor(id, now.rsi).map_err(to("reach the stub"))?;
-                let device = self.privilege.device().map_err(Hitch::Fatal)?;
-                send_descriptor(&socket, device).map_err(to("reach the stub"))?;
+                
+                send_descriptor(&socket, self.privilege.device()).map_err(to("reach the stub"))?;
                 let anchor = take_descriptor(id, now.rdx).and_then(|ring| Anchor::new(ring, self.pager.places));
                 *handover = Some((socket, anchor.map_err(to("make an anchor"))?));
                 self.resume(id, Resume::Run(0))
@@ -179,9 +182,20 @@ impl Tracer {
                 let uffd = succeeded(now.rsi).and_then(|()| receive_descriptor(&socket));
                 let uffd = Uffd::from(uffd.map_err(to("make a userfaultfd in a new program"))?);
                 let (origin, segments) = (Origin { stub: *stub, anchor }, std::mem::take(segments));
-                self.attach(id, uffd, origin, segments)?;
+                loan.step = Step::Enable { uffd, origin, segments, asked: false };
+                self.follow_trap(id)
+            }
+            Step::Enable { uffd, asked, .. } => {
+                *asked = *asked || self.privilege.enable(uffd).map_err(Hitch::Fatal)?;
+                if !uffd.is_enabled() {
+                    return Err(Hitch::Wait);
+                }
+                if let Step::Enable { uffd, origin, segments, .. } = std::mem::replace(&mut loan.step, Step::Done) {
+                    self.attach(id, uffd, origin, segments)?;
+                }
                 self.give_back(id, true)
             }
+            Step::Done => Ok(()),
             // Without an evictor, the clock counts the space's cold pages as pinned.
             Step::StartEvictor => {
                 self.image(id).inspect(|image| image.space.under_clock.store(true, SeqCst));
@@ -192,17 +206,15 @@ impl Tracer {
     }
 
     fn attach(&mut self, id: Tracee, uffd: Uffd, origin: Origin, segments: Vec<Range<u64>>) -> Handled {
-        let watch = self.pager.watch;
-        self.privilege.enable(&uffd, watch).map_err(Hitch::Fatal)?;
         let heap_end = proc::heap_start(id).map_err(to("find a program's heap"))?;
         let space = self.pager.add_space(uffd, origin.into(), Table::default()).map_err(Hitch::Fatal)?;
         let place = self.add_image(space, heap_end).space.place;
         self.join_image(id, place);
         let space = &self.images[&place].space;
         open_page_map(id, space);
-        space.uffd.register(space.sentinel(), watch).map_err(to("register a program's memory"))?;
+        space.uffd.register(space.sentinel()).map_err(to("register a program's memory"))?;
         for segment in segments {
-            space.uffd.register(segment.clone(), watch).map_err(to("register a program's memory"))?;
+            space.uffd.register(segment.clone()).map_err(to("register a program's memory"))?;
             space.table().map(pages(segment));
         }
         self.started = true;

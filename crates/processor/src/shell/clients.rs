@@ -5,7 +5,7 @@ use fatewire_net::{Authority, Driver, Interest};
 use fatewire_port::gate::Gate;
 use fatewire_sys::account::peer_groups;
 use fatewire_sys::packet::{PacketSocket, Received};
-use fatewire_sys::uffd::{Uffd, Watch, open_device};
+use fatewire_sys::uffd::{Uffd, open_device};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
 use fatewire_wire::service::Account;
@@ -40,9 +40,7 @@ impl Client {
     /// Takes, for a client that has shown a tenant's credential, a step of its pager's that needs root.
     fn do_favour(&self, userfaultfd: Option<OwnedFd>) {
         let done = match userfaultfd.map(Uffd::from) {
-            Some(uffd) => {
-                Watch::supported().and_then(|watch| uffd.enable(watch.unwrap_or(Watch::Writes))).map(|()| None)
-            }
+            Some(uffd) => uffd.enable().map(|()| None),
             None => open_device().map(Some),
         };
         let packet = encode(&FromProcessor::Favour(done.as_ref().map(drop).map_err(ToString::to_string)));
