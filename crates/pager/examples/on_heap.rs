@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fatewire_pager::heap::Heap;
-use fatewire_pager::{Exit, News, OwnPrivilege, Tenant};
+use fatewire_pager::{OwnPrivilege, Tenant};
 
 fn main() -> Result<ExitCode, Box<dyn Error>> {
     let mut arguments = std::env::args_os().skip(1);
@@ -21,13 +21,9 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             return Err(failure.to_string().into());
         }
         tenant.thaw();
-        match tenant.turn(None, Duration::MAX) {
-            News::None => {}
-            News::Ended(Exit::Code(code)) => {
-                fatewire_pager::lab::dump();
-                return Ok(code.into());
-            }
-            news => { fatewire_pager::lab::dump(); return Err(format!("{news:?}").into()) }
+        if let Some(exit) = tenant.turn(None, Duration::MAX) {
+            fatewire_pager::lab::dump();
+            return Ok(exit.status().into());
         }
     }
 }

@@ -3,12 +3,14 @@
 //! The kernel shows which pages have been written, but not which have been read. So a page earns a longer life in
 //! two ways: by being written, and by being wanted back soon after it was evicted.
 
+use std::ops::Range;
+
 use crate::table::{CHUNK_PAGES, State, Table};
 use crate::tune;
 
 /// Steps of a [`Moment`] in the time that it takes to evict as many pages as may be local.
 pub const MOMENTS_PER_CAP: u16 = 256;
-const RANK_MAX: u8 = 7;
+const RANKS_PER_DOUBLING: u8 = 4;
 
 /// A time, counted in evictions. It wraps, which at worst misjudges one page once.
 pub type Moment = u16;
@@ -24,25 +26,34 @@ pub struct Standing {
     life: u8,
 }
 
+/// The rank of a page that a long sequential read brought in.
+pub const SCANNED: u8 = 0;
 const MARKED: u8 = 0x80;
 
 impl Standing {
-    /// The rank that a page deserves when a thread wants it back at `now`.
-    pub fn rank_on_fault(self, now: Moment, streaming: bool) -> u8 {
-        let away = u64::from(now.wrapping_sub(self.evicted));
-        let (rank, usual) = (self.rank, usual_rank());
-        let rank = match away {
-            _ if away < tune!("SOON", 16) => rank.max(usual) + tune!("UP2", 2) as u8,
-            _ if away < tune!("NEAR", 96) => rank.max(usual) + tune!("UP1", 1) as u8,
-            _ if streaming => tune!("STREAM", 0) as u8,
-            _ if away < tune!("FAR", 256) => rank.max(usual),
-            _ => rank.saturating_sub(1).max(tune!("LOW", 2) as u8),
-        };
-        rank.min(tune!("RANKMAX", RANK_MAX as u64) as u8)
+    /// The rank that a page deserves when a thread wants it back at `now`: a quarter of the time away earns twice
+    /// the life. It is averaged with the former rank, since one absence says little.
+    pub fn rank_on_fault(self, now: Moment) -> u8 {
+        let away = now.wrapping_sub(self.evicted);
+        let doublings = u8::try_from((u32::from(away) + 1).ilog2()).unwrap_or(u8::MAX);
+        let earned = (tune!("TOP", 24) as u8).saturating_sub(doublings * RANKS_PER_DOUBLING / 2).clamp(RANKS_PER_DOUBLING, tune!("RANKMAX", 18) as u8);
+        if self.rank == SCANNED { earned } else { (earned + self.rank).div_ceil(2) }
     }
 
     pub fn arrive(&mut self, rank: u8) {
-        (self.rank, self.life) = (rank, ((1_u16 << rank) as u8).min(!MARKED));
+        let steps = u32::from(RANKS_PER_DOUBLING);
+        let power = if rank == SCANNED { RANKS_PER_DOUBLING } else { rank };
+        let turns = ((steps + u32::from(power) % steps) << (power / RANKS_PER_DOUBLING)) / steps;
+        (self.rank, self.life) = (rank, u8::try_from(turns).unwrap_or(u8::MAX).min(!MARKED));
+    }
+
+    /// Whether the page was away so briefly that, scanned or not, it could have stayed.
+    pub fn left_lately(self, now: Moment) -> bool {
+        u64::from(now.wrapping_sub(self.evicted)) < tune!("NEAR", 192)
+    }
+
+    pub fn set_marked(&mut self, marked: bool) {
+        self.life = self.turns() | if marked { MARKED } else { 0 };
     }
 
     fn turns(self) -> u8 {
@@ -52,7 +63,7 @@ impl Standing {
 
 /// The rank of a page about which nothing is known.
 pub fn usual_rank() -> u8 {
-    tune!("USUAL", 2) as u8
+    tune!("USUAL", 10) as u8
 }
 
 /// One word of `/proc/PID/pagemap`.
@@ -88,8 +99,22 @@ pub fn pass(table: &mut Table, number: u64) -> (u64, bool) {
     entries.filter(|entry| entry.is_local()).fold((0, false), |(local, due), entry| {
         let turns = entry.standing.turns();
         entry.standing.life -= u8::from(turns > 0);
-        (local + 1, due || turns == 0 || (entry.standing.life < tune!("MARKAT", 3) as u8 && entry.standing.rank > 0))
+        (local + 1, due || turns == 0 || entry.standing.life & MARKED == 0)
     })
+}
+
+/// Appends the pages of a scanned run that have only been read. The others become ordinary pages.
+pub fn inspect_scanned(table: &mut Table, run: Range<u64>, seen: &[Observation], victims: &mut Vec<Victim>) {
+    for (page, seen) in run.zip(seen) {
+        let entry = table.get(page);
+        if entry.state() != State::Resident || entry.standing.rank != SCANNED {
+            continue;
+        } else if seen.is_unmarked() {
+            table.set(page, State::Resident).standing.arrive(usual_rank());
+        } else {
+            victims.push(Victim { page, shared: seen.is_shared() });
+        }
+    }
 }
 
 /// Renews the pages that have been written, and appends those whose life is over. Returns whether any needs a mark.
@@ -102,7 +127,8 @@ pub fn inspect(table: &mut Table, number: u64, seen: &[Observation], victims: &m
         }
         let standing = &mut entry.standing;
         if standing.life & MARKED != 0 && seen.is_unmarked() {
-            standing.life = standing.turns().max(tune!("WRITTEN", 6) as u8);
+            standing.life = standing.turns().max(tune!("WRITTEN", 9) as u8);
+ standing.rank = standing.rank.max(1);
         }
         if standing.turns() == 0 && standing.life & MARKED != 0 {
             victims.push(Victim { page, shared: seen.is_shared() });

@@ -1,16 +1,14 @@
 //! Reclaimers: the threads that keep a reserve of local memory free, off the path of any fault.
 
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use zerocopy::IntoBytes;
 
 use crate::abi::{action, outcome};
-use crate::clock::{self, Observation, Victim};
+use crate::clock::{self, Victim};
 use crate::crew::lock;
-use crate::pager::{Pager, ring};
+use crate::pager::Pager;
 use crate::remote::{Link, NoRoom, Request};
 use crate::slots::{Digest, Slot, Stored};
 use crate::space::{Space, addresses};
@@ -74,6 +72,16 @@ impl Reclaimer<'_> {
             pager.reclaimers.rest(0);
             return Ok(());
         }
+        let scanned = lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / tune!("KEEP", 16));
+        if let Some((space, runs)) = scanned {
+            let mut victims = Vec::new();
+            for run in runs {
+                let seen = space.observe(run.clone());
+                clock::inspect_scanned(&mut space.table(), run, &seen, &mut victims);
+            }
+            count!("dropped", victims.len());
+            return self.evict_all(&space, &victims);
+        }
         let just_forked = lock(&pager.last_fork).is_some_and(|fork| fork.elapsed() < FORK_GRACE);
         // Every hand turns at the same rate, so a page is judged by the same time whichever process it is in.
         let candidate = |space: &Space| {
@@ -85,18 +93,20 @@ impl Reclaimer<'_> {
             std::thread::sleep(PAUSE);
             return Ok(());
         };
-        let victims = self.advance_hand(&space);
-        for batch in victims.chunks(budget.batch()) {
+        self.evict_all(&space, &self.advance_hand(&space))
+    }
+
+    fn evict_all(&mut self, space: &Space, victims: &[Victim]) -> Result<(), Failure> {
+        for batch in victims.chunks(self.pager.budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
             self.grow_ahead()?;
-            self.evict(&space, batch)?;
+            self.evict(space, batch)?;
         }
-        pager.report();
+        self.pager.report();
         Ok(())
     }
 
     fn advance_hand(&self, space: &Space) -> Vec<Victim> {
         let mut victims = Vec::new();
-        let mut words = [0_u64; CHUNK_PAGES as usize];
         // A space that was left alone for a while does not make up for it.
         space.clock.fetch_max(self.pager.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
         for _ in 0..CHUNKS_PER_BATCH_MAX {
@@ -118,12 +128,8 @@ impl Reclaimer<'_> {
                 continue;
             }
             count!("scanned", local);
-            // Without a page map, as for a process that forbids inspection, every page looks unused.
-            let page_map = space.page_map.get();
-            if page_map.is_none_or(|map| map.read_exact_at(words.as_mut_bytes(), chunk.start * 8).is_err()) {
-                words.fill(0);
-            }
-            if clock::inspect(&mut space.table(), number, &words.map(Observation), &mut victims) {
+            let seen = space.observe(chunk.clone());
+            if clock::inspect(&mut space.table(), number, &seen, &mut victims) {
                 for mapping in mappings {
                     let pages = mapping.start.max(chunk.start)..mapping.end.min(chunk.end);
                     // A page that misses its mark only looks used for one more turn.
@@ -177,7 +183,7 @@ impl Reclaimer<'_> {
         {
             space.evictor_may_fault.store(true, SeqCst);
             // If the evictor has gone, the next command finds that out.
-            let _ = evictor.order(action::UNSHARE, pages).and_then(|()| evictor.collect(0, &mut []));
+            let _ = evictor.ask(action::UNSHARE, pages, &mut self.data);
             space.evictor_may_fault.store(false, SeqCst);
         }
     }
@@ -201,28 +207,19 @@ impl Reclaimer<'_> {
         }
         space.evictor_may_fault.store(action == action::REMAP, SeqCst);
         let began = Instant::now();
-        let outcomes = match evictor.order(action, &pages) {
-            Ok(()) => evictor.collect(pages.len(), &mut self.data).ok(),
-            Err(_) => {
-                *channel = None;
-                space.under_clock.store(false, SeqCst);
-                Some(vec![outcome::BUSY; pages.len()])
-            }
-        };
+        let outcomes = evictor.ask(action, &pages, &mut self.data);
         count!("take_us", began.elapsed().as_micros());
         count!("takes", 1);
         space.evictor_may_fault.store(false, SeqCst);
-        // Unlike a move, a remap would also take the pages of a file that had just been mapped at the same address.
-        let is_sound = |outcomes: &Vec<u8>| {
-            action != action::REMAP || !outcomes.contains(&outcome::TAKEN) || space.steady().remaps > remaps
-        };
-        let Some(outcomes) = outcomes.filter(is_sound) else {
-            *channel = None;
+        // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
+        let Ok(outcomes) = outcomes else {
             space.under_clock.store(false, SeqCst);
-            space.ruined.store(true, SeqCst);
-            ring(&self.pager.alarm);
             return Ok(Left::default());
         };
+        // Unlike a move, a remap would also take the pages of a file that had just been mapped at the same address.
+        if action == action::REMAP && outcomes.contains(&outcome::TAKEN) && space.steady().remaps == remaps {
+            return Err(Failure::MappingReplaced);
+        }
         drop(channel);
         self.settle(space, &pages, &former, &outcomes)
     }

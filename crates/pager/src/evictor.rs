@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 use crate::PAGE_BYTES;
 use crate::abi::{BATCH_PAGES, Command, PAGE, outcome};
 
-/// The evictor exits when this is dropped. The tenant can rewrite it, so its answers can harm only the tenant.
+/// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
 pub struct Evictor(UnixStream);
 
 impl Evictor {
@@ -16,21 +16,17 @@ impl Evictor {
         Self(channel)
     }
 
-    /// Sends a command. If this fails, nothing has happened to the pages.
-    pub fn order(&mut self, action: u32, pages: &[u64]) -> io::Result<()> {
+    /// Returns the outcome for each page, and puts those that were taken at the start of `data`, which has room for all.
+    pub fn ask(&mut self, action: u32, pages: &[u64], data: &mut [u8]) -> io::Result<Vec<u8>> {
         let mut command: Command = [0; _];
         command[0] = (pages.len() as u64) << 32 | u64::from(action);
         for (address, page) in command[1..].iter_mut().zip(pages) {
             *address = page * PAGE;
         }
-        self.0.write_all(command.as_bytes())
-    }
-
-    /// Waits for the outcome of each of `count` pages, and puts those that were taken at the start of `data`.
-    pub fn collect(&mut self, count: usize, data: &mut [u8]) -> io::Result<Vec<u8>> {
+        self.0.write_all(command.as_bytes())?;
         let mut outcomes = vec![0; BATCH_PAGES];
         self.0.read_exact(&mut outcomes)?;
-        outcomes.truncate(count);
+        outcomes.truncate(pages.len());
         let taken = outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count();
         self.0.read_exact(&mut data[..taken * PAGE_BYTES])?;
         Ok(outcomes)

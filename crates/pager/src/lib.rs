@@ -30,6 +30,7 @@ pub mod remote;
 mod serve;
 mod slots;
 mod space;
+mod streams;
 mod supervise;
 mod table;
 mod tenant;
@@ -39,7 +40,7 @@ use std::io;
 
 pub use privilege::{OwnPrivilege, Privilege};
 pub use supervise::{Ending, Job};
-pub use tenant::{Exit, LOCAL_BYTES_MIN, News, Tenant};
+pub use tenant::{Exit, LOCAL_BYTES_MIN, Tenant};
 
 const PAGE_BYTES: usize = 4096;
 static ZEROS: [u8; serve::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
@@ -68,6 +69,10 @@ pub enum Failure {
     TooManyProcesses(u32),
     #[error("the pager's code in a process got signal {0}; the program's own seccomp filter may forbid it")]
     StubKilled(i32),
+    #[error("one of its evictors (fatewire-evict) was killed")]
+    LostEvictor,
+    #[error("it replaced a read-only mapping just as that was being evicted")]
+    MappingReplaced,
     #[error("{0}")]
     Quota(String),
     #[error("{0}")]

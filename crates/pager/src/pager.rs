@@ -1,6 +1,6 @@
 //! What all of the pager's threads share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -14,7 +14,8 @@ use crate::crew::{self, Crew, lock};
 use crate::escort::Escorts;
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
-use crate::space::{Origin, Space};
+use crate::space::{Fault, Origin, Space};
+use crate::streams::Streams;
 use crate::table::Table;
 use crate::{Failure, evict, serve, tune};
 
@@ -41,7 +42,7 @@ pub struct Pager {
     /// Held by the server that is reading faults.
     pub listening: Mutex<()>,
     /// Pages that the tracer needs, to be served as faults are.
-    pub requests: Mutex<Vec<(Arc<Space>, u64)>>,
+    pub requests: Mutex<VecDeque<Fault>>,
     pub request_bell: OwnedFd,
     pub servers: Crew,
     /// Servers that are polling with nothing else to do.
@@ -50,6 +51,7 @@ pub struct Pager {
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
     pub clock: AtomicU64,
+    pub streams: Mutex<Streams>,
     pub last_fork: Mutex<Option<std::time::Instant>>,
 
     failure: OnceLock<Failure>,
@@ -83,6 +85,7 @@ impl Pager {
             escorts: Escorts::default(),
             reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(tune!("RECLAIMERS", 6) as usize)),
             clock: 0.into(),
+            streams: Mutex::default(),
             last_fork: Mutex::default(),
             failure: OnceLock::new(),
             alarm: bell()?,
@@ -137,7 +140,7 @@ impl Pager {
 
     /// Has a page brought in, as a fault on it would.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
-        lock(&self.requests).push((Arc::clone(space), page));
+        lock(&self.requests).push_back(Fault { space: Arc::clone(space), page, write: false });
         ring(&self.request_bell);
     }
 

@@ -24,46 +24,47 @@ pub struct Trail {
     streak: i8,
 }
 
-/// Marks up to `most` pages as `Fetching` for a fault on an `Absent` or `Fetching` page, and returns them, the most
-/// urgent first. `is_ready` says whether a page's contents can be had now.
-pub fn plan(table: &mut Table, page: u64, most: usize, now: Moment, is_ready: impl Fn(Entry) -> bool) -> Vec<u64> {
+/// The pages that one fault brings in, the most urgent first.
+pub struct Plan {
+    pub pages: Vec<u64>,
+    /// Whether they are part of a long sequential read.
+    pub is_scan: bool,
+}
+
+/// Marks up to `most` pages as `Fetching`, for a fault on an `Absent` or `Fetching` page. `is_ready` says whether a
+/// page's contents can be had now.
+pub fn plan(table: &mut Table, page: u64, write: bool, most: usize, now: Moment, is_ready: impl Fn(Entry) -> bool) -> Plan {
     table.faults = table.faults.wrapping_add(1);
     let entry = table.get(page);
+    let (is_remote, is_coming) = (entry.slot.is_some(), entry.state() == State::Fetching);
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
-    let streak = match entry.state() {
-        State::Fetching => entry.trail.streak + entry.trail.streak.signum(),
-        _ => streak_of_neighbours(table, page),
-    };
+    let mut streak = if is_coming { entry.trail.streak + entry.trail.streak.signum() } else { streak_of_neighbours(table, page) };
+    // A stream that was here before goes on as it did then.
+    if is_remote && entry.standing.rank == clock::SCANNED && streak >= tune!("AGAINAT", 0) as i8 {
+        streak = streak.max(entry.trail.streak.min(tune!("AGAIN", 6) as i8));
+    }
     let streak = streak.clamp(-STREAK_MAX, STREAK_MAX);
-    let is_remote = entry.slot.is_some();
-    let power = if is_remote { streak.unsigned_abs().saturating_sub(tune!("LAG", 0) as u8) } else { (streak.unsigned_abs() * tune!("ZMUL", 2) as u8).min(tune!("ZMAX", 8) as u8) };
+    let length = streak.unsigned_abs();
+    let power = if is_remote { length.saturating_sub(tune!("LAG", 1) as u8) } else { (length * 2).min(tune!("ZMAX", 7) as u8) };
     let window = (1 << power).min(most as u64);
     let stream = if streak < 0 { (page + 1).saturating_sub(window)..page } else { page + 1..page + window };
-    let crowd = if is_remote && entry.state() == State::Absent { crowded_block(table, page) } else { page..page };
-    let is_stream = stream.end - stream.start + 1 >= crowd.end - crowd.start;
+    let crowd = if is_coming { page..page } else { crowded_block(table, page, is_remote) };
+    let is_stream = window >= crowd.end - crowd.start;
 
-    let rank = match entry.state() {
-        State::Fetching => entry.standing.rank,
-        _ if is_remote => entry.standing.rank_on_fault(now, is_stream && u64::from(streak.unsigned_abs()) >= tune!("STREAMAT", 4)),
-        _ => clock::usual_rank(),
+    let is_long = u64::from(length) >= tune!("STREAMAT", 4);
+    let is_scan = is_remote && is_long && !write && !entry.standing.left_lately(now);
+    let rank = match () {
+        () if is_scan => clock::SCANNED,
+        () if is_remote && !is_long => entry.standing.rank_on_fault(now),
+        () => clock::usual_rank(),
     };
     let others = if is_stream { stream } else { crowd };
     let others = (others.start.max(mapping.start)..others.end.min(mapping.end)).filter(|other| *other != page);
-    let mut followers = Vec::new();
-    if is_remote && entry.state() == State::Absent {
-        let previous = std::mem::replace(&mut table.last_fault, page);
-        table.note_successor(previous, page);
-        let mut at = page;
-        while (followers.len() as u64) < tune!("CHAIN", 0) && let Some(next) = table.successor(at) {
-            followers.push(next);
-            at = next;
-        }
-        followers.retain(|next| table.get(*next).slot.is_some());
-    }
+    let (before, after): (Vec<u64>, Vec<u64>) = others.partition(|other| *other < page);
     let mut pages = Vec::new();
-    for other in std::iter::once(page).chain(others).chain(followers) {
+    for other in std::iter::once(page).chain(after).chain(before) {
         let entry = table.get(other);
-        let is_wanted = entry.slot.is_some() || is_stream;
+        let is_wanted = entry.slot.is_some() == is_remote || (is_stream && is_long);
         if entry.state() != State::Absent || !is_wanted || !is_ready(entry) || pages.len() == most {
             continue;
         }
@@ -71,10 +72,10 @@ pub fn plan(table: &mut Table, page: u64, most: usize, now: Moment, is_ready: im
         let trail = Trail { fault: table.faults, streak };
         let entry = table.set(other, State::Fetching);
         entry.trail = trail;
-        entry.standing.arrive(if other == page || is_stream { rank } else { rank.saturating_sub(tune!("GUESSDOWN", 0) as u8) });
+        entry.standing.arrive(if other == page || is_long || !is_remote { rank } else { rank.saturating_sub(tune!("GUESSDOWN", 6) as u8).max(1) });
         pages.push(other);
     }
-    pages
+    Plan { pages, is_scan }
 }
 
 fn is_recent(table: &Table, entry: &Entry, faults: u64) -> bool {
@@ -93,13 +94,17 @@ fn streak_of_neighbours(table: &Table, page: u64) -> i8 {
 }
 
 /// The largest aligned block around a page in which much has been brought in lately.
-fn crowded_block(table: &Table, page: u64) -> Range<u64> {
+fn crowded_block(table: &Table, page: u64, is_remote: bool) -> Range<u64> {
     let Some(chunk) = table.chunk(page / CHUNK_PAGES) else { return page..page };
     let is_crowded = |block: &Range<u64>| {
         let size = block.end - block.start;
         let entries = &chunk.entries[(block.start % CHUNK_PAGES) as usize..][..size as usize];
-        let recent = entries.iter().filter(|entry| is_recent(table, entry, tune!("CROWDAGE", 1024))).count() as u64;
-        recent >= tune!("CROWDMIN", 2) && recent * 100 >= size * tune!("CROWD", 25)
+        if !is_remote {
+            let used = entries.iter().filter(|entry| entry.state() != State::Absent || entry.slot.is_some()).count() as u64;
+            return used >= 2 && used * 100 >= size * tune!("ZCROWD", 25);
+        }
+        let recent = entries.iter().filter(|entry| is_recent(table, entry, tune!("CROWDAGE", 256))).count() as u64;
+        recent >= tune!("CROWDMIN", 8) && recent * 100 >= size * tune!("CROWD", 50)
     };
     let blocks = (1..=tune!("CROWDMAX", 7)).rev().map(|power| page >> power << power..((page >> power) + 1) << power);
     blocks.into_iter().find(is_crowded).unwrap_or(page..page)

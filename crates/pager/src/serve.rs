@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use fatewire_sys::uffd::FillError;
+use fatewire_sys::uffd::{FillError, FillStyle};
 use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
@@ -21,7 +21,7 @@ use crate::pager::{Pager, REQUESTS, silence};
 use crate::readahead;
 use crate::remote::{Link, Request};
 use crate::slots::Slot;
-use crate::space::{Space, addresses};
+use crate::space::{Fault, Space, addresses};
 use crate::table::{Entry, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, count, evict, tune};
 
@@ -69,6 +69,10 @@ struct Run {
     /// Empty for zeros.
     data: Vec<u8>,
     unanswered: usize,
+    /// Whether it is part of a long sequential read.
+    scanned: bool,
+    /// Whether the fault was a write, so that marking the pages would only cost another.
+    written: bool,
 }
 
 struct Server<'a> {
@@ -76,7 +80,7 @@ struct Server<'a> {
     /// Opened at the first remote fault, which many tasks never have.
     link: Option<Box<dyn Link>>,
     /// At most one for each of the tenant's threads, but for those that a signal has made fault again.
-    faults: VecDeque<(Arc<Space>, u64)>,
+    faults: VecDeque<Fault>,
     fetching: HashMap<u64, Run>,
     next_run: u64,
     reads: usize,
@@ -124,10 +128,8 @@ impl Server<'_> {
     fn escort(&mut self, space: &Arc<Space>) -> Result<(), Failure> {
         let Some(mut escort) = Escort::begin(self.pager, space) else { return Ok(()) };
         self.wakes = false;
-        let mut pages = Vec::new();
         loop {
-            space.receive(&mut pages)?;
-            self.faults.extend(pages.drain(..).map(|page| (Arc::clone(space), page)));
+            space.receive(&mut self.faults)?;
             let began = Instant::now();
             while !self.is_free() && began.elapsed() < escort::WAIT_MAX {
                 self.work()?;
@@ -143,11 +145,11 @@ impl Server<'_> {
     fn work(&mut self) -> Result<bool, Failure> {
         let mut worked = false;
         for _ in 0..self.faults.len() {
-            let Some((space, page)) = self.faults.pop_front() else { break };
-            if self.serve(&space, page)? {
+            let Some(fault) = self.faults.pop_front() else { break };
+            if self.serve(&fault)? {
                 worked = true;
             } else {
-                self.faults.push_back((space, page));
+                self.faults.push_back(fault);
             }
         }
         worked |= self.collect()?;
@@ -202,14 +204,12 @@ impl Server<'_> {
         let Ok((events, _)) = epoll::wait(&pager.faults, &mut events[..share], Some(&Timespec::default())) else {
             return Ok(false);
         };
-        let mut pages = Vec::new();
         for key in events.iter().map(|event| event.data.u64()) {
             if key == REQUESTS {
                 silence(&pager.request_bell);
-                self.faults.append(&mut std::mem::take(&mut *lock(&pager.requests)).into());
+                self.faults.append(&mut lock(&pager.requests));
             } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
-                space.receive(&mut pages)?;
-                self.faults.extend(pages.drain(..).map(|page| (Arc::clone(&space), page)));
+                space.receive(&mut self.faults)?;
                 if space.exclusive().habit.wants_escort() {
                     self.invitation = Some(space);
                 }
@@ -220,7 +220,7 @@ impl Server<'_> {
     }
 
     /// Sets about a fault. Returns false if it has to wait.
-    fn serve(&mut self, space: &Arc<Space>, page: u64) -> Result<bool, Failure> {
+    fn serve(&mut self, &Fault { ref space, page, write }: &Fault) -> Result<bool, Failure> {
         let pager = self.pager;
         let events = space.steady();
         if events.closed {
@@ -233,7 +233,7 @@ impl Server<'_> {
         let free = usize::try_from(pager.budget.free()).unwrap_or(0);
         match entry.state() {
             State::Moving | State::Dropped => return Ok(false),
-            State::Absent if table.may_be_in_limbo(page) => return Ok(false),
+            State::Absent if !table.mapped.contains(&page) && table.is_remapping_remote_pages() => return Ok(false),
             State::Absent => {
                 let must_not_wait = table.eviction_paused || space.evictor_may_fault.load(SeqCst);
                 let is_unreadable = |slot| link_room == 0 || !lock(&pager.slots).is_readable(slot);
@@ -256,7 +256,7 @@ impl Server<'_> {
                 count!("faults_resident", 1);
                 table.set(page, State::Filling);
                 drop(table);
-                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], self.wakes);
+                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
                 space.table().set(page, state);
                 if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));
@@ -277,7 +277,8 @@ impl Server<'_> {
         let mut slots = lock(&pager.slots);
         let is_ready = |entry: Entry| entry.slot.is_none_or(|slot| link_room > 0 && slots.is_readable(slot));
         let mut runs: Vec<Run> = Vec::new();
-        for other in readahead::plan(&mut table, page, most, pager.budget.now(), is_ready) {
+        let plan = readahead::plan(&mut table, page, write, most, pager.budget.now(), is_ready);
+        for other in plan.pages {
             let slot = table.get(other).slot;
             slot.inspect(|slot| slots.share(*slot));
             if slot.is_none() { count!("zeroed", 1) }
@@ -289,7 +290,7 @@ impl Server<'_> {
                 Some(run) => run.slots.push(slot),
                 None => {
                     let (space, slots) = (Arc::clone(space), vec![slot]);
-                    runs.push(Run { space, first: other, slots, data: Vec::new(), unanswered: 0 });
+                    runs.push(Run { space, first: other, slots, data: Vec::new(), unanswered: 0, scanned: plan.is_scan, written: write });
                 }
             }
         }
@@ -360,22 +361,26 @@ impl Server<'_> {
         drop(table);
 
         let data = if run.data.is_empty() { &ZEROS[..] } else { &run.data };
+        let style = FillStyle { wake: self.wakes, mark: !run.written && !run.data.is_empty() };
         let mut states = Vec::with_capacity(claimed.len());
         for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
             let offset = usize::try_from(pages[0] - run.first).unwrap_or(0) * PAGE_BYTES;
-            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], self.wakes, &mut states);
+            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], style, &mut states);
         }
         let pages = run.first..run.first + run.slots.len() as u64;
 
         let mut table = space.table();
         for (page, state) in claimed.iter().zip(&states) {
-            table.set(*page, *state);
+            table.set(*page, *state).standing.set_marked(style.mark);
         }
         let unfinished = states.contains(&State::Fetching);
         if !unfinished {
             table.released.extend(run.slots.iter().flatten());
         }
         drop((table, events));
+        if run.scanned && !unfinished {
+            lock(&self.pager.streams).push(space, pages.clone(), self.pager.budget.cap().cast_unsigned());
+        }
         if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len() && !unfinished && self.wakes {
             space.uffd.wake(addresses(pages));
         }
@@ -384,10 +389,10 @@ impl Server<'_> {
 }
 
 /// Fills adjacent pages, and appends each one's new state.
-fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], wake: bool, states: &mut Vec<State>) {
+fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], style: FillStyle, states: &mut Vec<State>) {
     let mut span = data.len();
     while !data.is_empty() {
-        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span], wake) {
+        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span], style) {
             Ok(bytes) => (bytes, State::Resident),
             Err(FillError::Later) => (data.len(), State::Fetching),
             // The table does not know where `mprotect` and the like have split a mapping.

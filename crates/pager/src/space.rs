@@ -1,7 +1,9 @@
 //! One address space of the tenant: its userfaultfd, its table, and the events that keep the two in step.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::ops::{Deref, DerefMut, Range};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Instant;
@@ -10,8 +12,11 @@ use fatewire_sys::anchor::Anchor;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::uffd::{Message, Uffd};
 
+use zerocopy::IntoBytes;
+
 use crate::Failure;
 use crate::abi::{PAGE, area};
+use crate::clock::Observation;
 use crate::crew::{self, lock};
 use crate::escort::Habit;
 use crate::evictor::Evictor;
@@ -43,12 +48,17 @@ pub struct Space {
     pub under_clock: AtomicBool,
     /// Whether the evictor's command may itself fault, so that waiting for room would be waiting for itself.
     pub evictor_may_fault: AtomicBool,
-    /// Whether the evictor was lost along with pages, so that nothing here may run again.
-    pub ruined: AtomicBool,
     /// The next chunk for the clock's hand.
     pub hand: Mutex<u64>,
     /// How far the hand has come, in the units of [`Pager::clock`].
     pub clock: AtomicU64,
+}
+
+/// A page that a thread waits for.
+pub struct Fault {
+    pub space: Arc<Space>,
+    pub page: u64,
+    pub write: bool,
 }
 
 #[derive(Default)]
@@ -79,7 +89,6 @@ impl Space {
             evictor: Mutex::default(),
             under_clock: false.into(),
             evictor_may_fault: false.into(),
-            ruined: false.into(),
             hand: Mutex::default(),
             clock: pager.clock().into(),
             pager,
@@ -106,12 +115,20 @@ impl Space {
         (!self.uffd.is_changing(self.sentinel())).then(|| self.exclusive())
     }
 
+    /// What the kernel says of these pages. For a process that forbids inspection, none seems present.
+    pub fn observe(&self, pages: Range<u64>) -> Vec<Observation> {
+        let mut words: Vec<u64> = pages.clone().map(|_| 0).collect();
+        // A short read leaves zeros.
+        let _ = self.page_map.get().map(|map| map.read_exact_at(words.as_mut_bytes(), pages.start * 8));
+        words.into_iter().map(Observation).collect()
+    }
+
     pub fn sentinel(&self) -> Range<u64> {
         self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
     }
 
     /// Applies the events that are waiting, and appends the pages that threads wait for.
-    pub fn receive(&self, faults: &mut Vec<u64>) -> Result<(), Failure> {
+    pub fn receive(self: &Arc<Self>, faults: &mut VecDeque<Fault>) -> Result<(), Failure> {
         let mut events = self.exclusive();
         if events.closed || events.forker.is_some_and(|forker| !waits_for_pager(forker)) {
             return Ok(());
@@ -122,8 +139,8 @@ impl Space {
         messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
         for message in messages {
             match message {
-                Message::Fault { address, thread } => {
-                    faults.push(address / PAGE);
+                Message::Fault { address, write, thread } => {
+                    faults.push_back(Fault { space: Arc::clone(self), page: address / PAGE, write });
                     events.habit.record(thread);
                 }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
@@ -149,7 +166,7 @@ impl Space {
         self.pager.add_space(uffd, Arc::clone(&self.origin), child)
     }
 
-    /// Gives back all that the space holds, and lets its evictor exit.
+    /// Gives back all that the space holds.
     pub fn close(&self) {
         self.exclusive().closed = true;
         self.under_clock.store(false, SeqCst);

@@ -13,7 +13,7 @@ use fatewire_port::gate::{Gauge, State};
 use crate::abi::PAGE;
 use crate::evict::GROWTH_PAGES_MIN;
 use crate::rack::PrivateRegion;
-use crate::{Exit, Failure, News, Tenant};
+use crate::{Exit, Failure, Tenant, privilege};
 
 /// A wait that lasts this long is explained.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -70,7 +70,7 @@ impl Job<'_> {
         let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
-        let tenant = Tenant::start(self.command, self.local_bytes, remote, crate::privilege::find(task)?)?;
+        let tenant = Tenant::start(self.command, self.local_bytes, remote, privilege::find(task)?)?;
         Ok(Supervisor { task, say, events, tenant, fate: None, kill_at: None, stopping: false, wait: None })
     }
 }
@@ -100,11 +100,9 @@ impl Supervisor<'_> {
                 self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
             }
             let limit = self.enforce();
-            match self.tenant.turn(Some(self.events.as_fd()), limit) {
-                News::None => {}
-                News::LostEvictor(pid) => (self.say)(&format!("process {pid} was killed, since its evictor was")),
-                News::Ended(exit) => break exit,
-            }
+            if let Some(exit) = self.tenant.turn(Some(self.events.as_fd()), limit) {
+ break exit;
+ }
         };
         crate::lab::dump();
         if let (None, Some(failure)) = (&self.fate, self.tenant.failure()) {

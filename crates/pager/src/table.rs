@@ -37,7 +37,6 @@ pub struct Entry {
     pub slot: Option<Slot>,
     state: State,
     pub standing: Standing,
-    pub next: i32,
     pub trail: Trail,
 }
 
@@ -111,7 +110,6 @@ pub struct Table {
     pub released: Vec<Slot>,
     /// Counts faults, as the time in [`Trail`]s.
     pub faults: u16,
-    pub last_fault: u64,
     /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
     pub eviction_paused: bool,
 }
@@ -133,16 +131,6 @@ impl Table {
         self.census.count(state, 1);
         entry.state = state;
         entry
-    }
-
-    pub fn note_successor(&mut self, page: u64, next: u64) {
-        if let Some(chunk) = self.chunk_mut(page / CHUNK_PAGES) {
-            chunk.entries[index(page)].next = i32::try_from(next.wrapping_sub(page).cast_signed()).unwrap_or(0);
-        }
-    }
-
-    pub fn successor(&self, page: u64) -> Option<u64> {
-        Some(self.get(page).next).filter(|next| *next != 0).map(|next| page.wrapping_add_signed(next.into()))
     }
 
     /// Makes a page read as zeros.
@@ -215,10 +203,10 @@ impl Table {
         }
     }
 
-    /// Whether a fault on this page might be for remote contents that an `mremap` is moving.
-    pub fn may_be_in_limbo(&self, page: u64) -> bool {
+    /// Whether an `mremap` is moving pages whose contents are remote.
+    pub fn is_remapping_remote_pages(&self) -> bool {
         let is_remote = |(_, entry): &(u64, Entry)| entry.state == State::Absent && entry.slot.is_some();
-        self.limbo.as_ref().is_some_and(|limbo| !self.mapped.contains(&page) && limbo.entries.iter().any(is_remote))
+        self.limbo.as_ref().is_some_and(|limbo| limbo.entries.iter().any(is_remote))
     }
 
     /// The table of a forked child. The caller must add a reference to each of its [`Table::slots`].

@@ -55,17 +55,6 @@ impl Exit {
     }
 }
 
-/// What [`Tenant::turn`] has to report.
-#[derive(Debug)]
-pub enum News {
-    /// Nothing.
-    None,
-    /// This process was killed, because its evictor had been.
-    LostEvictor(i32),
-    /// The last process has gone.
-    Ended(Exit),
-}
-
 /// A process tree whose private anonymous memory is paged. It is killed when the thread that started it ends.
 pub struct Tenant {
     pager: Arc<Pager>,
@@ -151,11 +140,13 @@ impl Tenant {
     }
 
     /// Follows the tenant for a moment. If it needs nothing, sleeps until it does, `also` is readable or `limit` passes.
-    pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> News {
+    ///
+    /// Once the last process has gone, it returns how the first one ended.
+    pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
         let began = Instant::now();
         let waiting = loop {
             if !self.take_stops() {
-                return News::Ended(self.conclude());
+                return Some(self.conclude());
             }
             let waiting = self.tracer.retry();
             if self.active.elapsed() > SPIN || began.elapsed() > TURN {
@@ -179,9 +170,8 @@ impl Tenant {
         self.follow_job_control();
         if alarm {
             silence(&self.pager.alarm);
-            return self.tracer.kill_ruined().map_or(News::None, |thread| News::LostEvictor(thread.0));
         }
-        News::None
+        None
     }
 
     /// Hands the tracer the stops that have come, for up to a turn. Returns whether any thread is left.

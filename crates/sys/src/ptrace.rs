@@ -107,11 +107,6 @@ impl Tracee {
         self.command(libc::PTRACE_INTERRUPT, 0, 0)
     }
 
-    /// Lets a stopped thread go on untraced.
-    pub fn detach(self) -> io::Result<()> {
-        self.command(libc::PTRACE_DETACH, 0, 0)
-    }
-
     /// Reads the registers.
     pub fn registers(self) -> io::Result<Registers> {
         // SAFETY: this request fills a `user_regs_struct`.

@@ -27,6 +27,7 @@ const USER_MODE_ONLY: libc::c_int = 1;
 /// Ioctl numbers, without the direction and size that [`Uffd::call`] adds.
 mod request {
     pub const REGISTER: u64 = 0x00;
+    pub const UNREGISTER: u64 = 0x01;
     pub const WAKE: u64 = 0x02;
     pub const COPY: u64 = 0x03;
     pub const ZEROPAGE: u64 = 0x04;
@@ -58,6 +59,8 @@ pub enum Message {
     Fault {
         /// An address in the page.
         address: u64,
+        /// Whether it means to write.
+        write: bool,
         /// The thread's id, as it sees it.
         thread: i32,
     },
@@ -69,6 +72,15 @@ pub enum Message {
     Remove(Range<u64>),
     /// These addresses have been unmapped.
     Unmap(Range<u64>),
+}
+
+/// What a fill does besides.
+#[derive(Clone, Copy, Debug)]
+pub struct FillStyle {
+    /// Wakes the threads that wait for the pages.
+    pub wake: bool,
+    /// Marks the pages, as [`Uffd::mark`] does.
+    pub mark: bool,
 }
 
 /// Why no page was filled.
@@ -111,14 +123,20 @@ impl Uffd {
         Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, mode, 0])?)
     }
 
+    /// Leaves `range` to the kernel again, which fills its missing pages with zeros.
+    pub fn unregister(&self, range: Range<u64>) -> io::Result<()> {
+        Ok(self.call(request::UNREGISTER, &mut [range.start, range.end - range.start])?)
+    }
+
     /// Marks the pages of `range`. The kernel clears a page's mark when it is next written.
     pub fn mark(&self, range: Range<u64>) -> io::Result<()> {
         Ok(self.call(request::WRITEPROTECT, &mut [range.start, range.end - range.start, 1])?)
     }
 
-    /// Fills pages from `data`, and may `wake` their waiters. Returns the bytes filled, which may be fewer than given.
-    pub fn fill(&self, address: u64, data: &[u8], wake: bool) -> Result<usize, FillError> {
-        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, (!wake).into(), 0];
+    /// Fills pages from `data`. Returns the bytes filled, which may be fewer than given.
+    pub fn fill(&self, address: u64, data: &[u8], style: FillStyle) -> Result<usize, FillError> {
+        let mode = u64::from(!style.wake) | u64::from(style.mark) << 1;
+        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, mode, 0];
         match (self.call(request::COPY, &mut copy), usize::try_from(copy[4].cast_signed())) {
             (_, Ok(filled)) if filled > 0 => Ok(filled),
             (Err(Errno::EXIST), _) => Err(FillError::Present),
@@ -150,7 +168,7 @@ impl Uffd {
         for message in buffer[..length].chunks_exact(MESSAGE_BYTES) {
             let word = |index: usize| u64::from_ne_bytes(message.as_chunks().0[index]);
             into.push(match message[0] {
-                0x12 => Message::Fault { address: word(2), thread: i32::from_ne_bytes(message.as_chunks().0[6]) },
+                0x12 => Message::Fault { address: word(2), write: word(1) & 1 == 1, thread: i32::from_ne_bytes(message.as_chunks().0[6]) },
                 0x13 => {
                     let fd = i32::from_ne_bytes(message.as_chunks().0[2]);
                     // SAFETY: reading a fork message has just installed this descriptor, and nothing else owns it.
@@ -167,7 +185,7 @@ impl Uffd {
 
     /// Every userfaultfd argument is a row of 64-bit words.
     fn call<const WORDS: usize>(&self, number: u64, argument: &mut [u64; WORDS]) -> Result<(), Errno> {
-        let direction: u64 = if number == request::WAKE { 2 } else { 3 };
+        let direction: u64 = if matches!(number, request::UNREGISTER | request::WAKE) { 2 } else { 3 };
         let request = direction << 30 | (size_of_val(argument) as u64) << 16 | API << 8 | number;
         // SAFETY: the request carries the argument's size, so the kernel accepts it only if that is the size that it
         // reads and writes. The one pointer among the arguments is the source of `fill`, which is only read.

@@ -2,9 +2,7 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
@@ -27,7 +25,7 @@ pub enum Call {
     },
     Break,
     Remap {
-        source: Range<u64>,
+        source: Range<u64>, unregistered: bool,
     },
     /// A `madvise`, with the advice that the tenant gave.
     Advise {
@@ -60,7 +58,7 @@ impl Tracer {
         let call = match registers.orig_rax.cast_signed() {
             libc::SYS_mmap => enter_mmap(id, &mut registers),
             libc::SYS_brk => Some(Call::Break),
-            libc::SYS_mremap => self.enter_mremap(id, &space, span(registers.rdi, registers.rsi))?,
+            libc::SYS_mremap => self.enter_mremap(id, &space, &registers)?,
             libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers),
             libc::SYS_fork => Some(self.enter_fork(id, &space)?),
             libc::SYS_clone => {
@@ -95,7 +93,8 @@ impl Tracer {
         self.resume(id, Resume::UntilCallExit)
     }
 
-    fn enter_mremap(&mut self, id: Tracee, space: &Space, source: Range<u64>) -> Result<Option<Call>, Hitch> {
+    fn enter_mremap(&mut self, id: Tracee, space: &Space, registers: &Registers) -> Result<Option<Call>, Hitch> {
+ let source = span(registers.rdi, registers.rsi);
         self.pause_eviction(id, space)?;
         let _events = space.caught_up().ok_or(Hitch::Wait)?;
         let mut table = space.table();
@@ -105,7 +104,10 @@ impl Tracer {
         // The kernel refuses a source that leaves its mapping, unless the call shrinks it.
         let end = table.mapped.get(&source.start).map_or(source.end, |mapping| mapping.end.min(source.end));
         table.begin_remap(source.start..end);
-        Ok(Some(Call::Remap { source: source.start..end }))
+        // The kernel fills the growth of a locked mapping before it reports the move, and until then no fault can be
+        // answered. Such a mapping is wholly local, so it can do without the pager for the length of the call.
+        let unregistered = registers.rdx > registers.rsi && !table.is_remapping_remote_pages() && space.uffd.unregister(addresses(source.start..end)).is_ok();
+        Ok(Some(Call::Remap { source: source.start..end, unregistered }))
     }
 
     fn enter_madvise(&mut self, id: Tracee, space: &Space, registers: &mut Registers) -> Option<Call> {
@@ -229,14 +231,20 @@ impl Tracer {
             (Call::Break, Some(end)) => {
                 new = std::mem::replace(&mut image.heap_end, end).div_ceil(PAGE)..end.div_ceil(PAGE);
             }
-            (Call::Remap { source }, Some(address)) => {
+            (Call::Remap { source, unregistered }, _) => {
+                let target = result.map_or(source.clone(), |address| span(address, registers.rdx));
                 let mut table = space.table();
-                table.finish_remap(span(address, registers.rdx));
-                if has(registers.r10, libc::MREMAP_DONTUNMAP) {
-                    table.map(source);
+                table.finish_remap(target.clone());
+                if result.is_some() && has(registers.r10, libc::MREMAP_DONTUNMAP) {
+                    table.map(source.clone());
+                }
+                drop(table);
+                if unregistered && space.uffd.register(addresses(target.clone())).is_err() {
+                    space.table().unmap(target);
+                } else if unregistered {
+                    pin_filled(&space, target.start + (source.end - source.start)..target.end);
                 }
             }
-            (Call::Remap { source }, None) => space.table().finish_remap(source),
             (Call::Advise { advice }, _) => {
                 if result.is_some() && registers.rdx == advice {
                     space.table().discard(span(registers.rdi, registers.rsi));
@@ -249,8 +257,7 @@ impl Tracer {
         if !new.is_empty() && space.uffd.register(addresses(new.clone())).is_ok() {
             space.table().map(new.clone());
             if image.locks_new_mappings {
-                let filled = new.take_while(|page| is_present(&space, *page));
-                filled.for_each(|page| _ = space.table().set(page, State::Pinned));
+                pin_filled(&space, new);
             }
         }
         drop(events);
@@ -358,13 +365,10 @@ impl Tracer {
     /// The thread has been killed, perhaps in the middle of a call.
     pub(super) fn abandon_call(&mut self, id: Tracee) {
         let Some(thread) = self.threads.get(&id) else { return };
-        // Where its pages went is not known, which matters if another process shares them.
-        if let Phase::Calling(Call::Remap { .. }) = thread.phase
-            && let Some(image) = self.image(id)
-        {
-            image.space.ruined.store(true, SeqCst);
-            crate::pager::ring(&self.pager.alarm);
-            return;
+        // Where its pages went is not known, so nothing that shares them may run on.
+        if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image) {
+            let users = self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(place));
+            return users.filter(|(other, _)| !proc::is_dying(**other)).for_each(|(other, _)| drop(other.signal_process(libc::SIGKILL)));
         }
         self.release(id);
     }
@@ -377,6 +381,8 @@ fn enter_mmap(id: Tracee, registers: &mut Registers) -> Option<Call> {
     }
     // It would be filled before it could be registered, however large it is.
     registers.r10 &= !u64::from(libc::MAP_POPULATE.cast_unsigned());
+    // The kernel would register a mapping of the device, and then refuse to fill it.
+    registers.r10 |= u64::from(libc::MAP_ANONYMOUS.cast_unsigned());
     Some(Call::Map { flags })
 }
 
@@ -386,8 +392,11 @@ pub(super) fn open_page_map(id: Tracee, space: &Space) {
     }
 }
 
+/// Records the pages that the kernel filled before they were registered, because their mapping is locked.
+fn pin_filled(space: &Space, pages: Range<u64>) {
+    pages.take_while(|page| is_present(space, *page)).for_each(|page| _ = space.table().set(page, State::Pinned));
+}
+
 fn is_present(space: &Space, page: u64) -> bool {
-    let mut word = [0; 8];
-    let read = space.page_map.get().is_some_and(|map| map.read_exact_at(&mut word, page * 8).is_ok());
-    read && u64::from_ne_bytes(word) >> 63 == 1
+    space.observe(page..page + 1)[0].is_present()
 }

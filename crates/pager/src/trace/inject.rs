@@ -103,7 +103,7 @@ impl Tracer {
         // A call that is to be restarted has to return through the kernel's handling of signals.
         let registers = id.registers()?;
         let is_restarting = (-516..=-512).contains(&registers.rax.cast_signed());
-        if image.space.under_clock.load(SeqCst) || image.owner.is_some() || is_restarting {
+        if image.has_had_evictor || image.owner.is_some() || is_restarting {
             return self.resume(id, how);
         }
         let mapped = image.space.table().mapped.iter().map(|range| range.end - range.start).sum();
@@ -113,6 +113,7 @@ impl Tracer {
             self.unevictable += mapped;
             return self.resume(id, how);
         }
+        image.has_had_evictor = true;
         let stub = image.space.origin.stub;
         self.borrow(id, registers, group_stopped, Step::StartEvictor)?;
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))
@@ -232,17 +233,24 @@ impl Tracer {
         if may_need_evictor { self.go_on(id, false) } else { self.resume(id, Resume::Run(0)) }
     }
 
-    /// Takes the evictor's channel from its launcher, which needs no more tracing after that.
+    /// Takes the evictor's channel from its launcher, and then the evictor itself.
     pub(super) fn follow_launcher(&mut self, id: Tracee, stop: Stop) -> Handled {
-        if stop != Stop::CallEntry {
-            return self.resume(id, Resume::Run(0));
+        match stop {
+            // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
+            Stop::CallEntry => {
+                if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
+                    *lock(&image.space.evictor) = Some(Evictor::new(channel.into()));
+                }
+            }
+            Stop::Spawned => {
+                let evictor = id.other()?;
+                if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
+                    self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
+                }
+            }
+            _ => {}
         }
-        // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
-        if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
-            *lock(&image.space.evictor) = Some(Evictor::new(channel.into()));
-        }
-        id.detach()?;
-        self.dispatch(id, Stop::Exited(0))
+        self.resume(id, Resume::Run(0))
     }
 }
 

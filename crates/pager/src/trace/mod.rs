@@ -11,7 +11,6 @@ pub mod proc;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
@@ -24,6 +23,10 @@ use crate::{Failure, Privilege};
 /// A new thread whose parent has not reported it by now has lost its parent to a SIGKILL. It never ran.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 
+/// Whoever kills processes by name kills a process's evictor too, and perhaps first. It is a failure only if the
+/// process outlives it by this long.
+const BEREAVED_WAIT: Duration = Duration::from_millis(200);
+
 pub struct Tracer {
     pager: Arc<Pager>,
     privilege: Box<dyn Privilege>,
@@ -34,6 +37,8 @@ pub struct Tracer {
     waiting: VecDeque<(Tracee, Stop)>,
     /// The mapped pages of the spaces that have no evictor.
     unevictable: u64,
+    /// The spaces whose evictors have been killed, and when.
+    bereaved: Vec<(u32, Instant)>,
     frozen: bool,
     dying: bool,
     /// Whether the first process has begun its command.
@@ -62,6 +67,8 @@ enum Phase {
     },
     /// It is the stub's launcher of an evictor.
     Launcher,
+    /// It is the evictor of the space in this place. It is traced only so that it dies with the pager.
+    Evictor(u32),
     Running,
     /// It is inside a call whose result matters.
     Calling(calls::Call),
@@ -77,6 +84,7 @@ struct Image {
     owner: Option<Tracee>,
     /// The program break.
     heap_end: u64,
+    has_had_evictor: bool,
     /// Its share of [`Tracer::unevictable`].
     unevictable: u64,
     /// Whether a fork may leave out some of its memory.
@@ -120,6 +128,7 @@ impl Tracer {
             images: HashMap::default(),
             waiting: VecDeque::new(),
             unevictable: 0,
+            bereaved: Vec::new(),
             frozen: false,
             dying: false,
             started: false,
@@ -139,14 +148,20 @@ impl Tracer {
             let Some((id, stop)) = self.waiting.pop_front() else { break };
             self.attempt(id, stop);
         }
-        !self.frozen && !self.waiting.is_empty()
+        for (place, _) in self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT) {
+            let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
+            if users.any(|(id, _)| !proc::is_dying(*id)) {
+                self.pager.fail(Failure::LostEvictor);
+            }
+        }
+        (!self.frozen && !self.waiting.is_empty()) || !self.bereaved.is_empty()
     }
 
     /// Makes sure that no thread runs any more of its own code until [`Tracer::thaw`].
     pub fn freeze(&mut self) {
         if !std::mem::replace(&mut self.frozen, true) {
             // An interrupt fails only for a thread that has gone.
-            self.threads.keys().for_each(|id| drop(id.interrupt()));
+            self.tenant_threads().for_each(|(id, _)| drop(id.interrupt()));
         }
     }
 
@@ -161,18 +176,12 @@ impl Tracer {
     /// Sends a signal to every process. After SIGKILL, any that is being born is killed too.
     pub fn signal_all(&mut self, signal: i32) {
         self.dying |= signal == libc::SIGKILL;
-        let processes = self.threads.iter().filter(|(_, thread)| thread.leads_process);
+        let processes = self.tenant_threads().filter(|(_, thread)| thread.leads_process);
         processes.for_each(|(id, _)| drop(id.signal_process(signal)));
     }
 
-    /// Kills the processes whose evictor was lost with pages in hand, and returns one of them.
-    pub fn kill_ruined(&mut self) -> Option<Tracee> {
-        let is_ruined = |place: u32| self.images[&place].space.ruined.load(SeqCst);
-        let ruined = self.threads.iter().filter(|(_, thread)| thread.image.is_some_and(is_ruined));
-        // A process that is being killed already, along with its evictor, needs no explanation.
-        let living: Vec<Tracee> = ruined.map(|(id, _)| *id).filter(|id| !proc::is_dying(*id)).collect();
-        living.iter().for_each(|id| drop(id.signal_process(libc::SIGKILL)));
-        living.into_iter().min_by_key(|id| id.0)
+    fn tenant_threads(&self) -> impl Iterator<Item = (&Tracee, &Thread)> {
+        self.threads.iter().filter(|(_, thread)| !matches!(thread.phase, Phase::Evictor(_)))
     }
 
     fn attempt(&mut self, id: Tracee, stop: Stop) {
@@ -188,7 +197,9 @@ impl Tracer {
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
             self.leave_image(id);
-            self.threads.remove(&id);
+            if let (Some(Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) = (self.threads.remove(&id), stop) {
+                self.bereaved.push((place, Instant::now()));
+            }
             return Ok(());
         }
         let alone = self.threads.len() <= 1;
@@ -204,6 +215,7 @@ impl Tracer {
             }
             (Phase::Unclaimed(_), _) => Err(Hitch::Wait),
             (_, Stop::Exec) => self.begin_image(id),
+            (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::Borrowed(_), _) => self.follow_stub(id, stop),
             (&Phase::Newborn { forked }, _) => self.admit(id, stop, forked),
@@ -247,7 +259,7 @@ impl Tracer {
 
     fn add_image(&mut self, space: Arc<Space>, heap_end: u64) -> &mut Image {
         let (owner, hides_from_forks, locks_new_mappings) = (None, false, false);
-        let image = Image { space, users: 0, owner, heap_end, unevictable: 0, hides_from_forks, locks_new_mappings };
+        let image = Image { space, users: 0, owner, heap_end, has_had_evictor: false, unevictable: 0, hides_from_forks, locks_new_mappings };
         self.images.entry(image.space.place).insert_entry(image).into_mut()
     }
 
@@ -271,6 +283,10 @@ impl Tracer {
             self.unevictable -= image.unevictable;
             self.images.remove(&space.place);
             self.pager.remove_space(&space);
+            // It may be waiting on the userfaultfd, which nobody will read again.
+            let is_its_evictor = |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
+            self.threads.extract_if(is_its_evictor).for_each(|(id, _)| drop(id.signal_process(libc::SIGKILL)));
+            self.bereaved.retain(|(place, _)| *place != space.place);
         }
     }
 }

@@ -1,0 +1,77 @@
+//! A program under `fatewire run` cannot tell that its memory is elsewhere.
+
+use crate::harness::{Cluster, output, wait_until};
+use crate::tenant::{SMALL, assert_fate, await_pass, build, start_churn};
+
+#[test]
+fn every_scene_plays_as_it_would_natively() {
+    let cluster = Cluster::up_with(SMALL);
+    let scenes = build(&cluster, "scenes", &[]);
+    let names = output(&mut cluster.program(&scenes)).ok();
+    assert!(names.lines().count() > 10);
+    for name in names.lines() {
+        let ended = cluster.run(&["run", "--local", "4MiB", "--", &scenes, name]);
+        assert_eq!((ended.status.code(), &*ended.stdout), (Some(0), "right\n"), "{name}: {ended:?}");
+    }
+    let unpaged = output(cluster.program(&scenes).arg("every_kind_of_anonymous_memory_is_capped"));
+    assert!(unpaged.stderr.contains("KiB are local"), "the check of the cap cannot fail: {unpaged:?}");
+}
+
+#[test]
+fn random_memory_calls_agree_with_a_model() {
+    let cluster = Cluster::up_with(SMALL);
+    let model = build(&cluster, "model", &["-static"]);
+    // Direct I/O needs a real file system, which the temporary folder may not be.
+    let file = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let file = file.path().to_str().unwrap();
+    assert_eq!(output(cluster.program(&model).args(["1", "4", "400", file])).ok(), "right\n", "the model is wrong");
+    for (seed, threads, local) in [("1", "1", "1MiB"), ("2", "4", "4MiB"), ("3", "8", "8MiB")] {
+        assert_eq!(cluster.ok(&["run", "--local", local, "--", &model, seed, threads, "400", file]), "right\n");
+    }
+}
+
+#[test]
+fn redis_keeps_its_data_and_saves_it_from_a_fork() {
+    let cluster = Cluster::up_with(SMALL);
+    let cli = |socket: &str, args: &str| output(cluster.program("redis-cli").args(["-s", socket]).args(args.split(' ')));
+    let server = "redis-server --port 0 --enable-debug-command yes --unixsocket";
+    let run = cluster.spawn(&format!("run --local 8MiB -- {server} paged").split(' ').collect::<Vec<_>>());
+    wait_until("redis to listen", || cli("paged", "ping").stdout == "PONG\n");
+    cli("paged", "debug populate 30000 key 1000").ok();
+    let digest = cli("paged", "debug digest").ok();
+    cli("paged", "bgsave").ok();
+    cli("paged", "debug populate 5000 later 1000").ok();
+    wait_until("the save", || cli("paged", "info persistence").ok().contains("rdb_bgsave_in_progress:0"));
+    cli("paged", "shutdown nosave");
+    run.finish().ok();
+
+    let mut native = cluster.program("sh");
+    let _native = crate::harness::Background::spawn(native.args(["-c", &format!("exec {server} native")]));
+    wait_until("redis to load the dump", || cli("native", "dbsize").stdout == "30000\n");
+    assert_eq!(cli("native", "debug digest").ok(), digest);
+    cli("native", "flushall").ok();
+    cli("native", "debug populate 30000 key 1000").ok();
+    assert_eq!(cli("native", "debug digest").ok(), digest);
+}
+
+#[test]
+fn a_parallel_build_makes_the_same_objects() {
+    let cluster = Cluster::up_with(SMALL);
+    std::fs::write(cluster.scratch("unit.cc"), "#include <map>\nint f(std::map<int, int> m) { return m[N]; }").unwrap();
+    let rules = "all: 1.o 2.o 3.o\n\tcksum $^\n%.o:\n\tg++ -O2 -DN=$* -frandom-seed=1 -c unit.cc -o $@\n";
+    std::fs::write(cluster.scratch("Makefile"), rules).unwrap();
+    let native = output(cluster.program("make").arg("-sBj3")).ok();
+    assert_eq!(cluster.ok(&["run", "--local", "24MiB", "--", "make", "-sBj3"]), native);
+}
+
+#[test]
+fn a_tenant_over_its_quota_is_ended_and_its_neighbour_carries_on() {
+    let cluster = Cluster::up_with(SMALL);
+    let churn = build(&cluster, "churn", &[]);
+    let mut neighbour = start_churn(&cluster, &churn, "neighbour", &[]);
+    cluster.ok(&["tenant", "set", "small", "--memory", "40MiB"]);
+    let run = |mib| cluster.run(&["run", "--tenant", "small", "--local", "2MiB", "--", &churn, mib, "0"]);
+    assert_eq!(run("38").ok(), "right\n", "it may use all of its quota");
+    assert_fate(&run("48"), "quota");
+    await_pass(&mut neighbour);
+}

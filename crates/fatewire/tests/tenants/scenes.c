@@ -1,0 +1,251 @@
+/* One awkward thing that a program may do with memory that has been evicted. Usage: scenes NAME
+ * Each is written for 4 MiB of local memory, and prints "right" if all is as it would be natively. */
+#include "check.h"
+#include <grp.h>
+#include <linux/futex.h>
+#include <linux/io_uring.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/uio.h>
+
+enum { CAP = 4 * MIB, LARGE = 8 * CAP, PAGES = LARGE / PAGE };
+/* What is local besides the cap: the stack, the libraries' data, and the pages on their way out. */
+enum { SLACK = 3 * MIB / 2 };
+
+static char zeroed_segment[LARGE] __attribute__((aligned(PAGE)));
+
+static char *fill(char *memory, size_t pages) {
+    for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, i + 1);
+    return memory;
+}
+
+static void verify(const char *memory, size_t pages) {
+    for (size_t i = 0; i < pages; i++) expect(memory + i * PAGE, i + 1, "in a scene");
+}
+
+static long local_bytes(void) {
+    char text[4096] = "";
+    int file = open("/proc/self/status", O_RDONLY);
+    MUST(read(file, text, sizeof text - 1) > 0 && !close(file));
+    return atol(strstr(text, "RssAnon:") + 8) * 1024;
+}
+
+static void expect_cap(void) {
+    if (local_bytes() > CAP + SLACK) WRONG("%ld KiB are local", local_bytes() / 1024);
+}
+
+static void push(void) { MUST(!munmap(fill(map(LARGE, 0), PAGES), LARGE)); }
+
+/* Pushes everything else out, until the page at `address` has gone. */
+static void chill(void *address) {
+    unsigned char is_local = 1;
+    for (int attempt = 0; is_local & 1; attempt++) {
+        MUST(attempt < 50);
+        push();
+        MUST(!mincore((void *)((uintptr_t)address & -PAGE), PAGE, &is_local));
+    }
+}
+
+static void every_kind_of_anonymous_memory_is_capped(void) {
+    char *kinds[] = {zeroed_segment, (char *)(((uintptr_t)sbrk(LARGE + PAGE) + PAGE - 1) & -PAGE), map(LARGE, MAP_POPULATE),
+                     mmap(NULL, LARGE, RW, MAP_PRIVATE, open("/dev/zero", O_RDWR), 0),
+                     mremap(map(PAGE, 0), PAGE, LARGE, MREMAP_MAYMOVE), map(LARGE, 0)};
+    madvise(kinds[5], LARGE, MADV_HUGEPAGE);
+    for (int i = 0; i < 6; i++) expect_cap(), fill(kinds[i], PAGES), expect_cap();
+    for (int i = 0; i < 6; i++) verify(kinds[i], PAGES), expect_cap();
+}
+
+static void pages_of_any_protection_are_evicted(void) {
+    int protections[] = {PROT_READ, PROT_NONE, PROT_READ | PROT_EXEC, RW | PROT_EXEC};
+    for (int i = 0; i < 4; i++) {
+        char *memory = map(LARGE, 0);
+        for (size_t at = 0; at < PAGES; at += 64) {
+            for (size_t page = at; page < at + 64; page++) stamp(memory + page * PAGE, page + 1);
+            MUST(!mprotect(memory + at * PAGE, 64 * PAGE, protections[i]));
+        }
+        expect_cap();
+        MUST(protections[i] || !mprotect(memory, LARGE, PROT_READ));
+        verify(memory, PAGES), expect_cap();
+    }
+}
+
+static void cold_code_runs(void) {
+    char *code = map(PAGE, 0);
+    memcpy(code, "\xb8\x2a\0\0\0\xc3", 6); /* mov eax, 42; ret */
+    MUST(!mprotect(code, PAGE, PROT_READ | PROT_EXEC));
+    chill(code);
+    MUST(((int (*)(void))code)() == 42);
+}
+
+static void locked_pages_stay(void) {
+    char *memory = fill(map(LARGE, 0), PAGES);
+    unsigned char is_local[MIB / PAGE];
+    MUST(!mlock(memory, MIB));
+    push(), push();
+    MUST(!mincore(memory, MIB, is_local) && !memchr(is_local, 0, sizeof is_local) && !munlock(memory, MIB));
+    chill(memory), verify(memory, PAGES);
+    MUST(!mlockall(MCL_CURRENT | MCL_FUTURE));
+    char *later = mremap(fill(map(CAP, 0), CAP / PAGE), CAP, 2 * CAP, MREMAP_MAYMOVE);
+    MUST(later != MAP_FAILED && !munlockall());
+    chill(later), verify(later, CAP / PAGE), verify(memory, PAGES);
+}
+
+static void a_wiped_page_reaches_a_child_as_zeros(void) {
+    char *memory = fill(map(2 * PAGE, 0), 2);
+    MUST(!madvise(memory + PAGE, PAGE, MADV_WIPEONFORK));
+    chill(memory + PAGE);
+    pid_t child = fork();
+    if (child == 0) expect(memory, 1, "in a child"), expect(memory + PAGE, 0, "in a child"), _exit(0);
+    reap(child), verify(memory, 2);
+}
+
+static void a_vfork_child_writes_its_parents_cold_page(void) {
+    char *volatile memory = fill(map(PAGE, 0), 1);
+    chill(memory);
+    pid_t child = vfork();
+    if (child == 0) stamp(memory, 9), _exit(0);
+    reap(child), expect(memory, 9, "after a vfork");
+}
+
+static void a_daemon_detaches_closes_everything_and_drops_root(void) {
+    char *memory = fill(map(LARGE, 0), PAGES);
+    MUST(dup(0) == 3); /* nothing of the pager's is open here */
+    if (fork()) _exit(0);
+    MUST(setsid() > 0);
+    if (fork()) _exit(0);
+    MUST(!syscall(SYS_close_range, 3, ~0u, 0));
+    MUST(geteuid() || (!setgroups(0, NULL) && !setgid(65534) && !setuid(65534)));
+    verify(memory, PAGES), expect_cap();
+    MUST(!execl("/proc/self/exe", "scenes", "every_kind_of_anonymous_memory_is_capped", NULL));
+}
+
+static void a_process_has_no_children_that_it_did_not_make(void) {
+    push();
+    MUST(waitpid(-1, NULL, WNOHANG | __WALL) == -1 && errno == ECHILD);
+}
+
+static void *hold_and_exit(void *mutex) {
+    MUST(!pthread_mutex_lock(mutex));
+    chill(mutex);
+    return NULL;
+}
+
+static void a_cold_robust_mutex_learns_of_its_owners_death(void) {
+    pthread_mutex_t *mutex = (void *)map(PAGE, 0);
+    pthread_mutexattr_t robust;
+    pthread_t thread;
+    MUST(!pthread_mutexattr_init(&robust) && !pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST));
+    MUST(!pthread_mutex_init(mutex, &robust) && !pthread_create(&thread, NULL, hold_and_exit, mutex));
+    MUST(!pthread_join(thread, NULL) && pthread_mutex_trylock(mutex) == EOWNERDEAD);
+}
+
+static void *await_change(void *word) {
+    while (*(volatile int *)word == 1) syscall(SYS_futex, word, FUTEX_WAIT_PRIVATE, 1, NULL);
+    return NULL;
+}
+
+static void a_futex_in_a_cold_page_wakes(void) {
+    int *word = (int *)fill(map(PAGE, 0), 1);
+    pthread_t thread;
+    chill(word);
+    MUST(!pthread_create(&thread, NULL, await_change, word));
+    chill(word);
+    *word = 2;
+    MUST(syscall(SYS_futex, word, FUTEX_WAKE_PRIVATE, 1) >= 0 && !pthread_join(thread, NULL));
+}
+
+static void io_uring_reads_into_cold_and_registered_buffers(void) {
+    struct io_uring_params ring = {0};
+    int fd = syscall(SYS_io_uring_setup, 2, &ring), ends[2];
+    char *queues = mmap(NULL, PAGE, RW, MAP_SHARED, fd, IORING_OFF_SQ_RING), *memory = fill(map(3 * PAGE, 0), 3);
+    struct io_uring_sqe *requests = mmap(NULL, PAGE, RW, MAP_SHARED, fd, IORING_OFF_SQES);
+    MUST(fd >= 0 && !pipe(ends));
+    MUST(!syscall(SYS_io_uring_register, fd, IORING_REGISTER_BUFFERS, &(struct iovec){memory + PAGE, PAGE}, 1));
+    for (unsigned i = 0; i < 2; i++) {
+        chill(memory), push();
+        requests[i] = (struct io_uring_sqe){.opcode = i ? IORING_OP_READ_FIXED : IORING_OP_READ, .fd = ends[0],
+                                            .addr = (uintptr_t)memory + i * PAGE, .len = PAGE, .flags = IOSQE_ASYNC};
+        ((unsigned *)(queues + ring.sq_off.array))[i] = i;
+        __atomic_store_n((unsigned *)(queues + ring.sq_off.tail), i + 1, __ATOMIC_RELEASE);
+        MUST(write(ends[1], memory + 2 * PAGE, PAGE) == PAGE);
+        MUST(syscall(SYS_io_uring_enter, fd, 1, i + 1, IORING_ENTER_GETEVENTS, NULL, 0) == 1);
+        expect(memory + i * PAGE, 3, "after io_uring's read");
+    }
+}
+
+static volatile sig_atomic_t handled;
+
+static void count_signal(int number) { handled += number == SIGUSR1; }
+
+static void a_handler_runs_on_a_cold_stack(void) {
+    char *stack = fill(map(16 * PAGE, 0), 16);
+    MUST(!sigaltstack(&(stack_t){.ss_sp = stack, .ss_size = 16 * PAGE}, NULL));
+    MUST(!sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count_signal, .sa_flags = SA_ONSTACK}, NULL));
+    chill(stack + 15 * PAGE);
+    MUST(!raise(SIGUSR1) && handled == 1);
+}
+
+static void only_a_handled_signal_interrupts_a_wait(void) {
+    int poller = epoll_create1(0);
+    struct epoll_event event;
+    pid_t child = fork();
+    if (child == 0) usleep(20000), _exit(0);
+    MUST(epoll_wait(poller, &event, 1, 300) == 0);
+    reap(child);
+    MUST(!sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_signal}, NULL));
+    ualarm(10000, 10000);
+    MUST(epoll_wait(poller, &event, 1, -1) == -1 && errno == EINTR);
+    /* The calls that the pager stops must not fail for a signal. */
+    ualarm(500, 500);
+    for (int i = 0; i < 500; i++) MUST(!munmap(fill(map(PAGE, 0), 1), PAGE));
+    ualarm(0, 0);
+}
+
+static void *replace_process(void *unused) {
+    execl("/proc/self/exe", "scenes", "cold_code_runs", NULL);
+    return unused;
+}
+
+static void a_second_thread_execs(void) {
+    pthread_t thread;
+    MUST(!pthread_create(&thread, NULL, replace_process, NULL));
+    for (;;) push();
+}
+
+static void *remap_repeatedly(void *seed) {
+    size_t pages = 64;
+    char *memory = map(pages * PAGE, 0);
+    for (uint64_t round = (uintptr_t)seed << 32, end = round + 150; round < end; round++) {
+        for (size_t i = 0; i < 64; i++) stamp(memory + i * PAGE, mix(round) + i);
+        MUST(!munmap(fill(map(128 * PAGE, 0), 128), 128 * PAGE));
+        size_t next = 64 + mix(round) % 256;
+        MUST((memory = mremap(memory, pages * PAGE, next * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED);
+        for (size_t i = 0; i < 64; i++) expect(memory + i * PAGE, mix(round) + i, "after a remap");
+        pages = next;
+    }
+    return NULL;
+}
+
+static void threads_remap_into_each_others_holes(void) {
+    pthread_t threads[8];
+    for (uintptr_t i = 0; i < 8; i++) MUST(!pthread_create(&threads[i], NULL, remap_repeatedly, (void *)i));
+    for (int i = 0; i < 8; i++) MUST(!pthread_join(threads[i], NULL));
+}
+
+#define SCENE(name) {#name, name}
+static const struct { const char *name; void (*play)(void); } scenes[] = {
+    SCENE(every_kind_of_anonymous_memory_is_capped), SCENE(pages_of_any_protection_are_evicted),
+    SCENE(cold_code_runs), SCENE(locked_pages_stay), SCENE(a_wiped_page_reaches_a_child_as_zeros),
+    SCENE(a_vfork_child_writes_its_parents_cold_page), SCENE(a_daemon_detaches_closes_everything_and_drops_root),
+    SCENE(a_process_has_no_children_that_it_did_not_make), SCENE(a_cold_robust_mutex_learns_of_its_owners_death),
+    SCENE(a_futex_in_a_cold_page_wakes), SCENE(io_uring_reads_into_cold_and_registered_buffers),
+    SCENE(a_handler_runs_on_a_cold_stack), SCENE(only_a_handled_signal_interrupts_a_wait),
+    SCENE(a_second_thread_execs), SCENE(threads_remap_into_each_others_holes),
+};
+
+int main(int count, char **arguments) {
+    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
+        if (count == 1) puts(scenes[i].name);
+        else if (!strcmp(arguments[1], scenes[i].name)) scenes[i].play(), puts("right");
+    }
+}
