@@ -36,7 +36,9 @@ impl Standing {
     pub fn rank_on_fault(self, now: Moment) -> u8 {
         let away = now.wrapping_sub(self.evicted);
         let doublings = u8::try_from((u32::from(away) + 1).ilog2()).unwrap_or(u8::MAX);
-        let earned = (tune!("TOP", 24) as u8).saturating_sub(doublings * RANKS_PER_DOUBLING / 2).clamp(RANKS_PER_DOUBLING, tune!("RANKMAX", 18) as u8);
+        let earned = (tune!("TOP", 24) as u8)
+            .saturating_sub(doublings * RANKS_PER_DOUBLING / 2)
+            .clamp(RANKS_PER_DOUBLING, tune!("RANKMAX", 18) as u8);
         if self.rank == SCANNED { earned } else { (earned + self.rank).div_ceil(2) }
     }
 
@@ -128,7 +130,7 @@ pub fn inspect(table: &mut Table, number: u64, seen: &[Observation], victims: &m
         let standing = &mut entry.standing;
         if standing.life & MARKED != 0 && seen.is_unmarked() {
             standing.life = standing.turns().max(tune!("WRITTEN", 9) as u8);
- standing.rank = standing.rank.max(1);
+            standing.rank = standing.rank.max(1);
         }
         if standing.turns() == 0 && standing.life & MARKED != 0 {
             victims.push(Victim { page, shared: seen.is_shared() });

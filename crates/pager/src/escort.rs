@@ -133,8 +133,20 @@ impl<'a> Escort<'a> {
             habit.escorted.then_some(habit.thread)?
         };
         count!("escorts", 1);
-        let post = Arc::new(Post { space: Arc::clone(space), thread: gettid(), turns: 0.into(), waking: false.into(), relieved: false.into() });
-        lock(&pager.escorts.0).push(Watch { post: Arc::clone(&post), checked: Instant::now(), turns: 0, quiet_checks: 0, was_readable: false });
+        let post = Arc::new(Post {
+            space: Arc::clone(space),
+            thread: gettid(),
+            turns: 0.into(),
+            waking: false.into(),
+            relieved: false.into(),
+        });
+        lock(&pager.escorts.0).push(Watch {
+            post: Arc::clone(&post),
+            checked: Instant::now(),
+            turns: 0,
+            quiet_checks: 0,
+            was_readable: false,
+        });
         pager.recruit_server(1);
         // The listening server may be asleep with no deadline.
         crate::pager::ring(&pager.request_bell);
@@ -171,7 +183,9 @@ impl<'a> Escort<'a> {
         count!("escorted", 1);
         // A thread on this core has faulted again by the time that its escort runs.
         let is_beside = polls.is_some_and(|polls| polls <= 1) && post.space.steady().habit.thread == self.thread;
-        if !is_beside { count!("escort_misses", 1); }
+        if !is_beside {
+            count!("escort_misses", 1);
+        }
         self.misses = if is_beside { self.misses.saturating_sub(1) } else { self.misses + 4 };
         is_ordinary && polls.is_some() && self.misses < 16
     }
@@ -187,7 +201,8 @@ impl Drop for Escort<'_> {
         post.space.uffd.wake(ADDRESSES);
         let habit = &mut post.space.exclusive().habit;
         let paid = post.turns.load(Relaxed) >= TENURE_MIN;
-        habit.doublings = if paid { habit.doublings.saturating_sub(1) } else { (habit.doublings + 1).min(DOUBLINGS_MAX) };
+        habit.doublings =
+            if paid { habit.doublings.saturating_sub(1) } else { (habit.doublings + 1).min(DOUBLINGS_MAX) };
         (habit.escorted, habit.streak) = (false, 0);
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-
 use crate::abi::{action, outcome};
 use crate::clock::{self, Victim};
 use crate::crew::lock;
@@ -25,7 +24,7 @@ const FORK_GRACE: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_micros(200);
 /// The region's first size, and the least that it grows by.
 pub const GROWTH_PAGES_MIN: u32 = 4096;
-/// A discard covers no more than this, and so never crosses from one extent into the next.
+/// The region grows by multiples of this, and a discard stays within one, and so within one extent.
 const DISCARD_PAGES_MAX: u32 = 256;
 
 /// What is known of the region's limit.
@@ -72,7 +71,8 @@ impl Reclaimer<'_> {
             pager.reclaimers.rest(0);
             return Ok(());
         }
-        let scanned = lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / tune!("KEEP", 16));
+        let scanned =
+            lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / tune!("KEEP", 16));
         if let Some((space, runs)) = scanned {
             let mut victims = Vec::new();
             for run in runs {
@@ -248,7 +248,7 @@ impl Reclaimer<'_> {
                     };
                     let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
                     let entry = table.set(page, State::Absent);
- (entry.slot, entry.standing.evicted) = (Some(slot), now);
+                    (entry.slot, entry.standing.evicted) = (Some(slot), now);
                     writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
                 }
                 (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),
@@ -317,7 +317,7 @@ impl Reclaimer<'_> {
         let Some(mut growth) = turn else { return Ok(()) };
         let (mut step, mut waited) = ((spare().1 / 2).max(GROWTH_PAGES_MIN), false);
         while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
-            match pager.remote.grow(spare().1.saturating_add(step)) {
+            match pager.remote.grow(spare().1.saturating_add(step.next_multiple_of(DISCARD_PAGES_MAX))) {
                 Ok(capacity) => lock(&pager.slots).grow_to(capacity),
                 Err(NoRoom::Refused(_)) if step > DISCARD_PAGES_MAX => step /= 2,
                 Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),

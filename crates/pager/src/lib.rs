@@ -88,4 +88,3 @@ impl Failure {
         move |error| Self::Step(step, error.into())
     }
 }
-

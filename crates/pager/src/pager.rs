@@ -165,9 +165,9 @@ impl Pager {
         if crew(self).recruit(enough) {
             let pager = Arc::clone(self);
             let started = std::thread::Builder::new().name(name.into()).spawn(move || {
- crate::escort::release_from_core(None);
- pager.fail(work(&pager));
-});
+                crate::escort::release_from_core(None);
+                pager.fail(work(&pager));
+            });
             if let Err(error) = started
                 && !crew(self).dismiss()
             {

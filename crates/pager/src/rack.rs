@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use fatewire_client::pipelined::{self, Op, Time, now};
+use fatewire_client::pipelined::{self, Op, Time, now, split};
 use fatewire_client::{Attachment, Error, Port, Refusal, Task};
 use fatewire_port::gate::Gauge;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -81,7 +81,10 @@ impl Link for RackLink {
         let op = match request {
             Request::Read => Op::Read { page },
             Request::Write(data) => Op::Write { page, offset: 0, data },
-            Request::Discard(pages) => Op::Discard { page, pages },
+            // What lies beyond the first extent stays on the blades until it is written again.
+            Request::Discard(pages) => split::discards(&self.attached.extents, page..page + u64::from(pages))
+                .next()
+                .ok_or("a discard lies outside the private region")?,
         };
         port.submit(token, self.attached.mapping, op).map_err(|error| error.to_string())
     }

@@ -33,19 +33,28 @@ pub struct Plan {
 
 /// Marks up to `most` pages as `Fetching`, for a fault on an `Absent` or `Fetching` page. `is_ready` says whether a
 /// page's contents can be had now.
-pub fn plan(table: &mut Table, page: u64, write: bool, most: usize, now: Moment, is_ready: impl Fn(Entry) -> bool) -> Plan {
+pub fn plan(
+    table: &mut Table,
+    page: u64,
+    write: bool,
+    most: usize,
+    now: Moment,
+    is_ready: impl Fn(Entry) -> bool,
+) -> Plan {
     table.faults = table.faults.wrapping_add(1);
     let entry = table.get(page);
     let (is_remote, is_coming) = (entry.slot.is_some(), entry.state() == State::Fetching);
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
-    let mut streak = if is_coming { entry.trail.streak + entry.trail.streak.signum() } else { streak_of_neighbours(table, page) };
+    let mut streak =
+        if is_coming { entry.trail.streak + entry.trail.streak.signum() } else { streak_of_neighbours(table, page) };
     // A stream that was here before goes on as it did then.
     if is_remote && entry.standing.rank == clock::SCANNED && streak >= tune!("AGAINAT", 0) as i8 {
         streak = streak.max(entry.trail.streak.min(tune!("AGAIN", 6) as i8));
     }
     let streak = streak.clamp(-STREAK_MAX, STREAK_MAX);
     let length = streak.unsigned_abs();
-    let power = if is_remote { length.saturating_sub(tune!("LAG", 1) as u8) } else { (length * 2).min(tune!("ZMAX", 7) as u8) };
+    let power =
+        if is_remote { length.saturating_sub(tune!("LAG", 1) as u8) } else { (length * 2).min(tune!("ZMAX", 7) as u8) };
     let window = (1 << power).min(most as u64);
     let stream = if streak < 0 { (page + 1).saturating_sub(window)..page } else { page + 1..page + window };
     let crowd = if is_coming { page..page } else { crowded_block(table, page, is_remote) };
@@ -68,11 +77,17 @@ pub fn plan(table: &mut Table, page: u64, write: bool, most: usize, now: Moment,
         if entry.state() != State::Absent || !is_wanted || !is_ready(entry) || pages.len() == most {
             continue;
         }
-        if other != page && entry.slot.is_some() { if is_stream { count!("ahead", 1) } else { count!("around", 1) } }
+        if other != page && entry.slot.is_some() {
+            if is_stream { count!("ahead", 1) } else { count!("around", 1) }
+        }
         let trail = Trail { fault: table.faults, streak };
         let entry = table.set(other, State::Fetching);
         entry.trail = trail;
-        entry.standing.arrive(if other == page || is_long || !is_remote { rank } else { rank.saturating_sub(tune!("GUESSDOWN", 6) as u8).max(1) });
+        entry.standing.arrive(if other == page || is_long || !is_remote {
+            rank
+        } else {
+            rank.saturating_sub(tune!("GUESSDOWN", 6) as u8).max(1)
+        });
         pages.push(other);
     }
     Plan { pages, is_scan }
@@ -100,7 +115,8 @@ fn crowded_block(table: &Table, page: u64, is_remote: bool) -> Range<u64> {
         let size = block.end - block.start;
         let entries = &chunk.entries[(block.start % CHUNK_PAGES) as usize..][..size as usize];
         if !is_remote {
-            let used = entries.iter().filter(|entry| entry.state() != State::Absent || entry.slot.is_some()).count() as u64;
+            let used =
+                entries.iter().filter(|entry| entry.state() != State::Absent || entry.slot.is_some()).count() as u64;
             return used >= 2 && used * 100 >= size * tune!("ZCROWD", 25);
         }
         let recent = entries.iter().filter(|entry| is_recent(table, entry, tune!("CROWDAGE", 256))).count() as u64;

@@ -45,7 +45,7 @@ pub enum Request<'a> {
     Read,
     /// Replaces the page.
     Write(&'a [u8]),
-    /// Frees the memory behind this many pages.
+    /// May free the memory behind this many pages, whose contents no longer matter.
     Discard(u32),
 }
 

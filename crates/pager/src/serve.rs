@@ -177,7 +177,10 @@ impl Server<'_> {
         let escorted = pager.escorts.any();
         match &mut self.link {
             Some(link) if self.reads > 0 => {
-                link.wait(Some(pager.faults.as_fd()), if retrying || escorted { RETRY } else { Duration::from_secs(1) });
+                link.wait(
+                    Some(pager.faults.as_fd()),
+                    if retrying || escorted { RETRY } else { Duration::from_secs(1) },
+                );
             }
             _ => {
                 if !retrying && pager.servers.rest(1) {
@@ -256,7 +259,8 @@ impl Server<'_> {
                 count!("faults_resident", 1);
                 table.set(page, State::Filling);
                 drop(table);
-                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
+                let result =
+                    space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
                 space.table().set(page, state);
                 if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));
@@ -281,7 +285,9 @@ impl Server<'_> {
         for other in plan.pages {
             let slot = table.get(other).slot;
             slot.inspect(|slot| slots.share(*slot));
-            if slot.is_none() { count!("zeroed", 1) }
+            if slot.is_none() {
+                count!("zeroed", 1)
+            }
             let continues = |run: &&mut Run| {
                 let alike = run.slots[0].is_some() == slot.is_some();
                 alike && run.first + run.slots.len() as u64 == other && run.slots.len() < RUN_PAGES_MAX
@@ -290,7 +296,15 @@ impl Server<'_> {
                 Some(run) => run.slots.push(slot),
                 None => {
                     let (space, slots) = (Arc::clone(space), vec![slot]);
-                    runs.push(Run { space, first: other, slots, data: Vec::new(), unanswered: 0, scanned: plan.is_scan, written: write });
+                    runs.push(Run {
+                        space,
+                        first: other,
+                        slots,
+                        data: Vec::new(),
+                        unanswered: 0,
+                        scanned: plan.is_scan,
+                        written: write,
+                    });
                 }
             }
         }
@@ -381,7 +395,10 @@ impl Server<'_> {
         if run.scanned && !unfinished {
             lock(&self.pager.streams).push(space, pages.clone(), self.pager.budget.cap().cast_unsigned());
         }
-        if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len() && !unfinished && self.wakes {
+        if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len()
+            && !unfinished
+            && self.wakes
+        {
             space.uffd.wake(addresses(pages));
         }
         unfinished.then_some(run)

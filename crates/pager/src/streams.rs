@@ -31,7 +31,8 @@ impl Streams {
                 break (space, run);
             }
         };
-        let (until, mut runs) = (self.pages.saturating_sub(wanted - (first.end - first.start).min(wanted)), vec![first]);
+        let (until, mut runs) =
+            (self.pages.saturating_sub(wanted - (first.end - first.start).min(wanted)), vec![first]);
         while self.pages > until && self.runs.front().is_some_and(|(next, _)| next.as_ptr() == Arc::as_ptr(&space)) {
             runs.extend(self.pop().map(|(_, run)| run));
         }

@@ -101,8 +101,8 @@ impl Supervisor<'_> {
             }
             let limit = self.enforce();
             if let Some(exit) = self.tenant.turn(Some(self.events.as_fd()), limit) {
- break exit;
- }
+                break exit;
+            }
         };
         crate::lab::dump();
         if let (None, Some(failure)) = (&self.fate, self.tenant.failure()) {

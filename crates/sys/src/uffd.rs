@@ -168,7 +168,11 @@ impl Uffd {
         for message in buffer[..length].chunks_exact(MESSAGE_BYTES) {
             let word = |index: usize| u64::from_ne_bytes(message.as_chunks().0[index]);
             into.push(match message[0] {
-                0x12 => Message::Fault { address: word(2), write: word(1) & 1 == 1, thread: i32::from_ne_bytes(message.as_chunks().0[6]) },
+                0x12 => Message::Fault {
+                    address: word(2),
+                    write: word(1) & 1 == 1,
+                    thread: i32::from_ne_bytes(message.as_chunks().0[6]),
+                },
                 0x13 => {
                     let fd = i32::from_ne_bytes(message.as_chunks().0[2]);
                     // SAFETY: reading a fork message has just installed this descriptor, and nothing else owns it.

@@ -3,6 +3,7 @@
 mod browser;
 mod drive;
 mod harness;
+mod tenant;
 
 mod controller;
 mod docs;
@@ -10,6 +11,9 @@ mod files;
 mod launch;
 mod nbd;
 mod page;
+mod run;
+mod run_fate;
+mod run_memory;
 mod services;
 mod storage;
 mod tasks;

@@ -20,14 +20,18 @@ fn streams_environment_limits_and_status_pass_through() {
     run.child.stdin.as_mut().unwrap().write_all(b"world\n").unwrap();
     let ended = run.finish();
     let limit = output(cluster.program("sh").args(["-c", "ulimit -n"])).ok();
-    assert_eq!((ended.status.code(), ended.stdout, &*ended.stderr), (Some(7), format!("hello world\n{limit}"), "oops\n"));
+    assert_eq!(
+        (ended.status.code(), ended.stdout, &*ended.stderr),
+        (Some(7), format!("hello world\n{limit}"), "oops\n")
+    );
     cluster.wait_task("echo", |task| task.state == TaskHealth::Exited);
 }
 
 #[test]
 fn a_run_lasts_until_its_last_process_and_has_the_status_of_its_first() {
     let cluster = Cluster::up_with(SMALL);
-    let ended = shell(&cluster, "pair", "(while kill -0 $$ 2>&-; do sleep 0.01; done; echo last; exit 9) & exit 3").finish();
+    let ended =
+        shell(&cluster, "pair", "(while kill -0 $$ 2>&-; do sleep 0.01; done; echo last; exit 9) & exit 3").finish();
     assert_eq!((ended.status.code(), &*ended.stdout), (Some(3), "last\n"));
 }
 
@@ -103,7 +107,8 @@ assert os.waitpid(pid, 0)[1] == 0
 fn an_ordinary_user_is_paged_by_a_cluster_that_root_started() {
     const NOBODY: u32 = 65534;
     let cluster = Cluster::up_with(SMALL);
-    let (scenes, binary, credentials) = (build(&cluster, "scenes", &[]), cluster.scratch("fatewire"), cluster.scratch("key"));
+    let (scenes, binary, credentials) =
+        (build(&cluster, "scenes", &[]), cluster.scratch("fatewire"), cluster.scratch("key"));
     std::fs::copy(FATEWIRE, &binary).unwrap();
     cluster.ok(&["credentials", "--tenant", "guest", "--out", credentials.to_str().unwrap()]);
     std::os::unix::fs::chown(&credentials, Some(NOBODY), None).unwrap();

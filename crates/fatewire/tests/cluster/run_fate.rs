@@ -70,7 +70,8 @@ fn killing_its_pager_never_gives_a_wrong_read() {
 fn killing_its_evictors_never_gives_a_wrong_read() {
     let cluster = Cluster::up_with(SMALL);
     let churn = build(&cluster, "churn", &[]);
-    let is_evictor = |pid: &u32| std::fs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name == b"fatewire-evict\n");
+    let is_evictor =
+        |pid: &u32| std::fs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name == b"fatewire-evict\n");
     for round in 0..kills() {
         let run = start_churn(&cluster, &churn, &format!("round{round}"), &[]);
         wait_a_moment(round);
@@ -101,7 +102,8 @@ fn a_paused_pager_only_delays_it() {
 fn it_is_frozen_before_its_paused_processor_is_declared_dead() {
     let cluster = Cluster::up_with(SMALL);
     let script = "while :; do echo pass; done";
-    let run = cluster.spawn(&["run", "--local", "64MiB", "--name", "busy", "--on", "r0-proc0", "--", "sh", "-c", script]);
+    let run =
+        cluster.spawn(&["run", "--local", "64MiB", "--name", "busy", "--on", "r0-proc0", "--", "sh", "-c", script]);
     let pid = cluster.wait_task("busy", |task| task.pid.is_some() && passes(&run) > 0).pid.unwrap();
     cluster.pause("r0-proc0");
     cluster.wait_part("r0-proc0", PartHealth::Dead);
@@ -119,7 +121,8 @@ fn it_waits_for_a_switch_and_says_so() {
     let cluster = Cluster::up_with(SMALL);
     let mut run = start_churn(&cluster, &build(&cluster, "churn", &[]), "patient", &[]);
     cluster.kill_all(&["r0-switch0", "r0-switch1"]);
-    let reason = wait_for("the reason", || run.stderr().lines().find(|line| line.contains("is waiting")).map(String::from));
+    let reason =
+        wait_for("the reason", || run.stderr().lines().find(|line| line.contains("is waiting")).map(String::from));
     assert!(reason.contains("switch"), "{reason}");
     cluster.start("r0-switch0");
     await_pass(&mut run);

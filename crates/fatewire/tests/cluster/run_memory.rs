@@ -33,7 +33,8 @@ fn random_memory_calls_agree_with_a_model() {
 #[test]
 fn redis_keeps_its_data_and_saves_it_from_a_fork() {
     let cluster = Cluster::up_with(SMALL);
-    let cli = |socket: &str, args: &str| output(cluster.program("redis-cli").args(["-s", socket]).args(args.split(' ')));
+    let cli =
+        |socket: &str, args: &str| output(cluster.program("redis-cli").args(["-s", socket]).args(args.split(' ')));
     let server = "redis-server --port 0 --enable-debug-command yes --unixsocket";
     let run = cluster.spawn(&format!("run --local 8MiB -- {server} paged").split(' ').collect::<Vec<_>>());
     wait_until("redis to listen", || cli("paged", "ping").stdout == "PONG\n");

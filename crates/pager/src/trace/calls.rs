@@ -25,7 +25,8 @@ pub enum Call {
     },
     Break,
     Remap {
-        source: Range<u64>, unregistered: bool,
+        source: Range<u64>,
+        unregistered: bool,
     },
     /// A `madvise`, with the advice that the tenant gave.
     Advise {
@@ -94,7 +95,7 @@ impl Tracer {
     }
 
     fn enter_mremap(&mut self, id: Tracee, space: &Space, registers: &Registers) -> Result<Option<Call>, Hitch> {
- let source = span(registers.rdi, registers.rsi);
+        let source = span(registers.rdi, registers.rsi);
         self.pause_eviction(id, space)?;
         let _events = space.caught_up().ok_or(Hitch::Wait)?;
         let mut table = space.table();
@@ -106,7 +107,9 @@ impl Tracer {
         table.begin_remap(source.start..end);
         // The kernel fills the growth of a locked mapping before it reports the move, and until then no fault can be
         // answered. Such a mapping is wholly local, so it can do without the pager for the length of the call.
-        let unregistered = registers.rdx > registers.rsi && !table.is_remapping_remote_pages() && space.uffd.unregister(addresses(source.start..end)).is_ok();
+        let unregistered = registers.rdx > registers.rsi
+            && !table.is_remapping_remote_pages()
+            && space.uffd.unregister(addresses(source.start..end)).is_ok();
         Ok(Some(Call::Remap { source: source.start..end, unregistered }))
     }
 
@@ -368,7 +371,9 @@ impl Tracer {
         // Where its pages went is not known, so nothing that shares them may run on.
         if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image) {
             let users = self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(place));
-            return users.filter(|(other, _)| !proc::is_dying(**other)).for_each(|(other, _)| drop(other.signal_process(libc::SIGKILL)));
+            return users
+                .filter(|(other, _)| !proc::is_dying(**other))
+                .for_each(|(other, _)| drop(other.signal_process(libc::SIGKILL)));
         }
         self.release(id);
     }

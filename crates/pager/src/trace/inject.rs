@@ -54,7 +54,12 @@ enum Step {
         handover: Option<(OwnedFd, Anchor)>,
     },
     /// The stub has finished, and the userfaultfd may be waiting for the processor blade to enable it.
-    Enable { uffd: Uffd, origin: Origin, segments: Vec<Range<u64>>, asked: bool },
+    Enable {
+        uffd: Uffd,
+        origin: Origin,
+        segments: Vec<Range<u64>>,
+        asked: bool,
+    },
     Done,
     StartEvictor,
 }
@@ -169,7 +174,7 @@ impl Tracer {
             }
             Step::Attach { handover, .. } if now.rdi == trap::CHANNEL => {
                 let socket = take_descriptor(id, now.rsi).map_err(to("reach the stub"))?;
-                
+
                 send_descriptor(&socket, self.privilege.device()).map_err(to("reach the stub"))?;
                 let anchor = take_descriptor(id, now.rdx).and_then(|ring| Anchor::new(ring, self.pager.places));
                 *handover = Some((socket, anchor.map_err(to("make an anchor"))?));

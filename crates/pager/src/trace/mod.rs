@@ -197,7 +197,9 @@ impl Tracer {
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
             self.leave_image(id);
-            if let (Some(Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) = (self.threads.remove(&id), stop) {
+            if let (Some(Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) =
+                (self.threads.remove(&id), stop)
+            {
                 self.bereaved.push((place, Instant::now()));
             }
             return Ok(());
@@ -259,7 +261,16 @@ impl Tracer {
 
     fn add_image(&mut self, space: Arc<Space>, heap_end: u64) -> &mut Image {
         let (owner, hides_from_forks, locks_new_mappings) = (None, false, false);
-        let image = Image { space, users: 0, owner, heap_end, has_had_evictor: false, unevictable: 0, hides_from_forks, locks_new_mappings };
+        let image = Image {
+            space,
+            users: 0,
+            owner,
+            heap_end,
+            has_had_evictor: false,
+            unevictable: 0,
+            hides_from_forks,
+            locks_new_mappings,
+        };
         self.images.entry(image.space.place).insert_entry(image).into_mut()
     }
 
@@ -284,7 +295,8 @@ impl Tracer {
             self.images.remove(&space.place);
             self.pager.remove_space(&space);
             // It may be waiting on the userfaultfd, which nobody will read again.
-            let is_its_evictor = |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
+            let is_its_evictor =
+                |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
             self.threads.extract_if(is_its_evictor).for_each(|(id, _)| drop(id.signal_process(libc::SIGKILL)));
             self.bereaved.retain(|(place, _)| *place != space.place);
         }
