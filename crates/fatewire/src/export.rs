@@ -82,13 +82,15 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         for signal in [SIGINT, SIGTERM] {
             signal_hook::low_level::pipe::register(signal, trigger.try_clone()?)?;
         }
+        let config = global.config()?;
         let (place, listener) = Place::open(&args)?;
-        let task = Task::open(&global.dir, &args.task.options(global, TaskKind::Export, args.names.clone()))?;
+        let task = Task::open_in(&config, &args.task.options(global, TaskKind::Export, args.names.clone()))?;
 
         let secret = args.listen.is_some();
         let exports = args.names.iter().zip(task.maps()).map(|(name, attachment)| Export {
             name: if secret { format!("{name}-{:032x}", rand::random::<u128>()) } else { name.clone() },
             attachment: attachment.clone(),
+            core: attachment.extents.first().map(|extent| config.lane_core(task.rack(), extent.pipeline)),
         });
         let catalog = Catalog { exports: exports.collect(), secret };
         let uris: Vec<_> = catalog.exports.iter().map(|export| place.uri(&export.name)).collect();

@@ -9,6 +9,8 @@ pub struct Export {
     pub name: String,
     /// The task's mapping of it.
     pub attachment: Attachment,
+    /// The core of its pipeline, if it has only one, and that runs on this host.
+    pub core: Option<usize>,
 }
 
 /// A server's exports.

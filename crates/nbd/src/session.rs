@@ -5,7 +5,6 @@ use crate::handshake::{Handshake, OPTION_BYTES_MAX, Step};
 use crate::job::{Pages, Tag};
 use crate::transmission::{BACKLOG_BYTES_MAX, Pause, Transmission};
 use fatewire_port::Error;
-use fatewire_wire::command::Attachment;
 
 /// Holds the longest option, and a deep queue of one-page writes. A longer write streams through it.
 const INPUT_BYTES: usize = 4 * OPTION_BYTES_MAX;
@@ -117,8 +116,8 @@ impl Session {
         }
     }
 
-    /// The export, once the client has chosen one.
-    pub fn export(&self) -> Option<&Attachment> {
+    /// The index of the export, once the client has chosen one.
+    pub fn export(&self) -> Option<usize> {
         if let Phase::Transmission(transmission) = &self.phase { Some(transmission.export()) } else { None }
     }
 

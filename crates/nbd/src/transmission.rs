@@ -44,8 +44,8 @@ impl Transmission {
         Self { export, terms, jobs, free, unsent, refused: None, held_bytes: 0 }
     }
 
-    pub fn export(&self) -> &Attachment {
-        &self.export
+    pub fn export(&self) -> usize {
+        self.terms.export
     }
 
     /// Whether any command awaits its reply, other than a write that still lacks some of its payload.

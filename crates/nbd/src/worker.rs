@@ -5,6 +5,7 @@ use fatewire_net::{Interest, now};
 use fatewire_port::gate::{Gate, State};
 use fatewire_port::{Error, Op, Port};
 use fatewire_wire::{MapId, Time};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use socket2::Socket;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
@@ -63,6 +64,8 @@ fn unpack(token: u64) -> (usize, Tag) {
 pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, arrivals: &Receiver<Arrival>) {
     let mut seats: [Seat; CONNECTIONS_MAX] = Default::default();
     let mut stop_at = Time::NEVER;
+    let (anywhere, mut core) = (sched_getaffinity(None).expect("a thread may read its own affinity"), None);
+    let pin = std::env::var_os("NBD_PIN").is_some();
     for turn in 0_usize.. {
         let time = now();
         loop {
@@ -97,6 +100,15 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, arrivals: &Receiver
         }
         if stop_at != Time::NEVER && (stop_at <= time || seats.iter().all(|seat| seat.taken.is_none())) {
             return;
+        }
+
+        let mut exports = seats.iter().filter_map(|seat| seat.connection.as_ref()?.session.export());
+        let wanted =
+            exports.next().filter(|_| pin && exports.next().is_none()).and_then(|only| catalog.exports[only].core);
+        if std::mem::replace(&mut core, wanted) != wanted {
+            let mut cores = CpuSet::new();
+            wanted.inspect(|&core| cores.set(core));
+            let _ = sched_setaffinity(None, if wanted.is_some() { &cores } else { &anywhere });
         }
 
         port.poll(wake_at, |completion| {

@@ -121,7 +121,9 @@ impl Rig {
     pub fn new(seed: u64) -> Self {
         let attachment =
             Attachment { mapping: MapId(1), region: RegionId(2), bytes: BYTES, durable: true, extents: extents() };
-        let exports = ["disk", "other"].map(|name| Export { name: name.into(), attachment: attachment.clone() }).into();
+        let exports = ["disk", "other"]
+            .map(|name| Export { name: name.into(), attachment: attachment.clone(), core: None })
+            .into();
         let mut random = StdRng::seed_from_u64(seed);
         let rack = Rack { slots: *[1, 3, 256].choose(&mut random).unwrap(), ..Rack::default() };
         let (session, heard, reads) = Default::default();
