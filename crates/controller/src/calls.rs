@@ -6,6 +6,7 @@ use crate::raft::peers::PeerCall;
 use fatewire_rack::query::Query;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::Seeds;
 use fatewire_wire::{Malformed, RackId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub enum Call {
     Propose(RackId, RequestId, Command),
     /// If `fresh`, answered by a leader whose majority has just confirmed it. Otherwise, by any that has caught up.
     Read { rack: RackId, query: Query, fresh: bool },
+    /// Answered by the leader, which asks the switch, with the caller's share of the domain.
+    WhatIf(RackId, Seeds),
     /// Answered with a [`Report`].
     Report,
     /// The operator's order to stop waiting for this replica's log.

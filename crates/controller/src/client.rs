@@ -6,10 +6,11 @@ use crate::calls::{self, Call};
 use crate::roster::{self, Reports};
 use fatewire_config::Config;
 use fatewire_net::{Credentials, Driver, LinkError, now};
-use fatewire_rack::query::{Answer, Event as RackEvent, Query};
+use fatewire_rack::query::{Answer, Description, Event as RackEvent, Query};
 use fatewire_rack::status::Status;
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::Seeds;
 use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -116,6 +117,14 @@ impl Client {
             all.append(roster::complete(&self.config, &reports, rack, status, stale));
         }
         Ok(all)
+    }
+
+    /// The caller's share of the domain that these deaths would have now.
+    pub fn what_if(&mut self, rack: RackId, seeds: Seeds) -> Result<Description, Unreached> {
+        let deadline = self.config.timing.command_deadline();
+        let heard = self.gather(&Call::WhatIf(rack, seeds), deadline, true, |heard| heard.iter().any(Result::is_ok));
+        let why = why_not(&heard);
+        heard.into_iter().flatten().next().ok_or(Unreached::Said(why))
     }
 
     /// Waits for events that are later than `seen`, which has the last `seq` of each wanted rack, and advances it.

@@ -4,7 +4,7 @@ use crate::calls::{self, Call, Report};
 use crate::front::{Backend, Mail, Outbox, Proposal};
 use crate::raft::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
-use crate::raft::group::{Group, NotLeader};
+use crate::raft::group::{Group, HEARTBEAT, NotLeader};
 use crate::raft::peers::Peers;
 use crate::{Error, LOG_FILE, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
@@ -13,7 +13,7 @@ use fatewire_rack::query::{Answer, Description, Query};
 use fatewire_rack::{Rack, Settings};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, RequestId};
-use fatewire_wire::domain::{Seeds, Verdict};
+use fatewire_wire::domain::Seeds;
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, encode};
 use futures_util::future::join_all;
@@ -63,6 +63,7 @@ impl Replica {
             reads: Semaphore::new(READS_MAX),
         });
         replica.start_groups(config).map_err(unusable)?;
+        tokio::spawn(replica.clone().beat());
         Ok(replica)
     }
 
@@ -93,10 +94,19 @@ impl Replica {
         self.running(rack)
     }
 
-    fn running(&self, rack: RackId) -> Result<Arc<Group>, String> {
+    /// A rack's group, if it has been started.
+    pub fn running(&self, rack: RackId) -> Result<Arc<Group>, String> {
         let Join { name, host, .. } = &self.join;
         let group = self.groups.lock().get(&rack).cloned();
         group.ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
+    }
+
+    /// One timer for every group's heartbeats, so that they share their wake-ups and their packets.
+    async fn beat(self: Arc<Self>) {
+        loop {
+            sleep(HEARTBEAT).await;
+            join_all(self.groups().values().map(|group| group.beat())).await;
+        }
     }
 
     /// Joins the rack, so that this life has an epoch, and then does what the rack asks of a leader.
@@ -143,11 +153,8 @@ impl Replica {
         switch::ask(&self.credentials, self.config.timing, active, question).await
     }
 
-    /// What `caller` may see of the domain that a part's death would have now.
-    pub async fn what_if(&self, rack: RackId, caller: Identity, part: String) -> Result<Description, String> {
-        let missing = format!("rack {rack} has no live part named {part:?}; `fatewire status` lists the parts");
-        let life = self.running(rack)?.read(move |rack| rack.view().life(rack.view().part_named(&part)?.0)).await?;
-        let seeds = Seeds { parts: [(life.ok_or(missing)?, Verdict::Operator)].into(), ..Seeds::default() };
+    /// What `caller` may see of the domain that these deaths would have now.
+    pub async fn what_if(&self, rack: RackId, caller: Identity, seeds: Seeds) -> Result<Description, String> {
         let Some(to_switch::Answer::WhatIf(domain)) = self.ask_switch(rack, Question::WhatIf(seeds.clone())).await
         else {
             return Err(format!("only the active switch of rack {rack} knows who touched what, and none answers"));
@@ -207,6 +214,16 @@ impl Replica {
             Call::Propose(rack, id, command) => {
                 let proposal = Proposal { link, rack, sender: caller, id, command, refusal: None };
                 calls::frame(serial, &self.commit(proposal).await.map_err(words))
+            }
+            // A description trusts its domain, so only what a switch computed may be described.
+            Call::Read { query: Query::Describe { .. }, .. } => return Err(Malformed),
+            Call::WhatIf(rack, seeds) => {
+                let answer = async {
+                    let _permit = permit()?;
+                    self.group(rack)?.confirm().await.map_err(words)?;
+                    self.what_if(rack, caller, seeds).await
+                };
+                calls::frame(serial, &answer.await)
             }
             Call::Read { rack, query, fresh } => {
                 let answer = async {

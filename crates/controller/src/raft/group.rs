@@ -23,7 +23,8 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-const HEARTBEAT: Duration = Duration::from_millis(150);
+/// How often [`Group::beat`] must be called.
+pub const HEARTBEAT: Duration = Duration::from_millis(150);
 /// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link.
 const ELECTION_MIN: Duration = Duration::from_millis(400);
 const ELECTION_MAX: Duration = Duration::from_millis(650);
@@ -111,6 +112,7 @@ impl Group {
             max_in_snapshot_log_to_keep: KEPT_ENTRIES,
             broadcast_submitted_on_append: Some(true),
             backoff: Some("50ms".into()),
+            enable_tick: false,
             enable_pre_vote: Some(true),
             enable_leader_restore: Some(false),
             // Only a forced recovery shortens a follower's log, and the leader must then refill it.
@@ -149,6 +151,13 @@ impl Group {
                 return;
             }
             sleep(turn).await;
+        }
+    }
+
+    /// Sends heartbeats, if this replica leads.
+    pub async fn beat(&self) {
+        if let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) {
+            drop(raft.trigger().heartbeat().await);
         }
     }
 

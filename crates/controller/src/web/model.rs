@@ -5,7 +5,7 @@ use crate::replica::Replica;
 use crate::roster;
 use fatewire_rack::query::{Answer, Casualty, Query};
 use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status, TaskHealth};
-use fatewire_wire::domain::Edge;
+use fatewire_wire::domain::{Edge, Seeds, Verdict};
 use fatewire_wire::switch::{self, Question};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Identity, MapId, RackId};
@@ -210,7 +210,10 @@ fn cohorts(status: &Status, touches: &BTreeMap<MapId, Edge>) -> Vec<Cohort> {
 
 /// Who would die with a part.
 pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Forecast, String> {
-    let domain = replica.what_if(rack, viewer, part.to_owned()).await?;
+    let (name, missing) = (part.to_owned(), format!("{part} is not a live part of rack {rack}"));
+    let life = replica.running(rack)?.read(move |rack| rack.view().life(rack.view().part_named(&name)?.0)).await?;
+    let parts = [(life.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
+    let domain = replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() }).await?;
     let mut cohorts = BTreeMap::new();
     for first in domain.tasks {
         let place = cohorts.entry((first.tenant.clone(), pattern(&first.name)));

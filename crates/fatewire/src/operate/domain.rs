@@ -8,7 +8,6 @@ use anyhow::{Context, bail};
 use fatewire_rack::query::{Answer, Casualty, Description, Query};
 use fatewire_rack::status::{PartHealth, Status, TaskHealth};
 use fatewire_wire::domain::{Cause, Seeds, Verdict};
-use fatewire_wire::switch::{self, Question};
 use fatewire_wire::{Incarnation, RackId};
 use serde_json::json;
 
@@ -65,20 +64,10 @@ fn rack_of_all(session: &mut Session, global: &Global, parts: &[String]) -> anyh
 
 /// The rack that `args` is about, and who in it would die.
 pub fn foresee(global: &Global, args: &WhatIf) -> anyhow::Result<(RackId, Description)> {
-    // Only the operator may ask the switch. With --tenant, the controller then tells that tenant's share.
-    let mut operator = Session::open(&Global { tenant: None, ..global.clone() })?;
-    operator.require_operator("what-if")?;
-    let rack = rack_of_all(&mut operator, global, &args.parts)?;
-    let status = operator.client.status(&[rack], !args.tasks.is_empty())?;
-    let seeds = seeds(global, &status, args)?;
-    let mut link = operator.ask_switch(&status, Question::WhatIf(seeds.clone()))?;
-    let Ok(switch::Answer::WhatIf(domain)) = link.receive(operator.config.timing.command_deadline()) else {
-        bail!("the active switch, which knows who touched what, does not answer; try again once `status` shows one");
-    };
-    let Answer::Describe(told) = Session::open(global)?.ask(rack, Query::Describe { seeds, domain })? else {
-        bail!("the controller answered another question");
-    };
-    Ok((rack, told))
+    let mut session = Session::open(global)?;
+    let rack = rack_of_all(&mut session, global, &args.parts)?;
+    let status = session.client.status(&[rack], !args.tasks.is_empty())?;
+    Ok((rack, session.client.what_if(rack, seeds(global, &status, args)?)?))
 }
 
 pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {

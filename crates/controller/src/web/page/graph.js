@@ -24,7 +24,7 @@ function taskRows(detail, forecast) {
     return {
       cohort,
       title: cohort.count === 1 ? cohort.example : cohort.pattern,
-      note: `${size} · ${cohort.tenant} · ${cohort.classes.join(", ")}`,
+      note: `${size} · ${cohort.tenant} · class ${cohort.classes.join(", ")}`,
       fate: dying && "doomed",
       weight: cohort.count,
     };
@@ -40,7 +40,7 @@ function regionRows(detail, forecast, tasks, wanted) {
     const state = { doomed: "breaks", hurt: "loses a copy" }[fate] ?? (region.state !== "healthy" && region.state);
     return {
       title: region.name,
-      note: [state, bytes(region.bytes), region.volume && "volume", region.class].filter(Boolean).join(" · "),
+      note: [state, bytes(region.bytes), region.volume && "volume", `class ${region.class}`].filter(Boolean).join(" · "),
       hint: region.cause,
       state: region.state,
       fate,
@@ -103,7 +103,7 @@ export function graph({ detail, forecast, parts, picked, filter, width }) {
   const blades = parts.filter((part) => used.has(part.name)).map((part) => ({ ...part })).sort(byName);
 
   const height = Math.max(tasks.length * ROW, regions.length * ROW, blades.length * BLADE_ROW);
-  const columns = [[tasks, "Tasks", 0, 0.29], [regions, "Regions and volumes", 0.43, 0.27], [blades, "Blades", 0.87, 0.13]];
+  const columns = [[tasks, "Tasks", 0, 0.3], [regions, "Regions and volumes", 0.43, 0.29], [blades, "Blades", 0.87, 0.13]];
   for (const [rows, , x, share] of columns) {
     const place = (index) => ({ x: x * width + 1, width: share * width - 3, y: TOP + ((index + 0.5) * height) / rows.length });
     rows.forEach((row, index) => Object.assign(row, place(index)));

@@ -100,7 +100,7 @@ function tile(rack, current, share) {
 }
 
 function partButton(part, picked, share) {
-  const work = part.role ?? (part.kind === "processor" ? count(part.tasks, "task") : rate(part.rate));
+  const work = part.role ?? (part.kind === "processor" ? count(part.tasks, "task") : rate(part.rate, "/s"));
   const words = part.state === "live" ? (part.drained ? "drained" : work) : part.state;
   const room = part.capacity ? `: ${bytes(part.placed)} of ${bytes(part.capacity)} placed` : "";
   const attributes = { id: `part-${part.name}`, "data-part": part.name, "aria-pressed": part.name === picked };

@@ -33,7 +33,7 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
-export const rate = (value) => `${COMPACT.format(Math.round(value))} ops/s`;
+export const rate = (value, unit = " ops/s") => COMPACT.format(Math.round(value)) + unit;
 
 export function bytes(value) {
   const power = Math.min(5, Math.floor(Math.log2(Math.max(1, value)) / 10));
