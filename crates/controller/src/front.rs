@@ -16,7 +16,8 @@ use std::time::Duration;
 
 /// A peer that owes an answer for this long is dialled afresh, in case the link alone is stuck.
 const SILENCE: Duration = Duration::from_secs(3);
-const REDIAL_DELAY: Duration = Duration::from_millis(100);
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(1);
+const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
 /// Unanswered calls on an operator's or a tenant's link. One more closes it.
 const CALLS_MAX: usize = 64;
 
@@ -90,8 +91,9 @@ struct Peer {
     link: Option<LinkId>,
     /// It has answered since it was last found not to listen.
     alive: bool,
-    /// It has answered on this link.
-    worked: bool,
+    /// The wait before the next dial. It starts at none, since only a refusal tells a crash from a broken link, and a
+    /// dying process may still accept a dial or two.
+    delay: Duration,
     /// With a link, when to give up on it. Without, when to dial.
     due: Time,
 }
@@ -109,7 +111,8 @@ pub struct Front<B> {
 impl<B: Backend> Front<B> {
     /// A front that keeps a link to each of the other replicas.
     pub fn new(backend: B, timing: Timing, others: impl IntoIterator<Item = (ReplicaId, Endpoint)>) -> Self {
-        let peer = |(id, endpoint)| (id, Peer { endpoint, link: None, alive: false, worked: false, due: Time(0) });
+        let peer =
+            |(id, endpoint)| (id, Peer { endpoint, link: None, alive: false, delay: Duration::ZERO, due: Time(0) });
         let peers = others.into_iter().map(peer).collect();
         Self { backend, timing, clients: BTreeMap::new(), feeds: BTreeMap::new(), peers, exit: None }
     }
@@ -121,7 +124,7 @@ impl<B: Backend> Front<B> {
     fn receive(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Malformed> {
         let Some(client) = self.clients.get_mut(&link) else {
             let (id, peer) = self.peer_on(link).ok_or(Malformed)?;
-            (peer.alive, peer.worked, peer.due) = (true, true, Time::NEVER);
+            (peer.alive, peer.delay, peer.due) = (true, Duration::ZERO, Time::NEVER);
             self.backend.answered(id, frame);
             return Ok(());
         };
@@ -169,9 +172,8 @@ impl<B: Backend> Front<B> {
     fn forget(&mut self, now: Time, link: LinkId, refused: bool) {
         if let Some((id, peer)) = self.peer_on(link) {
             let crashed = peer.alive && refused;
-            // A link that worked is dialled again at once, since only a refusal tells a crash from a broken link.
-            let worked = std::mem::take(&mut peer.worked);
-            (peer.link, peer.due) = (None, if worked { now } else { now + REDIAL_DELAY });
+            (peer.link, peer.due) = (None, now + peer.delay);
+            peer.delay = (peer.delay * 2).clamp(REDIAL_DELAY_MIN, REDIAL_DELAY_MAX);
             peer.alive &= !refused;
             self.backend.lost(id, crashed);
         } else if let Some(rack) = self.clients.remove(&link).and_then(|client| client.rack) {

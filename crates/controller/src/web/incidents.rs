@@ -61,7 +61,7 @@ fn incident(events: &[Event], earlier: &[Event]) -> Incident {
         steps.push(("standby promoted", Some(0.0)));
     }
     if !declared.tasks.is_empty() {
-        steps.push(("last notice", next(&|it| it.follows == Some(declared.seq))));
+        steps.push(("notices confirmed", next(&|it| it.follows == Some(declared.seq))));
     }
     if together(EventKind::Rebuilding) || already_rebuilding {
         steps.push(("rebuilt", next(&|it| it.event == EventKind::Rebuilt)));

@@ -135,7 +135,16 @@ async fn status(replica: &Replica, viewer: Identity, rack: RackId, tasks: bool) 
 /// Every rack, with its parts.
 pub async fn fleet(replica: &Replica, viewer: Identity) -> Fleet {
     let groups = replica.groups();
-    let statuses = join_all(groups.keys().map(|rack| status(replica, viewer.clone(), *rack, false)));
+    let is_tenant = viewer != Identity::Operator;
+    let statuses = join_all(groups.keys().map(async |rack| {
+        let mut status = status(replica, viewer.clone(), *rack, is_tenant).await?;
+        // A processor's own count covers every tenant.
+        for part in status.parts.iter_mut().filter(|_| is_tenant) {
+            let runs = status.tasks.iter().filter(|it| it.state == TaskHealth::Running && it.processor == part.name);
+            part.tasks = runs.count() as u64;
+        }
+        Ok::<_, String>(status)
+    }));
     let (statuses, reports) = tokio::join!(statuses, replica.reports());
     let mut racks = Vec::new();
     for ((rack, group), said) in groups.iter().zip(statuses) {

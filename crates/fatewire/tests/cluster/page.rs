@@ -1,7 +1,7 @@
 //! The live page in a real browser, and the metrics.
 
 use crate::browser::Browser;
-use crate::harness::{Cluster, wait_for, wait_until};
+use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Options, Task};
 use fatewire_config::Config;
 use serde_json::Value;
@@ -60,7 +60,7 @@ fn the_page_forecasts_a_death_and_then_tells_its_story() {
     cluster.kill("r0-mem0");
     browser.wait_text("#part-r0-mem0", "dead");
     browser.wait_text("#incidents article", "3 tasks died");
-    browser.wait_text("#incidents .last-notice", "+");
+    browser.wait_text("#incidents .notices-confirmed", "+");
     browser.wait_text("#incidents .rebuilt", "+");
     browser.wait_text("#rack-0", "1 dead");
 
@@ -86,6 +86,7 @@ fn a_tenant_sees_only_its_own_and_a_stranger_nothing() {
     browser.open(url.split('#').next().unwrap());
     browser.wait_text("#alert", "fatewire page");
     browser.open(url);
+    browser.wait_text("#totals", "1 rack · 1 task ·");
     browser.click("#part-r0-mem1");
     browser.wait_text("#forecast", "1task dies");
 
@@ -97,6 +98,10 @@ fn a_tenant_sees_only_its_own_and_a_stranger_nothing() {
         }
     };
     assert_private();
+    let key = cluster.scratch("bob.key");
+    cluster.ok(&["credentials", "--tenant", "bob", "--out", key.to_str().unwrap()]);
+    let forecast = output(cluster.command(&["what-if", "r0-mem1"]).env("FATEWIRE_CREDENTIALS", key)).ok();
+    assert!(forecast.contains("linker") && !forecast.contains("query"), "{forecast}");
     cluster.kill("r0-mem1");
     browser.wait_text("#incidents", "1 task died: linker");
     assert_private();

@@ -37,10 +37,10 @@ function regionRows(detail, forecast, tasks, wanted) {
   const named = detail.regions.map((region) => {
     const users = tasks.filter(({ cohort }) => cohort.tenant === region.tenant && Object.hasOwn(cohort.edges, region.name));
     const fate = (among(forecast?.broken, region) && "doomed") || (among(forecast?.hurt, region) && "hurt");
-    const state = { doomed: "breaks", hurt: "loses a copy" }[fate] ?? (region.state !== "healthy" && region.state);
+    const state = [region.state !== "healthy" && region.state, { doomed: "breaks", hurt: "loses a copy" }[fate]];
     return {
       title: region.name,
-      note: [state, bytes(region.bytes), region.volume && "volume", `class ${region.class}`].filter(Boolean).join(" · "),
+      note: [...state, bytes(region.bytes), region.volume && "volume", `class ${region.class}`].filter(Boolean).join(" · "),
       hint: region.cause,
       state: region.state,
       fate,

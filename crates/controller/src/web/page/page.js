@@ -134,11 +134,12 @@ function forecastPanel(picked, forecast) {
 function incident(it) {
   const when = (ms) => (ms === null ? "waiting" : ms === 0 ? "0" : `${ms < 0 ? "−" : "+"}${duration(Math.abs(ms))}`);
   const names = it.examples.join(", ") + (it.tasks > it.examples.length ? ", …" : "");
-  const toll = [it.tasks ? `${count(it.tasks, "task")} died: ${names}` : "No task died", it.regions > 0 && `${count(it.regions, "region")} broke`];
+  const broke = it.regions > 0 ? `${count(it.regions, "region")} broke · ` : "";
+  const toll = it.tasks ? `${count(it.tasks, "task")} died: ${names}` : "No task died";
   return html("article", {},
     html("h3", {}, it.parts.join(", ") || "A task crashed", html("time", {}, new Date(it.unix_ms).toLocaleTimeString("en-GB"))),
     html("p", {}, it.cause),
-    html("p", { class: it.tasks ? "bad" : "good" }, toll.filter(Boolean).join(" · ")),
+    html("p", { class: it.tasks + it.regions ? "bad" : "good" }, broke + toll),
     html("ol", {}, it.steps.map(([name, ms]) =>
       html("li", { class: [name.replace(" ", "-"), ms === null && "pending"] }, name, html("b", {}, when(ms))))));
 }
