@@ -2,7 +2,7 @@
 
 use crate::parts::PartIndex;
 use crate::{MILLISECOND, Rig};
-use fatewire_check::record::{NEVER, Outage, Span};
+use fatewire_check::record::{NEVER, Outage, Span, TaskIndex};
 use fatewire_wire::Lane;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
@@ -30,6 +30,8 @@ pub enum Fault {
     Pause(PartIndex),
     /// A processor blade stops, and its tasks with it.
     PauseHost(PartIndex),
+    /// A task's own process stops.
+    PauseTask(TaskIndex),
     /// What the first parts send to the second is held back.
     Cut(Vec<PartIndex>, Vec<PartIndex>),
     /// The same in both directions.
@@ -56,7 +58,7 @@ impl Fault {
             PowerLoss(parts) => parts.clone(),
             Cut(a, b) | Split(a, b) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
-            Rot(_) | Election | Drain(_) => Vec::new(),
+            Rot(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
     }
 
@@ -107,6 +109,7 @@ impl Rig {
             Fault::PauseHost(part) => {
                 self.world.processes_at(self.parts[part].site).into_iter().for_each(|it| self.world.pause(it, true));
             }
+            Fault::PauseTask(task) => self.world.pause(self.tasks[task].process, self.random.random()),
             Fault::Reset(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 0.6),
             Fault::ResetPageLinks(a, b) => {
                 self.world.reset_links(self.parts[a].site, self.parts[b].site, |lane| lane != Lane::Control, 1.0);
@@ -138,6 +141,7 @@ impl Rig {
             Fault::PauseHost(part) => {
                 self.world.processes_at(self.parts[part].site).into_iter().for_each(|it| self.world.resume(it));
             }
+            Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
             _ => {}
         }
@@ -169,7 +173,11 @@ impl Rig {
     fn account(&mut self, fault: &Fault, begins: bool) {
         let now = self.now();
         self.consensus.disturb();
-        let mut deaf = Vec::new();
+        let mut deaf = match *fault {
+            Fault::Election => vec![None],
+            Fault::PauseTask(task) => vec![Some(self.task(task).processor)],
+            _ => Vec::new(),
+        };
         for part in fault.parts() {
             let part = &mut self.parts[part];
             (part.faults, part.troubled) = (if begins { part.faults + 1 } else { part.faults - 1 }, true);
@@ -183,7 +191,7 @@ impl Rig {
             }
         }
         let outages = &mut self.diary.borrow_mut().record.outages;
-        for processor in deaf.into_iter().chain((*fault == Fault::Election).then_some(None)) {
+        for processor in deaf {
             if begins {
                 outages.push(Outage { processor, during: Span::open(now) });
             } else if let Some(open) = outages.iter_mut().find(|it| it.processor == processor && it.during.end == NEVER)

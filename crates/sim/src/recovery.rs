@@ -185,7 +185,7 @@ impl Rig {
         self.order(task, Order::ReadAll);
         [Verb::Write, Verb::Flush].into_iter().for_each(|verb| self.request(task, verb, region, page));
         self.run_until(PATIENCE, |rig| rig.task_idle(task));
-        self.order(task, Order::Close);
+        self.close_task(task);
         self.run_until(PATIENCE, |rig| !rig.task_lives(task));
 
         let record = &self.diary.borrow().record;

@@ -115,6 +115,8 @@ impl Rig {
         (0..rig.parts.len()).for_each(|part| rig.launch(part));
         rig.command(Command::ApplySpec { spec: rig.spec(), dry_run: false }).expect("the specification is valid");
         rig.require("the rack to come up", |rig| rig.unwell().is_none());
+        // Processors admit no task until they have heard of their own join.
+        rig.run_for(SECOND / 200);
         rig
     }
 
@@ -145,6 +147,12 @@ impl Rig {
     /// The parts of one kind.
     pub fn parts(&self, kind: PartKind) -> Vec<PartIndex> {
         (0..self.parts.len()).filter(|part| self.parts[*part].kind == kind).collect()
+    }
+
+    /// Whether the part's first life has been declared dead.
+    pub fn has_died(&self, part: PartIndex) -> bool {
+        let (id, _) = self.view().part_named(&self.parts[part].name).expect("every part has joined");
+        self.view().life(id).is_none_or(|life| life.epoch.0 > 1)
     }
 
     /// The switch that was promoted last.
@@ -349,6 +357,11 @@ impl Rig {
                 self.order(task, Order::Burst(count));
             }
         }
+    }
+
+    /// Has a task end cleanly.
+    pub fn close_task(&mut self, task: TaskIndex) {
+        self.order(task, Order::Close);
     }
 
     /// Kills a task's process.

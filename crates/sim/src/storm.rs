@@ -265,6 +265,9 @@ impl Storm {
             Incident::Blackout if self.random.random() => Fault::PowerLoss(self.rig.parts(kind)),
             Incident::Blackout => Fault::PowerLoss(all),
             Incident::Pause if kind == PartKind::Processor && self.random.random() => Fault::PauseHost(victim),
+            Incident::Pause if self.random.random_ratio(1, 6) => {
+                Fault::PauseTask(self.random.random_range(0..self.rig.tasks.len()))
+            }
             Incident::Pause => Fault::Pause(victim),
             Incident::Isolate => {
                 let others = if self.random.random() { all } else { self.rig.parts(self.rig.parts[other].kind) };
@@ -329,7 +332,7 @@ impl Storm {
     fn churn(&mut self) {
         let (task, region) = (self.random.random_range(0..self.rig.tasks.len()), self.pick(&self.regions.clone()));
         match self.random.random_range(0..8) {
-            0 => self.rig.order(task, Order::Close),
+            0 => self.rig.close_task(task),
             1..3 => self.rig.order(task, Order::Toggle(region)),
             3..5 => self.rig.remedy(region).into_iter().for_each(|remedy| _ = self.rig.consensus.order(remedy)),
             _ => self.add_task(),

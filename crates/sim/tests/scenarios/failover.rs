@@ -1,0 +1,148 @@
+//! The switch changes: retries, levelling, leases and the old reign.
+
+use crate::scene::play;
+use fatewire_sim::Verb::{Read, Write};
+use fatewire_sim::{Fault, MILLISECOND, SECOND};
+
+/// `NoDedupe`
+#[test]
+fn a_write_sent_again_to_a_new_switch_applies_once() {
+    play(|it| {
+        it.write_and_lose_the_answer();
+        it.fail_over();
+        it.overwrite_and_let_the_retry_in();
+    });
+}
+
+/// `NoReconcile`
+#[test]
+fn a_new_switch_levels_a_write_that_only_one_replica_got() {
+    play(|it| {
+        it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.rig.crash_task(it.t0);
+        it.fail_over();
+        it.complete(it.t1, Read, 0);
+    });
+}
+
+/// `NoReconcileRecords`
+#[test]
+fn the_replica_that_was_behind_gets_the_retry_records_too() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        it.write_and_lose_the_answer();
+        it.fail_over();
+        it.lift(&slow);
+        it.fault(Fault::Crash(it.a));
+        it.fail_over();
+        it.overwrite_and_let_the_retry_in();
+    });
+}
+
+/// `TailThenRecords`, `RecordsThenTail` and `TailAsImages`
+#[test]
+fn levelling_may_be_cut_short_at_any_step() {
+    for (step, source_dies) in
+        ["Opened", "Tail", "Patch", "Adopt", "Done"].into_iter().flat_map(|step| [(step, false), (step, true)])
+    {
+        play(|it| {
+            let slow = it.delay(it.s0, it.b);
+            it.begin(it.t0, Write, 0);
+            it.write_and_lose_the_answer();
+            let crash = it.fault(Fault::Crash(it.s0));
+            it.until(step);
+            it.lift(&slow);
+            it.lift(&crash);
+            if source_dies {
+                it.fault(Fault::Crash(it.a));
+            }
+            it.fault(Fault::Crash(it.s1));
+            it.rig.run_for(MILLISECOND);
+            it.lift(&Fault::Crash(it.s1));
+            it.overwrite_and_let_the_retry_in();
+        });
+    }
+}
+
+/// `NoBladeFence`
+#[test]
+fn a_blade_refuses_the_old_switch_s_late_write() {
+    play(|it| {
+        let late = it.delay(it.s0, it.b);
+        it.delay(it.s0, it.a);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::Pause(it.s0));
+        it.rig.crash_task(it.t0);
+        it.await_takeover(it.s0);
+        it.lift(&Fault::Pause(it.s0));
+        it.lift(&late);
+        it.rig.run_for(20 * MILLISECOND);
+        it.complete(it.t1, Read, 0);
+    });
+}
+
+/// `NoLease` and `AdmitWithoutLease`
+#[test]
+fn a_switch_that_is_cut_off_with_a_replica_and_a_processor_serves_nothing() {
+    for verb in [Read, Write] {
+        play(|it| {
+            let outside = [it.controllers(), vec![it.s1, it.p1, it.b, it.c]].concat();
+            it.fault(Fault::Split(vec![it.s0, it.p0, it.a], outside));
+            it.await_death(it.a);
+            it.complete(it.t1, Write, 0);
+            it.await_death(it.p0);
+            it.rig.request(it.t0, verb, it.region, 0);
+            assert_eq!(it.rig.run_until_sent(SECOND, &format!("{verb:?} group")), None);
+        });
+    }
+}
+
+/// `DeclareBeforeWait`
+#[test]
+fn a_new_switch_neither_serves_nor_declares_until_the_old_lease_is_over() {
+    play(|it| {
+        it.fault(Fault::Cut(it.controllers(), vec![it.s0, it.p0]));
+        it.fault(Fault::Crash(it.c));
+        it.fault(Fault::Drain(it.s0));
+        let old = it.s0;
+        it.rig.require("a takeover", |rig| rig.active_switch() != old);
+        it.fault(Fault::DeclareDead(it.b));
+        it.rig.request(it.t1, Write, it.region, 0);
+        it.rig.run_for(25 * MILLISECOND);
+        assert!(!it.rig.task_idle(it.t1) && !it.is_dead(it.b));
+    });
+}
+
+/// `DeclareAnyEpoch`
+#[test]
+fn the_old_switch_s_late_proposal_is_refused() {
+    play(|it| {
+        let late = it.fault(Fault::Cut(vec![it.s0], it.controllers()));
+        it.delay(it.s0, it.b);
+        while it.rig.run_until_sent(5 * MILLISECOND, "Declare").is_none() {
+            it.fault(Fault::Reset(it.s0, it.b));
+        }
+        it.fault(Fault::Cut(it.controllers(), vec![it.s0]));
+        it.fault(Fault::Drain(it.s0));
+        it.await_takeover(it.s0);
+        it.lift(&late);
+        it.rig.run_for(100 * MILLISECOND);
+        assert!(!it.is_dead(it.b), "the new switch hears it well");
+    });
+}
+
+#[test]
+fn a_rack_without_its_controller_serves_but_admits_nobody_and_fails_nothing_over() {
+    play(|it| {
+        it.fault(Fault::PowerLoss(it.controllers()[1..].into()));
+        let refused = it.rig.start_task(fatewire_sim::TaskWish::on(it.p0, &[it.region]));
+        it.rig.run_for(4 * SECOND);
+        assert!(!it.rig.task_lives(refused) && it.rig.task(refused).admitted.end == u64::MAX);
+        it.complete(it.t0, Write, 0);
+        it.fault(Fault::Crash(it.s0));
+        it.begin(it.t1, Read, 0);
+        it.rig.run_for(5 * SECOND);
+        assert!(it.rig.active_switch() == it.s0 && !it.rig.task_idle(it.t1));
+    });
+}

@@ -1,0 +1,12 @@
+//! Named incidents, and a sample of random storms.
+//!
+//! A scenario named in backquotes replays the shortest trace with which an exhaustive model of the page path broke
+//! when that rule was left out. Each ends with recovery and a check of every promise.
+
+mod failover;
+mod fate;
+mod path;
+mod rebuild;
+mod scene;
+mod storms;
+mod volumes;

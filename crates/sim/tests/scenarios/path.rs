@@ -1,0 +1,123 @@
+//! One switch: mirroring, the read gate, broken links and fences.
+
+use crate::scene::play;
+use fatewire_sim::Verb::{Discard, Read, Write};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+
+/// `NoReadGate`
+#[test]
+fn a_read_waits_for_a_write_that_one_replica_lacks() {
+    for change in [Write, Discard(1)] {
+        play(|it| {
+            it.complete(it.t0, Write, 0);
+            it.delay(it.s0, it.b);
+            it.stuck(it.t0, change, 0);
+            it.stuck(it.t1, Read, 0);
+            it.fault(Fault::Crash(it.a));
+        });
+    }
+}
+
+#[test]
+fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::Crash(it.p0));
+        it.stuck(it.t1, Read, 0);
+        it.await_death(it.p0);
+        it.lift(&slow);
+        it.answered(it.t1);
+        it.fault(Fault::Crash(it.a));
+        it.complete(it.t1, Read, 0);
+    });
+}
+
+/// `NoCommitWait`
+#[test]
+fn a_write_waits_until_a_dead_replica_s_removal_is_committed() {
+    play(|it| {
+        it.fault(Fault::Split(vec![it.s0, it.s1], it.controllers()));
+        it.fault(Fault::Crash(it.b));
+        it.begin(it.t0, Write, 0);
+        it.rig.run_for(5 * SECOND);
+        assert!(!it.rig.task_idle(it.t0) && !it.is_dead(it.b));
+    });
+}
+
+/// `RelinkWithoutReplay`
+#[test]
+fn a_write_lost_with_a_link_s_tail_still_reaches_that_replica() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::ResetPageLinks(it.s0, it.b));
+        it.lift(&slow);
+        it.complete(it.t1, Write, 1);
+        it.answered(it.t0);
+        assert!(!it.is_dead(it.b));
+    });
+}
+
+/// `StaleGate`
+#[test]
+fn a_read_that_is_sent_again_waits_for_the_writes_in_between() {
+    play(|it| {
+        it.complete(it.t1, Write, 0);
+        it.delay(it.s0, it.a);
+        it.begin(it.t1, Read, 0);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::ResetPageLinks(it.s0, it.a));
+        it.rig.run_for(20 * MILLISECOND);
+        it.fault(Fault::Crash(it.b));
+    });
+}
+
+#[test]
+fn a_repeated_write_is_not_acknowledged_before_its_first_sending_is() {
+    play(|it| {
+        it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::ResetPageLinks(it.p0, it.s0));
+        it.rig.run_for(50 * MILLISECOND);
+        assert!(!it.rig.task_idle(it.t0));
+    });
+}
+
+/// `NoHold`, and with a failover `NoFenceInstall`
+#[test]
+fn a_dead_processor_s_queued_write_never_takes_effect() {
+    for fail_over in [false, true] {
+        play(|it| {
+            it.fault(Fault::Cut(it.controllers(), vec![it.p0]));
+            it.delay(it.s0, it.p0);
+            let queued = it.delay(it.p0, it.s0);
+            it.stuck(it.t0, Write, 0);
+            it.await_death(it.p0);
+            it.complete(it.t1, Read, 0);
+            if fail_over {
+                it.fail_over();
+            }
+            it.lift(&queued);
+            it.rig.run_for(20 * MILLISECOND);
+            it.stuck(it.t0, Write, 0);
+            it.complete(it.t1, Read, 0);
+        });
+    }
+}
+
+/// The model leaves trimming out.
+#[test]
+fn a_live_task_s_retry_record_outlasts_a_sweep_of_the_ledger() {
+    play(|it| {
+        it.write_and_lose_the_answer();
+        // The pipeline goes idle, so that its next round of housekeeping comes after all of these.
+        it.rig.run_for(SECOND);
+        for _ in 0..40 {
+            let visitor = it.visitor(TaskWish::on(it.p1, &[it.region]), Write, 1);
+            it.rig.close_task(visitor);
+        }
+        it.until("Forget");
+        it.overwrite_and_let_the_retry_in();
+    });
+}

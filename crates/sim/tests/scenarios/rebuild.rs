@@ -1,0 +1,147 @@
+//! C is built as a new copy while tasks write, and things go wrong at each step.
+
+use crate::scene::{PAGES, Scene, play};
+use fatewire_sim::Verb::{Read, Write};
+use fatewire_sim::{Fault, MILLISECOND};
+
+/// The messages of a rebuild, after the one at which its newcomer joins. Some come once for each chunk.
+const STEPS: [&str; 10] =
+    ["Patch", "Import", "Export", "Patch", "Import", "Export", "Patch", "Import", "Adopt", "Whole"];
+
+/// Fills the region, crashes B, and runs until C has been told to join and `steps` more have been taken.
+fn rebuild(it: &mut Scene, steps: usize) {
+    (0..PAGES).for_each(|page| it.rig.request(it.t1, Write, it.region, page));
+    it.answered(it.t1);
+    it.fault(Fault::Crash(it.b));
+    it.until("Adopt");
+    STEPS[..steps].iter().for_each(|step| it.until(step));
+}
+
+fn at_each_step(script: impl Fn(&mut Scene)) {
+    for steps in 0..=STEPS.len() {
+        play(|it| {
+            rebuild(it, steps);
+            script(it);
+        });
+    }
+}
+
+fn await_whole(it: &mut Scene) {
+    it.rig.require("the rebuild", |rig| {
+        rig.view().groups.values().all(|row| row.newcomer.is_none() && row.members.len() == 2)
+    });
+}
+
+/// `NoCopyGuard`
+#[test]
+fn a_copied_page_never_overwrites_a_live_write() {
+    at_each_step(|it| {
+        let slow = it.delay(it.a, it.s0);
+        it.stuck(it.t0, Write, 0);
+        it.lift(&slow);
+    });
+}
+
+/// `EarlyReads`
+#[test]
+fn a_newcomer_answers_no_read_until_it_is_whole() {
+    at_each_step(|it| {
+        let slow = it.delay(it.a, it.s0);
+        it.begin(it.t0, Read, PAGES - 1);
+        it.lift(&slow);
+    });
+}
+
+/// `NewcomerNotAwaited` and `WholeBeforeCatchUp`
+#[test]
+fn from_the_mark_on_a_write_waits_for_the_newcomer() {
+    at_each_step(|it| {
+        it.delay(it.s0, it.c);
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(20 * MILLISECOND);
+        it.fail_over();
+    });
+}
+
+/// `NoCopyBarrier`
+#[test]
+fn a_write_from_before_the_mark_reaches_the_newcomer() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.a);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::Drain(it.b));
+        it.rig.run_for(20 * MILLISECOND);
+        it.lift(&slow);
+        await_whole(it);
+    });
+}
+
+/// C becomes the only copy, and a new switch takes its retry records.
+fn rely_on_the_newcomer(it: &mut Scene) {
+    await_whole(it);
+    it.fault(Fault::Crash(it.a));
+    it.fail_over();
+    it.overwrite_and_let_the_retry_in();
+}
+
+/// `RebuildNoRecords`
+#[test]
+fn a_newcomer_gets_the_retry_records_from_before_its_mark() {
+    play(|it| {
+        it.write_and_lose_the_answer();
+        it.fault(Fault::Crash(it.b));
+        it.await_death(it.b);
+        rely_on_the_newcomer(it);
+    });
+}
+
+/// `LiveWritesBeforeRecords` and `RebuildRecordsPastMark`
+#[test]
+fn a_write_during_a_rebuild_reaches_the_newcomer_with_its_record() {
+    at_each_step(|it| {
+        it.write_and_lose_the_answer();
+        rely_on_the_newcomer(it);
+    });
+}
+
+/// `ResumeUnreconciled`
+#[test]
+fn a_failover_discards_a_write_that_only_the_newcomer_got() {
+    at_each_step(|it| {
+        it.delay(it.s0, it.a);
+        it.stuck(it.t0, Write, 0);
+        it.rig.crash_task(it.t0);
+        it.fail_over();
+    });
+}
+
+/// `CopyWithoutEpoch` and `WholeAnyEpoch`
+#[test]
+fn the_old_switch_s_late_copies_and_its_word_that_all_is_whole_are_refused() {
+    at_each_step(|it| {
+        it.fault(Fault::Cut(vec![it.s0], [it.controllers(), vec![it.c]].concat()));
+        it.fault(Fault::Cut(it.controllers(), vec![it.s0]));
+        let slow = it.delay(it.s1, it.c);
+        it.fault(Fault::Drain(it.s0));
+        it.await_takeover(it.s0);
+        it.complete(it.t1, Write, 0);
+        it.lift(&Fault::Cut(vec![it.s0], [it.controllers(), vec![it.c]].concat()));
+        it.rig.run_for(20 * MILLISECOND);
+        it.lift(&slow);
+        it.complete(it.t1, Read, 0);
+    });
+}
+
+/// `HighWater`
+#[test]
+fn a_write_that_a_later_one_has_passed_is_still_applied() {
+    play(|it| {
+        rebuild(it, 3);
+        let slow = it.delay(it.a, it.s0);
+        it.stuck(it.t0, Write, 0);
+        it.stuck(it.t0, Write, PAGES - 1);
+        it.lift(&slow);
+        it.answered(it.t0);
+        it.complete(it.t1, Read, 0);
+    });
+}

@@ -1,0 +1,175 @@
+//! The cast of every scenario: a region on blades A and B, a spare C, and two tasks on two processors.
+
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskWish, Verb};
+use fatewire_wire::view::PartKind;
+
+/// Each scenario runs once for each way to cast three blades as A, B and C.
+const CASTS: [[usize; 3]; 6] = [[0, 1, 2], [1, 0, 2], [0, 2, 1], [2, 0, 1], [1, 2, 0], [2, 1, 0]];
+
+/// Pages in the region, which are more than a rebuild copies at once.
+pub const PAGES: u64 = 80;
+
+pub struct Scene {
+    pub rig: Rig,
+    pub region: RegionIndex,
+    pub a: PartIndex,
+    pub b: PartIndex,
+    pub c: PartIndex,
+    /// The switch that is active at first, and the standby.
+    pub s0: PartIndex,
+    pub s1: PartIndex,
+    pub p0: PartIndex,
+    pub p1: PartIndex,
+    pub t0: TaskIndex,
+    pub t1: TaskIndex,
+    faults: Vec<Fault>,
+}
+
+/// Plays a script on a mirrored region.
+pub fn play(script: impl Fn(&mut Scene)) {
+    play_on(Class::MIRRORED, false, script);
+}
+
+/// Plays a script on a region of any class, or on a volume.
+pub fn play_on(class: Class, durable: bool, script: impl Fn(&mut Scene)) {
+    let _printing =
+        std::env::var("FATEWIRE_TRACE").ok().map(|level| fatewire_sim::trace::print(level.parse().unwrap()));
+    for (seed, cast) in (0..).zip(CASTS) {
+        let mut scene = Scene::new(seed, cast, class, durable);
+        script(&mut scene);
+        scene.heal();
+        let tally = scene.rig.finish().tally;
+        assert_eq!(tally.broken(), [], "with cast {cast:?}:\n{tally}");
+    }
+}
+
+impl Scene {
+    fn new(seed: u64, cast: [usize; 3], class: Class, durable: bool) -> Self {
+        let mut rig = Rig::new(Shape { storage: if durable { 3 } else { 0 }, ..Shape::default() }, seed);
+        let [a, b, c] = cast.map(|index| format!("{}{index}", if durable { "disk" } else { "mem" }));
+        let place = |wish: &mut fatewire_wire::command::NewRegion| {
+            (wish.durable, wish.on) = (durable, vec![a.clone(), b.clone()])
+        };
+        let region = rig.create(class, (0..PAGES).collect(), place).unwrap();
+        let [a, b, c, p0, p1] = [&a, &b, &c, "proc0", "proc1"].map(|name| rig.part(name));
+        let s0 = rig.active_switch();
+        let s1 = rig.parts(PartKind::Switch).into_iter().find(|switch| *switch != s0).unwrap();
+        let [t0, t1] = [p0, p1].map(|processor| rig.start_task(TaskWish::on(processor, &[region])));
+        let mut scene = Self { rig, region, a, b, c, s0, s1, p0, p1, t0, t1, faults: Vec::new() };
+        // Both ports dial, so that a later cut holds frames and not a handshake.
+        [t0, t1].into_iter().for_each(|task| scene.complete(task, Verb::Read, 0));
+        scene.rig.run_for(200 * MILLISECOND);
+        scene
+    }
+
+    pub fn controllers(&self) -> Vec<PartIndex> {
+        self.rig.parts(PartKind::Controller)
+    }
+
+    /// Makes a request, and lets it get as far as it can.
+    pub fn begin(&mut self, task: TaskIndex, verb: Verb, page: u64) {
+        self.rig.request(task, verb, self.region, page);
+        self.rig.run_for(2 * MILLISECOND);
+    }
+
+    /// Makes a request that must not be answered yet.
+    #[track_caller]
+    pub fn stuck(&mut self, task: TaskIndex, verb: Verb, page: u64) {
+        self.begin(task, verb, page);
+        assert!(!self.rig.task_idle(task), "t{task}'s {verb:?} was answered");
+    }
+
+    /// Makes a request, and waits for its answer.
+    #[track_caller]
+    pub fn complete(&mut self, task: TaskIndex, verb: Verb, page: u64) {
+        self.rig.request(task, verb, self.region, page);
+        self.answered(task);
+    }
+
+    #[track_caller]
+    pub fn answered(&mut self, task: TaskIndex) {
+        self.rig.require("an answer", |rig| rig.task_idle(task));
+        assert!(self.rig.task_lives(task), "t{task} has gone");
+    }
+
+    /// Starts another task, and has it make one request.
+    pub fn visitor(&mut self, wish: TaskWish, verb: Verb, page: u64) -> TaskIndex {
+        let task = self.rig.start_task(wish);
+        self.complete(task, verb, page);
+        task
+    }
+
+    /// Runs until a frame that starts with these words has been sent.
+    #[track_caller]
+    pub fn until(&mut self, words: &str) {
+        assert!(self.rig.run_until_sent(30 * SECOND, words).is_some(), "no {words} was sent");
+    }
+
+    pub fn fault(&mut self, fault: Fault) -> Fault {
+        self.rig.inject(&fault);
+        self.faults.push_mut(fault).clone()
+    }
+
+    /// Holds back what `from` sends to `to`. If `from` crashes meanwhile, that is lost.
+    pub fn delay(&mut self, from: PartIndex, to: PartIndex) -> Fault {
+        self.fault(Fault::Cut(vec![from], vec![to]))
+    }
+
+    pub fn lift(&mut self, fault: &Fault) {
+        self.rig.lift(&self.faults.remove(self.faults.iter().position(|it| it == fault).unwrap()));
+    }
+
+    pub fn heal(&mut self) {
+        std::mem::take(&mut self.faults).iter().for_each(|fault| self.rig.lift(fault));
+    }
+
+    /// Waits until the other switch has taken over from `old`, and the old lease is over.
+    #[track_caller]
+    pub fn await_takeover(&mut self, old: PartIndex) {
+        self.rig.require("a takeover", |rig| rig.active_switch() != old);
+        self.rig.run_for(50 * MILLISECOND);
+    }
+
+    /// Crashes the active switch, and starts it again as the standby once the other serves.
+    pub fn fail_over(&mut self) {
+        let old = self.rig.active_switch();
+        let crash = self.fault(Fault::Crash(old));
+        self.await_takeover(old);
+        self.lift(&crash);
+        self.rig.run_for(60 * MILLISECOND);
+    }
+
+    pub fn is_dead(&self, part: PartIndex) -> bool {
+        self.rig.has_died(part)
+    }
+
+    /// Waits until the part's first life has been declared dead.
+    #[track_caller]
+    pub fn await_death(&mut self, part: PartIndex) {
+        self.rig.require("a declaration", |rig| rig.has_died(part));
+    }
+
+    pub fn has_failed(&self, task: TaskIndex) -> bool {
+        self.rig.task(task).noticed != NEVER
+    }
+
+    /// `t0` writes page 0 and will never get that answer. It sends nothing more until the scene heals.
+    pub fn write_and_lose_the_answer(&mut self) {
+        let switch = self.rig.active_switch();
+        let slow = self.delay(switch, self.p0);
+        self.stuck(self.t0, Verb::Write, 0);
+        self.fault(Fault::PauseTask(self.t0));
+        self.fault(Fault::ResetPageLinks(switch, self.p0));
+        self.lift(&slow);
+    }
+
+    /// `t1` reads page 0 and overwrites it. Then `t0`'s write comes again, and must not show.
+    pub fn overwrite_and_let_the_retry_in(&mut self) {
+        [Verb::Read, Verb::Write].into_iter().for_each(|verb| self.complete(self.t1, verb, 0));
+        self.heal();
+        self.answered(self.t0);
+        self.complete(self.t1, Verb::Read, 0);
+    }
+}

@@ -1,0 +1,36 @@
+//! A sample of the seeds that `fatewire-sim` runs by the hundred thousand.
+
+use fatewire_sim::{Report, storm};
+
+#[test]
+fn two_thousand_storms_break_no_promise_and_reach_the_hard_cases() {
+    let mut total = Report::default();
+    for seed in 0..2000 {
+        let report = storm(seed);
+        assert_eq!(
+            report.tally.broken(),
+            [],
+            "replay with `fatewire-sim --seed {seed} --trace debug`\n{}",
+            report.tally
+        );
+        total.add(report);
+    }
+    for hard in [
+        "switch failovers",
+        "copies rebuilt",
+        "regions tainted",
+        "stale proposals",
+        "refusals for want of room",
+        "volumes restarted from their disks",
+    ] {
+        assert!(total.coverage[hard] > 100, "too few {hard}: {:?}", total.coverage);
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..100 {
+        let [first, again] = [storm(seed), storm(seed)].map(|report| (report.coverage, report.tally.to_string()));
+        assert_eq!(first, again, "seed {seed}");
+    }
+}

@@ -1,0 +1,59 @@
+//! Power cuts, and disks that come back empty or old.
+
+use crate::scene::{Scene, play_on};
+use fatewire_check::oracle::Class;
+use fatewire_sim::Verb::{Flush, Read, Write};
+use fatewire_sim::{Fault, SECOND, TaskWish};
+
+/// Plays a script on a volume whose page 0 has been written and flushed since A's disk was copied.
+fn play(script: impl Fn(&mut Scene)) {
+    play_on(Class::MIRRORED, true, |it| {
+        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        it.rig.back_up(it.a);
+        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        script(it);
+    });
+}
+
+#[test]
+fn tasks_fail_when_every_copy_loses_their_unflushed_writes() {
+    play(|it| {
+        (0..20).for_each(|_| it.complete(it.t0, Write, 0));
+        let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b, it.s0]));
+        it.lift(&cut);
+        it.rig.run_for(5 * SECOND);
+        assert!(it.has_failed(it.t0) && it.has_failed(it.t1));
+    });
+}
+
+#[test]
+fn an_old_or_empty_disk_never_serves_while_the_current_one_is_away() {
+    for (damage, switch_forgets) in
+        [Fault::OldDisk, Fault::Wipe].into_iter().flat_map(|damage| [(damage, false), (damage, true)])
+    {
+        play(|it| {
+            it.fault(Fault::Crash(it.b));
+            let damaged = it.fault(damage(it.a));
+            if switch_forgets {
+                it.fail_over();
+            }
+            it.lift(&damaged);
+            let reader = it.rig.start_task(TaskWish::on(it.p1, &[it.region]));
+            it.begin(reader, Read, 0);
+            it.rig.run_for(20 * SECOND);
+            assert!(!it.rig.task_idle(reader));
+        });
+    }
+}
+
+#[test]
+fn a_flush_on_one_copy_is_not_lost_when_the_other_returns_first() {
+    play(|it| {
+        let away = it.fault(Fault::Crash(it.b));
+        it.fault(Fault::Crash(it.c));
+        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        it.fault(Fault::PowerLoss(vec![it.a, it.s0]));
+        it.lift(&away);
+        it.rig.run_for(20 * SECOND);
+    });
+}
