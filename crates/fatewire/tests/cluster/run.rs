@@ -87,6 +87,7 @@ import os, signal, time
 count = []
 signal.signal(signal.SIGINT, lambda *_: (count.append(1), os.write(1, b'caught')))
 print('ready', os.isatty(0), flush=True)
+while not count: time.sleep(0.01)
 input()
 print('count', len(count))"""
 pid, terminal = pty.fork()

@@ -59,7 +59,7 @@ fn redis_keeps_its_data_and_saves_it_from_a_fork() {
 fn a_parallel_build_makes_the_same_objects() {
     let cluster = Cluster::up_with(SMALL);
     std::fs::write(cluster.scratch("unit.cc"), "#include <map>\nint f(std::map<int, int> m) { return m[N]; }").unwrap();
-    let rules = "all: 1.o 2.o 3.o\n\tcksum $^\n%.o:\n\tg++ -O2 -DN=$* -frandom-seed=1 -c unit.cc -o $@\n";
+    let rules = "all: 1.o 2.o 3.o\n\tcksum $^\n1.o 2.o 3.o: %.o:\n\tg++ -O2 -DN=$* -frandom-seed=1 -c unit.cc -o $@\n";
     std::fs::write(cluster.scratch("Makefile"), rules).unwrap();
     let native = output(cluster.program("make").arg("-sBj3")).ok();
     assert_eq!(cluster.ok(&["run", "--local", "24MiB", "--", "make", "-sBj3"]), native);

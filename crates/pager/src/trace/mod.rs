@@ -196,12 +196,11 @@ impl Tracer {
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
-            self.leave_image(id);
-            if let (Some(Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) =
-                (self.threads.remove(&id), stop)
-            {
+            if let (Some(&Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) = (self.threads.get(&id), stop) {
                 self.bereaved.push((place, Instant::now()));
             }
+            self.leave_image(id);
+            self.threads.remove(&id);
             return Ok(());
         }
         let alone = self.threads.len() <= 1;
