@@ -93,7 +93,12 @@ impl Task {
 
     /// Grows the private region to at least this many pages, and returns it as it now is.
     pub fn grow(&self, pages: u64) -> Result<Attachment, Error> {
-        self.attach(Call::Grow(pages))
+        self.attach(Call::Grow { pages, widen: true })
+    }
+
+    /// The same, but on the pipeline that the region last grew on. That is faster for one request at a time.
+    pub fn grow_in_place(&self, pages: u64) -> Result<Attachment, Error> {
+        self.attach(Call::Grow { pages, widen: false })
     }
 
     /// A new port, for one thread. Its requests give up after thirty seconds, except those of a `run` task.

@@ -315,9 +315,11 @@ impl Reclaimer<'_> {
         }
         let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
         let Some(mut growth) = turn else { return Ok(()) };
+        let (faults, turns) = (pager.heard.swap(0, Relaxed), pager.heard_from_another.swap(0, Relaxed));
+        let parallel = turns * 8 > faults || tune!("WIDEN", 0) == 1;
         let (mut step, mut waited) = ((spare().1 / 2).max(GROWTH_PAGES_MIN), false);
         while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
-            match pager.remote.grow(spare().1.saturating_add(step.next_multiple_of(DISCARD_PAGES_MAX))) {
+            match pager.remote.grow(spare().1.saturating_add(step.next_multiple_of(DISCARD_PAGES_MAX)), parallel) {
                 Ok(capacity) => lock(&pager.slots).grow_to(capacity),
                 Err(NoRoom::Refused(_)) if step > DISCARD_PAGES_MAX => step /= 2,
                 Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),

@@ -31,7 +31,7 @@ impl Remote for Heap {
         Ok(Box::new(HeapLink { pages: Arc::clone(&self.pages), delay: self.delay, queue: VecDeque::new() }))
     }
 
-    fn grow(&self, pages: u32) -> Result<u32, NoRoom> {
+    fn grow(&self, pages: u32, _: bool) -> Result<u32, NoRoom> {
         if pages <= self.quota { Ok(pages) } else { Err(NoRoom::Refused("over its quota".into())) }
     }
 

@@ -11,6 +11,9 @@ pub fn dump() {
         let mut all: Vec<_> =
             COUNTERS.lock().unwrap().iter().map(|(n, c)| format!("{n}={}", c.load(Relaxed))).collect();
         all.sort();
+        if let Ok(p) = std::env::var("PAGER_KEYS") {
+            all.retain(|x| p.split(',').any(|k| x.starts_with(k)));
+        }
         eprintln!("{}", all.join(" "));
     }
 }

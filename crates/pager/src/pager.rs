@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
 use fatewire_sys::uffd::Uffd;
@@ -47,6 +47,10 @@ pub struct Pager {
     pub servers: Crew,
     /// Servers that are polling with nothing else to do.
     pub idle_servers: AtomicUsize,
+    /// Since the region last grew: the faults, and those that came from another thread than the one before.
+    pub heard: AtomicU64,
+    pub heard_from_another: AtomicU64,
+    pub last_thread: AtomicI32,
     pub escorts: Escorts,
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
@@ -82,6 +86,9 @@ impl Pager {
             request_bell,
             servers: Crew::new((1 + afford(8 << 10)).min(cores).min(tune!("SERVERS", 16) as usize)),
             idle_servers: 0.into(),
+            heard: 0.into(),
+            heard_from_another: 0.into(),
+            last_thread: 0.into(),
             escorts: Escorts::default(),
             reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(tune!("RECLAIMERS", 6) as usize)),
             clock: 0.into(),
@@ -190,6 +197,11 @@ impl Pager {
         let pages = |count: i64| u64::try_from(count).unwrap_or(0);
         let remote = lock(&self.slots).used().into();
         self.remote.report(Usage { local: pages(self.budget.charged()), pinned: pages(self.budget.pinned()), remote });
+    }
+
+    pub fn count_fault(&self, thread: i32) {
+        self.heard.fetch_add(1, Relaxed);
+        self.heard_from_another.fetch_add((self.last_thread.swap(thread, Relaxed) != thread).into(), Relaxed);
     }
 
     pub fn clock(&self) -> u64 {

@@ -33,13 +33,14 @@ impl Remote for PrivateRegion {
         Ok(Box::new(RackLink { port, attached, latest: Arc::clone(&self.attachment) }))
     }
 
-    fn grow(&self, pages: u32) -> Result<u32, NoRoom> {
+    fn grow(&self, pages: u32, parallel: bool) -> Result<u32, NoRoom> {
         let size = |attachment: &Attachment| u32::try_from(attachment.bytes / PAGE).unwrap_or(u32::MAX);
         let known = size(&lock(&self.attachment));
         if known >= pages {
             return Ok(known);
         }
-        let grown = self.task.grow(pages.into()).map_err(|error| match error {
+        let grow = if parallel { Task::grow } else { Task::grow_in_place };
+        let grown = grow(&self.task, pages.into()).map_err(|error| match error {
             Error::Refused(Refusal::Full(cause) | Refusal::Invalid(cause)) => NoRoom::Refused(cause),
             error => NoRoom::Later(error.to_string()),
         })?;

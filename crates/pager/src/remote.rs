@@ -8,8 +8,9 @@ pub trait Remote: Send + Sync {
     /// Opens a link for the calling thread.
     fn link(&self) -> Result<Box<dyn Link>, String>;
 
-    /// Asks for at least `pages` pages in all, and returns how many there are now. It may block.
-    fn grow(&self, pages: u32) -> Result<u32, NoRoom>;
+    /// Asks for at least `pages` pages in all, and returns how many there are now. It may block. `parallel` says
+    /// that several threads have been waiting for pages at once.
+    fn grow(&self, pages: u32, parallel: bool) -> Result<u32, NoRoom>;
 
     /// Publishes where the tenant's memory is.
     fn report(&self, usage: Usage);

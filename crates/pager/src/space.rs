@@ -142,6 +142,7 @@ impl Space {
                 Message::Fault { address, write, thread } => {
                     faults.push_back(Fault { space: Arc::clone(self), page: address / PAGE, write });
                     events.habit.record(thread);
+                    self.pager.count_fault(thread);
                 }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
                 Message::Unmap(addresses) => self.table().unmap(pages(addresses)),

@@ -210,7 +210,8 @@ pub enum Command {
     /// Ends a mapping and its edges.
     Unmap { task: TaskId, mapping: MapId },
     /// Adds extents until the task's private region has at least `pages`. Answers [`Reply::Attached`].
-    Grow { task: TaskId, pages: u64 },
+    /// They go to another pipeline if `widen`, which suits parallel traffic; a lone stream keeps one pipeline awake.
+    Grow { task: TaskId, pages: u64, widen: bool },
     /// Condemns tasks that failed by themselves.
     Condemn { tasks: Vec<(TaskId, Cause)> },
     /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.

@@ -45,8 +45,8 @@ pub enum Call {
     Map(String),
     /// Ends a mapping and its edges. Answered by `Done`.
     Unmap(MapId),
-    /// Grows the private region to at least this many pages. Answered by `Attached`.
-    Grow(u64),
+    /// See [`crate::command::Command::Grow`]. Answered by `Attached`.
+    Grow { pages: u64, widen: bool },
     /// Ends the task cleanly, with this exit status. Answered by `Done` once that is committed.
     Close(i32),
 }

@@ -196,7 +196,8 @@ impl Tracer {
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
-            if let (Some(&Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) = (self.threads.get(&id), stop) {
+            if let (Some(&Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) = (self.threads.get(&id), stop)
+            {
                 self.bereaved.push((place, Instant::now()));
             }
             self.leave_image(id);
