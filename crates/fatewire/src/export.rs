@@ -3,8 +3,11 @@
 use crate::background;
 use crate::cli::{self, Global, TaskArgs};
 use anyhow::Context;
-use fatewire_client::{Task, TaskKind};
+use fatewire_client::{Attachment, Task, TaskKind};
+use fatewire_config::Config;
 use fatewire_nbd::{Catalog, Export};
+use fatewire_wire::RackId;
+use fatewire_wire::view::PartKind;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::net::{SocketAddr, TcpListener};
@@ -75,6 +78,14 @@ impl Place {
     }
 }
 
+/// The core of the one pipeline that serves a mapping, if there is only one and this host has a switch of the rack.
+fn home_core(config: &Config, rack: RackId, attachment: &Attachment) -> Option<usize> {
+    let pipeline = attachment.extents.first()?.pipeline;
+    let near = config.local().any(|part| part.kind == PartKind::Switch && part.rack == rack);
+    (near && attachment.extents.iter().all(|extent| extent.pipeline == pipeline))
+        .then(|| config.lane_core(rack, pipeline))
+}
+
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     background::detach(|caller| {
         fatewire_net::raise_descriptor_limit();
@@ -90,7 +101,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let exports = args.names.iter().zip(task.maps()).map(|(name, attachment)| Export {
             name: if secret { format!("{name}-{:032x}", rand::random::<u128>()) } else { name.clone() },
             attachment: attachment.clone(),
-            core: attachment.extents.first().map(|extent| config.lane_core(task.rack(), extent.pipeline)),
+            core: home_core(&config, task.rack(), attachment),
         });
         let catalog = Catalog { exports: exports.collect(), secret };
         let uris: Vec<_> = catalog.exports.iter().map(|export| place.uri(&export.name)).collect();

@@ -6,6 +6,7 @@
 mod catalog;
 mod handshake;
 mod job;
+mod placement;
 mod protocol;
 mod server;
 mod session;

@@ -9,6 +9,7 @@ use rustix::event::{PollFd, PollFlags};
 use socket2::Socket;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, mpsc};
 use std::thread::Scope;
 use std::time::Duration;
@@ -30,11 +31,16 @@ struct Worker {
 }
 
 impl Worker {
-    fn start<'a>(scope: &'a Scope<'a, '_>, task: &'a Task, catalog: &'a Catalog) -> Result<Self, Error> {
+    fn start<'a>(
+        scope: &'a Scope<'a, '_>,
+        task: &'a Task,
+        catalog: &'a Catalog,
+        crowds: &'a [AtomicUsize],
+    ) -> Result<Self, Error> {
         let mut port = task.port()?;
         catalog.exports.iter().try_for_each(|export| port.pipelined().attach(&export.attachment))?;
         let (waker, (arrivals, queue)) = (port.pipelined().waker(), mpsc::channel());
-        let work = move || worker::work(port.pipelined(), task.gate(), catalog, &queue);
+        let work = move || worker::work(port.pipelined(), task.gate(), catalog, crowds, &queue);
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
         Ok(Self { arrivals: Some(arrivals), waker, token: Arc::default() })
     }
@@ -62,9 +68,10 @@ impl Drop for Worker {
 pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl AsFd) -> Result<(), Error> {
     let (listener, mut events) = (Socket::from(listener), task.events()?);
     listener.set_nonblocking(true)?;
+    let crowds: Vec<_> = catalog.exports.iter().map(|_| AtomicUsize::new(0)).collect();
     std::thread::scope(|scope| {
         // One worker always exists, so that a connection has a place even if no other can be started.
-        let mut workers = vec![Worker::start(scope, task, catalog)?];
+        let mut workers = vec![Worker::start(scope, task, catalog, &crowds)?];
         let listener = listener;
         loop {
             while let Some(event) = events.try_next() {
@@ -84,7 +91,7 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
             match accept(&listener) {
                 Ok(socket) => {
                     if workers.len() < WORKERS_MAX && workers.iter().all(|worker| worker.connections() > 0) {
-                        workers.extend(Worker::start(scope, task, catalog));
+                        workers.extend(Worker::start(scope, task, catalog, &crowds));
                     }
                     // With every seat taken, the client sees its connection close.
                     let idlest = workers.iter().min_by_key(|worker| worker.connections());

@@ -1,14 +1,15 @@
 //! A thread that serves a few connections through one port.
 
+use crate::placement::Placement;
 use crate::{Catalog, Pages, Session, Tag};
 use fatewire_net::{Interest, now};
 use fatewire_port::gate::{Gate, State};
 use fatewire_port::{Error, Op, Port};
 use fatewire_wire::{MapId, Time};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use socket2::Socket;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
@@ -61,11 +62,10 @@ fn unpack(token: u64) -> (usize, Tag) {
 }
 
 /// Serves whatever arrives, until the task is over, or `arrivals` has closed and so have the connections.
-pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, arrivals: &Receiver<Arrival>) {
+pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsize], arrivals: &Receiver<Arrival>) {
     let mut seats: [Seat; CONNECTIONS_MAX] = Default::default();
     let mut stop_at = Time::NEVER;
-    let (anywhere, mut core) = (sched_getaffinity(None).expect("a thread may read its own affinity"), None);
-    let pin = std::env::var_os("NBD_PIN").is_some();
+    let mut placement = Placement::new(catalog, crowds);
     for turn in 0_usize.. {
         let time = now();
         loop {
@@ -102,15 +102,7 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, arrivals: &Receiver
             return;
         }
 
-        let mut exports = seats.iter().filter_map(|seat| seat.connection.as_ref()?.session.export());
-        let wanted =
-            exports.next().filter(|_| pin && exports.next().is_none()).and_then(|only| catalog.exports[only].core);
-        if std::mem::replace(&mut core, wanted) != wanted {
-            let mut cores = CpuSet::new();
-            wanted.inspect(|&core| cores.set(core));
-            let _ = sched_setaffinity(None, if wanted.is_some() { &cores } else { &anywhere });
-        }
-
+        placement.follow(seats.iter().filter_map(|seat| seat.connection.as_ref()?.session.export()));
         port.poll(wake_at, |completion| {
             let (index, tag) = unpack(completion.token);
             seats[index].unanswered -= 1;
