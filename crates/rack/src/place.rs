@@ -26,7 +26,7 @@ fn longest_extent(blade_pages: u64) -> u64 {
 /// An extent that has a place, and no id yet.
 pub(crate) struct Planned {
     pages: u32,
-    pipeline: PipelineId,
+    pub pipeline: PipelineId,
     blades: Vec<PartId>,
 }
 
