@@ -7,7 +7,7 @@ use crate::link::{Deadlines, Table};
 use crate::mail::Mailbox;
 use crate::queue::next_frame;
 use crate::seats::Seats;
-use crate::stream::Stream;
+use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::{Identity, Lane, LinkId, Time};
@@ -131,7 +131,7 @@ impl Keeper {
     fn run(mut self, mut admit: impl FnMut(Lane, Identity, Stream)) {
         // A failover waits for this thread while every core is busy. Without privilege it takes its turn.
         let _ = priority::set(Priority::Nice(-15));
-        let (mut events, mut scratch) = (Vec::new(), vec![0; 4 * handshake::FRAME_BYTES_MAX]);
+        let (mut events, mut scratch) = (Vec::new(), Scratch::new());
         loop {
             let deadline = self.oldest().map_or(Time::NEVER, |(deadline, _)| deadline);
             crate::idle::wait(&self.poller, &mut events, (deadline != Time::NEVER).then(|| deadline.since(now())));
@@ -180,7 +180,7 @@ impl Keeper {
     }
 
     /// Takes a handshake as far as the bytes that have arrived allow.
-    fn advance(&mut self, id: LinkId, scratch: &mut [u8]) -> Result<Option<(Identity, Lane)>, LinkError> {
+    fn advance(&mut self, id: LinkId, scratch: &mut Scratch) -> Result<Option<(Identity, Lane)>, LinkError> {
         let Some(Visitor { stream, address, step }) = self.visitors.get(id) else { return Ok(None) };
         if let Step::FirstByte = step {
             let mut first = [0];

@@ -9,7 +9,7 @@ use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
 use crate::mail::{Mailbox, Post};
 use crate::queue::{Queue, Spares, next_frame};
 use crate::serve::Outbox;
-use crate::stream::{Input, Stream};
+use crate::stream::{Input, Scratch, Stream};
 use crate::{now, tls};
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -18,9 +18,6 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
-
-/// The most that is read from one link in one turn, which is what keeps a turn fair.
-const READ_BYTES_MAX: usize = 512 << 10;
 
 /// How long a closed link may take to drain.
 const LINGER: Duration = Duration::from_secs(2);
@@ -62,7 +59,7 @@ pub struct Driver<Mail = ()> {
     encrypt_local: bool,
     poller: OwnedFd,
     events: Vec<(u64, EventFlags)>,
-    scratch: Vec<u8>,
+    scratch: Scratch,
     idle: Idle,
     links: Table<Link>,
     dirty: Vec<LinkId>,
@@ -92,7 +89,7 @@ impl<Mail> Driver<Mail> {
             encrypt_local: false,
             poller,
             events: Vec::new(),
-            scratch: vec![0; READ_BYTES_MAX],
+            scratch: Scratch::new(),
             idle: Idle::default(),
             links: Table::new(),
             dirty: Vec::new(),
@@ -268,7 +265,7 @@ impl<Mail> Driver<Mail> {
         self.post = post;
     }
 
-    fn read(&mut self, id: LinkId, scratch: &mut [u8], handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+    fn read(&mut self, id: LinkId, scratch: &mut Scratch, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
         let Some(link) = self.links.get(id) else { return };
         if link.stream.is_encrypted() {
             // TLS may have something to say in return.

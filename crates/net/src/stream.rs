@@ -3,6 +3,7 @@
 use crate::error::LinkError;
 use crate::queue::Queue;
 use crate::seats::Seat;
+use fatewire_wire::PAGE_SIZE;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use std::io::{self, BufRead, ErrorKind, Read, Write};
@@ -23,6 +24,30 @@ pub struct Stream {
     awaits_room: bool,
     /// Counts the link against its peer's share for as long as it lives.
     pub seat: Option<Seat>,
+}
+
+/// Where a thread reads to. One is enough, since frames are handled in place before the next read.
+#[derive(Default)]
+pub struct Scratch(Vec<u8>);
+
+impl Scratch {
+    /// The most that is read from one link in one turn. It keeps a turn fair, and a batch in the core's cache.
+    const READ_BYTES: usize = 64 << 10;
+    /// Room in front of a read for the start of a page's frame.
+    const HELD_BYTES: usize = 2 * PAGE_SIZE;
+
+    pub fn new() -> Self {
+        Self(vec![0; Self::HELD_BYTES + Self::READ_BYTES + PAGE_SIZE])
+    }
+
+    /// The room in front, and then the room to read to, which starts on a page.
+    ///
+    /// The kernel copies from the start of a page with `rep movsb`. On some processors that is several times slower
+    /// if the target lies a few bytes further into its page, which is just where `malloc` puts a large buffer.
+    fn aligned(&mut self) -> &mut [u8] {
+        let skip = self.0.as_ptr().addr().wrapping_neg() % PAGE_SIZE;
+        &mut self.0[skip..][..Self::HELD_BYTES + Self::READ_BYTES]
+    }
 }
 
 /// What one read gave, after whatever was held from the last.
@@ -89,21 +114,20 @@ impl Stream {
     }
 
     /// Reads once. The caller gives back what it cannot use yet, with [`Stream::hold`].
-    pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> Result<Input<'a>, LinkError> {
-        let in_place = self.tls.is_none() && self.held.len() <= scratch.len() / 4;
-        let start = if in_place { self.held.len() } else { 0 };
+    pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> Result<Input<'a>, LinkError> {
+        let (scratch, start) = (scratch.aligned(), Scratch::HELD_BYTES);
         let count = match progress(self.socket.read(&mut scratch[start..]))? {
             Some(0) => return Err(LinkError::Ended),
             count => count.unwrap_or(0),
         };
         let mut held = mem::take(&mut self.held);
-        if in_place {
-            scratch[..start].copy_from_slice(&held);
-            return Ok(Input::Scratch(&scratch[..start + count]));
+        if let (None, Some(front)) = (&self.tls, start.checked_sub(held.len())) {
+            scratch[front..start].copy_from_slice(&held);
+            return Ok(Input::Scratch(&scratch[front..start + count]));
         }
         match &mut self.tls {
-            Some(tls) => decrypt(tls, &scratch[..count], &mut held)?,
-            None => held.extend_from_slice(&scratch[..count]),
+            Some(tls) => decrypt(tls, &scratch[start..start + count], &mut held)?,
+            None => held.extend_from_slice(&scratch[start..start + count]),
         }
         Ok(Input::Gathered(held))
     }
