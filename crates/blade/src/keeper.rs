@@ -81,7 +81,7 @@ impl<S: Store> Machine for Keeper<S> {
                 Heard::Joined(me) => tracing::info!(epoch = %me.epoch, "joined"),
                 Heard::Fenced => self.exit = self.exit.take().or(Some(Exit::Fenced)),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
-                Heard::Update(_) | Heard::Outcome(..) | Heard::Lease(..) => {}
+                Heard::Update(_) | Heard::Outcome(..) | Heard::Lease(..) | Heard::Notices(_) => {}
             }
         }
         self.uplink.tick(now, io)

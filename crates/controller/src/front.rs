@@ -28,6 +28,8 @@ pub enum Mail {
     Rows(RackId, Box<View>),
     /// The next update of a rack whose rows have been posted.
     Update(RackId, Update),
+    /// The notices of a declaration whose update is still being worked out.
+    Notices(RackId, fatewire_rack::Notices),
     /// A frame for a client.
     Send(LinkId, Vec<u8>),
     /// A client sent something that is not allowed.
@@ -211,11 +213,20 @@ impl<B: Backend> Front<B> {
             Mail::Update(rack, update) => {
                 let feed = self.feeds.entry(rack).or_default();
                 feed.view.as_mut().expect("rows come before updates").apply(&update);
-                // Switches hear first, since they send the notices.
+                // Switches hear first, since survivors wait for them.
                 for switches in [true, false] {
                     let turn = feed.subscribers.iter().filter(|(_, it)| (**it == Interest::Everything) == switches);
                     for (link, share) in turn.filter_map(|(link, interest)| Some((*link, interest.update(&update)?))) {
                         io.say(link, &FromController::Update(share));
+                    }
+                }
+            }
+            Mail::Notices(rack, mut notices) => {
+                for (link, interest) in &self.feeds.entry(rack).or_default().subscribers {
+                    if let Interest::Part(part) = interest
+                        && let Some(share) = notices.remove(part)
+                    {
+                        io.say(*link, &FromController::Notices(share));
                     }
                 }
             }

@@ -138,6 +138,7 @@ impl<H: Host> Processor<H> {
                 Heard::Outcome(request, outcome) => self.on_outcome(now, request, outcome),
                 Heard::Fenced => self.fence(now),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
+                Heard::Notices(notices) => notices.into_iter().for_each(|(id, cause)| self.notify(now, id, cause)),
                 Heard::Lease(..) => {}
             }
         }

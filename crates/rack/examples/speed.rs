@@ -21,13 +21,16 @@ fn report(what: &str, rig: &Rig, command: &Command) {
     let request = fatewire_wire::controller::RequestId { client: 2, serial: 1 };
     let once = |_| {
         let (mut rack, command) = (rig.rack.clone(), command.clone());
-        let ((outcome, update), time) = timed(|| rack.apply(0, request, &fatewire_wire::Identity::Operator, command));
+        let (start, mut notices) = (Instant::now(), Duration::ZERO);
+        let notify = |_| notices = start.elapsed();
+        let (outcome, update) = rack.apply_notifying(0, request, &fatewire_wire::Identity::Operator, command, notify);
         outcome.expect("the command is valid");
-        (time, update.changes.len())
+        (start.elapsed(), notices, update.changes.len())
     };
     let mut runs: Vec<_> = (0..21).map(once).collect();
     runs.sort();
-    println!("{what}: median {:.2?}, worst {:.2?}, {} rows", runs[10].0, runs[20].0, runs[0].1);
+    let ((median, notices, rows), worst) = (runs[10], runs[20].0);
+    println!("{what}: median {median:.2?} (notices after {notices:.2?}), worst {worst:.2?}, {rows} rows");
 }
 
 fn main() {

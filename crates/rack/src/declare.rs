@@ -5,7 +5,7 @@ use crate::state::Shelf;
 use crate::story::Story;
 use crate::{Rack, Step};
 use fatewire_wire::command::{Proposal, Refusal};
-use fatewire_wire::domain::{Break, Domain, Edge, Seeds};
+use fatewire_wire::domain::{Break, Domain, Edge, Seeds, Verdict};
 use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ use std::time::Duration;
 
 /// Ticks after which a switch that was told to recompute is taken to have dropped the matter.
 const CONTEST_TICKS: u8 = 6;
+
+/// The tasks that a declaration fails, each with its cause, by processor blade.
+pub type Notices = BTreeMap<PartId, Vec<(TaskId, String)>>;
 
 /// A domain whose proposal was stale. Nothing new may enter it, so that the next proposal is not stale too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub(crate) struct Contested {
 }
 
 impl Rack {
-    pub(crate) fn declare(&mut self, proposal: Proposal) -> Step {
+    pub(crate) fn declare(&mut self, proposal: Proposal, notify: impl FnOnce(Notices)) -> Step {
         let Proposal { mut seeds, held, touches, silent_for } = proposal;
         let view = self.view();
         seeds.parts.retain(|life, _| view.alive(*life).is_some());
@@ -48,32 +51,50 @@ impl Rack {
             });
             return Err(Refusal::Stale(self.view().version));
         }
+        let story = Story::of(&self.state, &seeds, &domain);
+        assert_eq!(story.tasks.len(), domain.failed.len(), "every failure leads back to a seed");
+        let notices = self.notices(&seeds, &story);
+        if !notices.is_empty() {
+            notify(notices);
+        }
         self.end_contest();
-        self.end_domain(&seeds, &domain, Some(silent_for));
+        self.end_domain(&seeds, &domain, story, Some(silent_for));
         Ok(())
     }
 
+    /// A dead processor hears only that it has been fenced.
+    fn notices(&self, seeds: &Seeds, story: &Story) -> Notices {
+        let mut notices = Notices::new();
+        for (id, _, cause) in story.causes() {
+            notices.entry(self.view().tasks[&id].processor).or_default().push((id, cause));
+        }
+        seeds.parts.keys().for_each(|life| drop(notices.remove(&life.part)));
+        notices
+    }
+
+    /// Declares a part that has no domain.
+    pub(crate) fn end_alone(&mut self, life: Incarnation, verdict: Verdict) {
+        let (seeds, domain) = (Seeds { parts: [(life, verdict)].into(), ..Seeds::default() }, Domain::default());
+        self.end_domain(&seeds, &domain, Story::of(&self.state, &seeds, &domain), None);
+    }
+
     /// Declares `seeds`, all of whose parts are alive, and their `domain`.
-    pub(crate) fn end_domain(&mut self, seeds: &Seeds, domain: &Domain, silent_for: Option<Duration>) {
+    fn end_domain(&mut self, seeds: &Seeds, domain: &Domain, story: Story, silent_for: Option<Duration>) {
         if seeds.parts.is_empty() && domain.failed.is_empty() {
             return;
         }
-        let story = Story::of(&self.state, seeds, domain);
-        let mut lines = BTreeMap::new();
         let (mut incident, mut unconfirmed) = (Incident { silent_for, ..Incident::default() }, Vec::new());
         for life in seeds.parts.keys() {
             let cause = story.chain.line(&self.state.part_title(life.part), story.parts[&life.part]);
             incident.deaths.push(Death { part: self.state.part_name(life.part).to_owned(), epoch: life.epoch, cause });
             self.edit_part(life.part, |row| row.state = PartState::Dead);
         }
-        assert_eq!(story.tasks.len(), domain.failed.len(), "every failure leads back to a seed");
-        for (id, link) in &story.tasks {
-            let cause = lines.entry(link).or_insert_with(|| story.chain.line("it", *link)).clone();
-            let row = &self.view().tasks[id];
+        for (id, link, cause) in story.causes() {
+            let row = &self.view().tasks[&id];
             let reachable = self.view().life(row.processor).is_some();
             let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), ..*row });
-            unconfirmed.extend(reachable.then_some(*id));
-            incident.fallen.push((self.retire(*id, row), *link));
+            unconfirmed.extend(reachable.then_some(id));
+            incident.fallen.push((self.retire(id, row), link));
         }
         for (id, how) in &domain.broken {
             let Some(info) = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Region) else { continue };

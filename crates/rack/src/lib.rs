@@ -31,6 +31,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use state::State;
 use std::time::Duration;
 
+pub use declare::Notices;
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 
 /// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
@@ -94,11 +95,24 @@ impl Rack {
     /// The version rises by one if the update has changes, and otherwise stays. A request that comes again gets its
     /// first outcome and changes nothing, unless that outcome said to try again.
     pub fn apply(&mut self, unix_ns: u64, id: RequestId, sender: &Identity, command: Command) -> (Outcome, Update) {
+        self.apply_notifying(unix_ns, id, sender, command, drop)
+    }
+
+    /// The same, and a declaration's notices go to `notify` as soon as it is certain. Taking thousands of tasks out of
+    /// the rows and the index takes several times longer than finding them, and no notice should wait for that.
+    pub fn apply_notifying(
+        &mut self,
+        unix_ns: u64,
+        id: RequestId,
+        sender: &Identity,
+        command: Command,
+        notify: impl FnOnce(Notices),
+    ) -> (Outcome, Update) {
         let outcome = match self.state.answered.get(id) {
             Some(outcome) => outcome.clone(),
             None => {
                 self.state.history.set_clock(unix_ns);
-                let outcome = self.commit(sender, command);
+                let outcome = self.commit(sender, command, notify);
                 if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
                     self.state.answered.insert(id, outcome.clone());
                 }
@@ -108,9 +122,9 @@ impl Rack {
         (outcome, self.take_update())
     }
 
-    fn commit(&mut self, sender: &Identity, command: Command) -> Outcome {
+    fn commit(&mut self, sender: &Identity, command: Command, notify: impl FnOnce(Notices)) -> Outcome {
         self.authorise(sender, &command)?;
-        let reply = self.execute(command);
+        let reply = self.execute(command, notify);
         self.start_rebuilds();
         self.settle_services();
         self.refresh_detect();
@@ -120,7 +134,7 @@ impl Rack {
         Ok(reply?.unwrap_or(Reply::Done(self.state.view.version)))
     }
 
-    fn execute(&mut self, command: Command) -> Step<Option<Reply>> {
+    fn execute(&mut self, command: Command, notify: impl FnOnce(Notices)) -> Step<Option<Reply>> {
         match command {
             Command::Join(join) => return self.join(join).map(Reply::Joined).map(Some),
             Command::AddTask { processor, task } => {
@@ -134,7 +148,7 @@ impl Rack {
                 return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
             }
             Command::Promote { switch, replacing, urgent: _ } => self.promote(switch, replacing)?,
-            Command::Declare { proposal, .. } => self.declare(proposal)?,
+            Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.settle(group, epoch, members, floor, lost_writes)?;

@@ -4,7 +4,7 @@ use crate::query::EventKind;
 use crate::state::{PartInfo, count, kind_noun, show};
 use crate::{Rack, Step, check_name, invalid};
 use fatewire_wire::command::{Join, Refusal};
-use fatewire_wire::domain::{Domain, Seeds, Verdict};
+use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{Active, Change, Detect, PartKind, PartRow, PartState};
 use fatewire_wire::*;
 
@@ -117,13 +117,7 @@ impl Rack {
     /// Starts a live part on the road to its declaration.
     fn condemn_part(&mut self, life: Incarnation, verdict: Verdict) {
         match self.view().alive(life) {
-            Some(row) if !has_domain(row.kind) => {
-                self.end_domain(
-                    &Seeds { parts: [(life, verdict)].into(), ..Seeds::default() },
-                    &Domain::default(),
-                    None,
-                );
-            }
+            Some(row) if !has_domain(row.kind) => self.end_alone(life, verdict),
             Some(row) if row.state == PartState::Live => {
                 self.edit_part(life.part, |row| row.state = PartState::Condemned(verdict));
             }

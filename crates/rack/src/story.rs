@@ -128,6 +128,13 @@ impl Story {
         story
     }
 
+    /// Each failed task, with its link and the line that its notice carries.
+    pub fn causes(&self) -> impl Iterator<Item = (TaskId, usize, String)> {
+        let mut lines = BTreeMap::new();
+        let mut line = move |link| lines.entry(link).or_insert_with(|| self.chain.line("it", link)).clone();
+        self.tasks.iter().map(move |(id, link)| (*id, *link, line(*link)))
+    }
+
     fn task(&mut self, state: &State, subject: String, cause: &Cause) -> usize {
         let depends = |region: &RegionId| match state.regions.get(region) {
             Some(info) if info.shelf == Shelf::Private => "depends on its private memory".to_owned(),

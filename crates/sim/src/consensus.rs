@@ -237,7 +237,8 @@ impl Consensus {
 
     fn commit(&mut self, now: Nanos, leader: usize, entry: Entry) -> Commit {
         let Entry { id, sender, command, asker, .. } = entry;
-        let (outcome, update) = self.rack.apply(now, id, &sender, command.clone());
+        let notify = |notices| self.porter.post(self.replicas[leader].process, Mail::Notices(RACK, notices));
+        let (outcome, update) = self.rack.apply_notifying(now, id, &sender, command.clone(), notify);
         if !update.changes.is_empty() {
             let applied = Some(self.updates.len());
             for replica in self.replicas.iter_mut().filter(|replica| replica.applied == applied) {

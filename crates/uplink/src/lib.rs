@@ -7,7 +7,7 @@
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
 use fatewire_wire::view::{Change, PartKind, PartState, Update, View};
-use fatewire_wire::{Endpoint, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, Time, Timing, decode};
+use fatewire_wire::{Endpoint, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub enum Heard {
     Joined(Incarnation),
     /// [`Uplink::view`] has just taken this update. The first one holds every row.
     Update(Update),
+    /// These tasks of this processor blade have been declared dead. Each replica says so, ahead of its update.
+    Notices(Vec<(TaskId, String)>),
     /// How a command ended. [`Refusal::Busy`] has already been retried until the deadline.
     Outcome(RequestId, Outcome),
     /// A majority granted the lease of this reign that was asked for at this time, or a later one.
@@ -215,6 +217,7 @@ impl Uplink {
                     self.finish(id, outcome, io);
                 }
             }
+            FromController::Notices(notices) => self.heard.push_back(Heard::Notices(notices)),
             FromController::Pong => {}
         }
     }

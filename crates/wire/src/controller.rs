@@ -4,7 +4,7 @@
 
 use crate::command::{Command, Outcome};
 use crate::view::{Change, Update, View};
-use crate::{PartId, RackId, SwitchEpoch, Time};
+use crate::{PartId, RackId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 
 /// Names a command, so that sending it again does not apply it twice.
@@ -88,4 +88,7 @@ pub enum FromController {
     Granted(SwitchEpoch, Time),
     /// The replica is there.
     Pong,
+    /// To a processor blade: these of its tasks have been declared dead, each for the reason given. The update that
+    /// says so follows, a few milliseconds later if the domain is large.
+    Notices(Vec<(TaskId, String)>),
 }

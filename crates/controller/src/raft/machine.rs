@@ -6,7 +6,7 @@
 use super::log::Log;
 use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
 use crate::front::{Mail, Outbox};
-use fatewire_rack::Rack;
+use fatewire_rack::{Notices, Rack};
 use fatewire_wire::RackId;
 use fatewire_wire::command::Outcome;
 use fatewire_wire::view::{PartKind, Update};
@@ -27,7 +27,7 @@ struct State {
 }
 
 impl State {
-    fn apply(&mut self, entry: &Entry) -> (Option<Outcome>, Option<Update>) {
+    fn apply(&mut self, entry: &Entry, notify: impl FnOnce(Notices)) -> (Option<Outcome>, Option<Update>) {
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
@@ -36,7 +36,7 @@ impl State {
             }
             EntryPayload::Normal(record) => match &**record {
                 Record::Command { sender, id, command, unix_ns } => {
-                    let (outcome, update) = self.rack.apply(*unix_ns, *id, sender, command.clone());
+                    let (outcome, update) = self.rack.apply_notifying(*unix_ns, *id, sender, command.clone(), notify);
                     return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
                 }
                 // A subscriber may hold rows from the lost commands, so it needs a snapshot and not an update.
@@ -99,7 +99,7 @@ impl Reader {
         let work = tokio::task::spawn_blocking(move || {
             let mut state = reader.state.lock();
             let backlog = std::mem::take(&mut *reader.backlog.lock());
-            backlog.iter().for_each(|entry| drop(state.apply(entry)));
+            backlog.iter().for_each(|entry| drop(state.apply(entry, drop)));
             act(&mut state)
         });
         work.await.expect("a panic ends the process")
@@ -144,8 +144,12 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (outcome, update) = self.state.apply(&entry);
             let reader = &self.snapshots.reader;
+            let (outcome, update) = self.state.apply(&entry, |notices| {
+                if reader.caught_up() {
+                    (self.outbox)(Mail::Notices(self.id, notices));
+                }
+            });
             // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
             let caught_up = reader.caught_up();
             if let Some(update) = update.filter(|_| caught_up) {

@@ -10,6 +10,7 @@ mod docs;
 mod files;
 mod launch;
 mod nbd;
+mod operate;
 mod page;
 mod run;
 mod run_fate;

@@ -98,6 +98,7 @@ fn after_a_leap_nothing_is_granted_that_a_lost_log_could_have_granted() {
     let update = rig.rack.leap();
     rig.follower.apply(&update);
     rig.join("m0").unwrap();
+    rig.join("s1").unwrap();
     rig.ok(promote(&rig, "s1"));
     assert!(rig.life("m0").epoch.0 > 1_000_000 && rig.reign().0 > 1_000_000);
     assert!(rig.add(task("t", "mirrored", &[])).task.0 > 1_000_000_000);

@@ -2,11 +2,11 @@
 
 use fatewire_rack::query::{Event, EventKind};
 use fatewire_rack::status::{RegionStatus, Status};
-use fatewire_rack::{Rack, Settings};
+use fatewire_rack::{Notices, Rack, Settings};
 use fatewire_wire::command::*;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
-use fatewire_wire::view::{GroupRow, PartKind, TableSizes, TaskState, View};
+use fatewire_wire::view::{Change, GroupRow, PartKind, TableSizes, TaskRow, TaskState, View};
 use fatewire_wire::*;
 
 pub const MIB: u64 = 1 << 20;
@@ -81,8 +81,14 @@ impl Rig {
 
     pub fn send_as(&mut self, sender: &Identity, command: Command) -> Outcome {
         self.serial += 1;
-        let (outcome, update) =
-            self.rack.apply(self.serial, RequestId { client: 1, serial: self.serial }, sender, command);
+        let (id, mut notices) = (RequestId { client: 1, serial: self.serial }, Notices::new());
+        let (outcome, update) = self.rack.apply_notifying(self.serial, id, sender, command, |sent| notices = sent);
+        for change in &update.changes {
+            if let Change::Task(id, Some(TaskRow { processor, state: TaskState::Failed(cause), .. })) = change {
+                assert_eq!(notices.get_mut(processor).unwrap().remove(0), (*id, cause.clone()));
+            }
+        }
+        assert!(notices.values().all(Vec::is_empty), "a notice has no failure behind it");
         assert_eq!(update.version.0, self.follower.version.0 + u64::from(!update.changes.is_empty()));
         self.follower.apply(&update);
         outcome

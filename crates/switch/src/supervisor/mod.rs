@@ -64,7 +64,7 @@ impl Supervisor {
                 (Heard::Outcome(id, _), Role::Standby(standby)) => standby.answered(now, id),
                 (Heard::Outcome(id, outcome), Role::Active(reign)) => reign.answered(now, id, &outcome, io),
                 (Heard::Lease(epoch, asked), Role::Active(reign)) => reign.granted_by_controller(now, epoch, asked),
-                (Heard::Lease(..), Role::Standby(_)) => {}
+                (Heard::Lease(..), Role::Standby(_)) | (Heard::Notices(_), _) => {}
             }
         }
     }
