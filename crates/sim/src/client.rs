@@ -124,6 +124,8 @@ pub struct Client {
     in_flight: BTreeMap<u64, Range<usize>>,
     /// The last state of the gate that it has acted on.
     seen: State,
+    /// Its program is frozen from this time on, until a later turn finds the gate open and the lease renewed.
+    runs_until: Time,
     over: bool,
 }
 
@@ -143,6 +145,7 @@ impl Client {
             next_trickle: Time(0),
             in_flight: BTreeMap::new(),
             seen: State::Open,
+            runs_until: Time(0),
             over: false,
         };
         let task = client.setup.wish.clone();
@@ -172,9 +175,7 @@ impl Client {
 
     /// Whether its program's threads may be running.
     pub fn program_runs(&self) -> bool {
-        let now = self.setup.clock.read(self.porter.now());
-        let leased = self.port.as_ref().is_some_and(|(_, gate)| now < gate.lease());
-        self.setup.wish.kind == TaskKind::Run && leased && self.seen == State::Open
+        self.setup.clock.read(self.porter.now()) < self.runs_until
     }
 
     fn tell(&self, message: FromTask) {
@@ -413,10 +414,13 @@ impl Machine for Client {
             self.burst = self.burst.max(pause.is_some().into());
         }
         self.obey(now, io);
-        let Some((core, _)) = &mut self.port else { return Time::NEVER };
+        let Some((core, gate)) = &mut self.port else { return Time::NEVER };
+        let runs = self.setup.wish.kind == TaskKind::Run && self.seen == State::Open;
+        self.runs_until = if runs { gate.lease() } else { Time(0) };
+        let lapse = if now < self.runs_until { self.runs_until } else { Time::NEVER };
         let mut failed = Vec::new();
         let due = core.tick(now, io, |Completion { token, result, .. }| failed.push((token, result.map(|_| &[][..]))));
-        let due = if failed.is_empty() { due.min(self.next_trickle) } else { now };
+        let due = if failed.is_empty() { due.min(self.next_trickle).min(lapse) } else { now };
         failed.into_iter().for_each(|(token, result)| self.complete(token, result));
         due
     }

@@ -31,6 +31,8 @@ pub struct Shape {
     pub timing: Timing,
     /// For every class.
     pub detect: Detect,
+    /// For every class, in bytes a second.
+    pub rebuild_rate: u64,
     /// A part that starts again listens where it did before.
     pub fixed_addresses: bool,
 }
@@ -46,6 +48,7 @@ impl Default for Shape {
             tables: TableSizes { tasks: 64, regions: 128, mappings: 512, groups: 512, ..TableSizes::default() },
             timing: Timing::LOOPBACK,
             detect: Detect::default(),
+            rebuild_rate: 1 << 30,
             fixed_addresses: false,
         }
     }

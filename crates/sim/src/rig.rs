@@ -125,7 +125,9 @@ impl Rig {
         let reader = class::Class { depends_on: class::DependsOn::Read, ..spec.classes["process"] };
         let triple = class::Class { replicas: 3, taintable: true, ..spec.classes["mirrored"] };
         spec.classes.extend([(READER.name.into(), reader), (TRIPLE.name.into(), triple)]);
-        spec.classes.values_mut().for_each(|class| class.detect = self.shape.detect);
+        spec.classes
+            .values_mut()
+            .for_each(|class| (class.detect, class.rebuild_rate) = (self.shape.detect, self.shape.rebuild_rate));
         class::Spec { floor: self.shape.detect, ..spec }
     }
 

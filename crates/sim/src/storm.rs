@@ -67,12 +67,24 @@ const ALL: [Incident; 17] = {
     ]
 };
 
+/// What a seed is mostly about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Theme {
+    Anything,
+    /// A few blades of one kind and the switch take every blow, in quick succession.
+    Blades(PartKind),
+    /// Many tasks and regions, in tables that are too small for them.
+    Crowd,
+}
+
+const THEMES: [Theme; 4] =
+    [Theme::Anything, Theme::Blades(PartKind::Memory), Theme::Blades(PartKind::Storage), Theme::Crowd];
+
 struct Storm {
     rig: Rig,
     random: SmallRng,
     regions: Vec<RegionIndex>,
-    /// Many tasks and regions, in tables that are too small for them.
-    crowded: bool,
+    theme: Theme,
     /// The faults that are on, each with the time to lift it.
     faults: Vec<(Nanos, Fault)>,
 }
@@ -80,17 +92,18 @@ struct Storm {
 /// Runs one seed. Every fourth is a crowded graph of tasks and regions with full tables.
 pub fn storm(seed: u64) -> Report {
     let mut random = SmallRng::seed_from_u64(seed);
-    let crowded = seed % 4 == 3;
-    let shape = shape(&mut random, crowded);
-    tracing::info!("{shape:?}");
+    let theme = THEMES[usize::try_from(seed % 4).expect("below four")];
+    let shape = shape(&mut random, theme);
+    tracing::info!("{theme:?} on {shape:?}");
     let mut storm =
-        Storm { rig: Rig::new(shape, random.random()), random, regions: Vec::new(), crowded, faults: Vec::new() };
+        Storm { rig: Rig::new(shape, random.random()), random, regions: Vec::new(), theme, faults: Vec::new() };
     storm.populate();
     storm.blow();
     storm.rig.finish()
 }
 
-fn shape(random: &mut SmallRng, crowded: bool) -> Shape {
+fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
+    let crowded = theme == Theme::Crowd;
     let ms = Duration::from_millis;
     let usual = Shape::default();
     let quick = Detect { heartbeat: ms(40), silence: ms(300), last_copy_grace: ms(1200) };
@@ -99,16 +112,25 @@ fn shape(random: &mut SmallRng, crowded: bool) -> Shape {
         controllers: *[1, 3, 3, 3, 3, 3, 3, 5].choose(random).expect("not empty"),
         processors: random.random_range(2..=3),
         memory: random.random_range(2..=4) + usize::from(crowded),
-        storage: *[0, 0, 2, 3].choose(random).expect("not empty"),
+        storage: match theme {
+            Theme::Blades(PartKind::Storage) => random.random_range(2..=3),
+            Theme::Blades(_) => 0,
+            Theme::Anything | Theme::Crowd => *[0, 2, 3].choose(random).expect("not empty"),
+        },
         pipelines: random.random_range(1..=3),
         tables: if crowded { full } else { usual.tables },
         timing: Timing { round_trip: ms(*[0, 2, 8].choose(random).expect("not empty")) },
         detect: if random.random_ratio(1, 5) { usual.detect } else { quick },
+        rebuild_rate: if random.random() { usual.rebuild_rate } else { 1 << 20 },
         fixed_addresses: random.random(),
     }
 }
 
 impl Storm {
+    fn crowded(&self) -> bool {
+        self.theme == Theme::Crowd
+    }
+
     fn pick<T: Clone>(&mut self, among: &[T]) -> T {
         among.choose(&mut self.random).expect("there is something to pick").clone()
     }
@@ -118,11 +140,11 @@ impl Storm {
     }
 
     fn populate(&mut self) {
-        let (regions, tasks) = if self.crowded { (4..10, 10..30) } else { (1..4, 2..6) };
+        let (regions, tasks) = if self.crowded() { (4..10, 10..30) } else { (1..4, 2..6) };
         (0..self.random.random_range(regions)).for_each(|index| self.add_region(index == 0));
         (0..self.random.random_range(tasks)).for_each(|_| self.add_task());
         self.rig.require("the first tasks", |rig| (0..rig.tasks.len()).all(|task| rig.task_idle(task)));
-        for _ in 0..if self.crowded { 8 } else { 2 } {
+        for _ in 0..if self.crowded() { 8 } else { 2 } {
             self.rig.burst(4);
             self.rig.run_for(MILLISECOND);
         }
@@ -130,20 +152,22 @@ impl Storm {
     }
 
     fn add_region(&mut self, first: bool) {
-        let durable = self.rig.shape.storage > 0 && (first || self.random.random_ratio(1, 4));
-        let class = match self.crowded {
+        let durable = self.rig.shape.storage > 0
+            && (first || self.theme == Theme::Blades(PartKind::Storage) || self.random.random_ratio(1, 4));
+        let class = match self.crowded() {
             true => self.pick(&[Class::TAINTED, Class::TAINTED, TRIPLE, Class::MIRRORED, Class::UNMIRRORED]),
             false => self.pick(&[Class::MIRRORED, Class::MIRRORED, Class::MIRRORED, Class::TAINTED, TRIPLE]),
         };
         // A rebuild takes several chunks only if many pages hold data.
-        let large = !self.crowded && self.random.random_ratio(1, 12);
+        let large = !self.crowded() && self.random.random_ratio(1, 12);
         let (count, spread) =
             (if large { 150 } else { self.random.random_range(1..5) }, self.random.random_ratio(1, 4));
         let stride = if spread { 1 << 20 } else { self.pick(&[1, 1, 3]) };
         let mut pages: Vec<_> = (0..count).map(|page| page * if large { 1 } else { stride }).collect();
         pages.shuffle(&mut self.random);
         let created = self.rig.create(class, pages.clone(), |wish| (wish.durable, wish.spread) = (durable, spread));
-        let Some(region) = created else { return self.add_region(false) };
+        // A class may ask for more copies than the rack has blades.
+        let Some(region) = created else { return self.add_region(first) };
         self.regions.push(region);
         if large {
             let filler = self.rig.start_task(TaskWish::on(self.rig.part("proc0"), &[region]));
@@ -156,7 +180,7 @@ impl Storm {
         if !self.rig.world.is_alive(self.rig.parts[processor].process) {
             return;
         }
-        let class = match self.crowded || self.random.random_ratio(1, 3) {
+        let class = match self.crowded() || self.random.random_ratio(1, 3) {
             true => self.pick(&[&Class::BUILT_IN[..], &[READER]].concat()),
             false => self.pick(&[Class::MIRRORED, Class::INDEPENDENT]),
         };
@@ -170,7 +194,7 @@ impl Storm {
             depth: self.random.random_range(1..=6),
             trickle: self
                 .random
-                .random_ratio(1, if self.crowded { 8 } else { 2 })
+                .random_ratio(1, if self.crowded() { 8 } else { 2 })
                 .then(|| self.span(30 * MILLISECOND, SECOND)),
         };
         self.rig.start_task(wish);
@@ -189,15 +213,18 @@ impl Storm {
 
         let count = self.random.random_range(2..8);
         let mut kinds: Vec<_> = ALL.choose_multiple(&mut self.random, count).copied().collect();
-        kinds.extend([Incident::CrashTask, Incident::Crash].iter().filter(|_| self.crowded));
-        for _ in 0..self.random.random_range(1..12) {
+        kinds.extend([Incident::CrashTask, Incident::Crash].iter().filter(|_| self.crowded()));
+        kinds.extend(
+            [Incident::Crash, Incident::CrashSwitch, Incident::PowerLoss]
+                .iter()
+                .filter(|_| matches!(self.theme, Theme::Blades(_))),
+        );
+        let longest = self.pick(&[100, 2500]) * MILLISECOND;
+        for _ in 0..self.random.random_range(1..16) {
             let suspect = self.wait();
             let incident = self.pick(&kinds);
             if let Some(fault) = self.incident(incident, suspect) {
-                self.rig.cover("faults");
-                self.rig.inject(&fault);
-                let until = self.rig.now() + self.span(4 * MILLISECOND, 2500 * MILLISECOND);
-                self.faults.push((until, fault));
+                self.inject(fault, longest);
             }
             if self.random.random_ratio(1, 3) {
                 self.churn();
@@ -206,8 +233,32 @@ impl Storm {
         self.pass(self.faults.iter().map(|(until, _)| until.saturating_sub(self.rig.now())).max().unwrap_or(0), None);
     }
 
+    fn inject(&mut self, fault: Fault, longest: Nanos) {
+        self.rig.cover("faults");
+        self.rig.inject(&fault);
+        let until = self.rig.now() + self.span(4 * MILLISECOND, longest);
+        self.faults.push((until, fault));
+    }
+
+    /// Lets requests pile up on the way from the switch to one part, so that the next fault finds them half done.
+    fn starve(&mut self) {
+        let starved = if self.random.random_ratio(1, 3) {
+            self.pick(&self.rig.parts(PartKind::Processor))
+        } else {
+            self.victim()
+        };
+        self.inject(Fault::Cut(vec![self.rig.active_switch()], vec![starved]), 200 * MILLISECOND);
+        self.rig.burst(8);
+        let pile_up = self.span(50_000, 3 * MILLISECOND);
+        self.pass(pile_up, None);
+    }
+
     /// Waits for the next incident's moment, and names a part that is in the middle of something.
     fn wait(&mut self) -> Option<PartIndex> {
+        if self.random.random_ratio(1, 4) {
+            self.starve();
+            return None;
+        }
         if self.random.random() {
             let (moment, limit) = (self.pick(&MOMENTS), self.span(100 * MILLISECOND, 800 * MILLISECOND));
             self.rig.burst(4);
@@ -247,6 +298,7 @@ impl Storm {
         let blades = [self.rig.parts(PartKind::Memory), self.rig.parts(PartKind::Storage)].concat();
         match self.random.random_range(0..10) {
             0..2 => self.rig.active_switch(),
+            _ if let Theme::Blades(kind) = self.theme => self.pick(&self.rig.parts(kind)),
             2 => self.rig.leader(),
             3..7 => self.pick(&blades),
             _ => self.random.random_range(0..self.rig.parts.len()),
