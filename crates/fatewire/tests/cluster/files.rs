@@ -1,11 +1,11 @@
 //! `volume mount` and `run --map`, under unmodified programs.
 
-use crate::harness::{Background, Cluster, Output, output, wait_until};
+use crate::harness::{Background, Cluster, FATEWIRE, Output, output, wait_until};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -246,4 +246,13 @@ fn a_program_that_is_inside_a_mapped_read_dies_with_its_domain() {
     assert_eq!(reader.status.code(), Some(123), "{reader:?}");
     assert!(reader.stderr.contains("r0-mem0") && !reader.stdout.contains("error"), "{reader:?}");
     assert!(cluster.status().parts.iter().all(|part| part.state == PartHealth::Live || part.name == "r0-mem0"));
+}
+
+#[test]
+fn the_example_of_three_services_loses_exactly_its_domains() {
+    let place = Cluster::unstarted("unused");
+    let path = format!("{}:{}", Path::new(FATEWIRE).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/three-fates.sh");
+    let story = output(place.program(script).env("PATH", path)).ok();
+    assert!(story.contains("region objects was tainted by task compile"), "{story}");
 }
