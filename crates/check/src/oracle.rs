@@ -201,7 +201,8 @@ impl Oracle<'_> {
                     imply(None, me, depends.min(hurt(death, region)), "it depends on a region that lost a copy");
                 }
                 if death.rolled_back.contains(&region) {
-                    imply(None, me, mapped.min(Support::Possible), "it lost unflushed writes");
+                    let was_mapped = Support::before(mapping.attached, now);
+                    imply(None, me, was_mapped.min(Support::Possible), "it lost unflushed writes");
                 }
                 if it.class.taintable && !it.durable {
                     // A failed task's private region is freed, so it need not be named.

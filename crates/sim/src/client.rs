@@ -12,7 +12,7 @@ use fatewire_wire::command::{Attachment, NewTask, Refusal, TaskKind};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::Extent;
-use fatewire_wire::{Event, Identity, Io, Machine, MapId, PAGE_SIZE, PROTOCOL_VERSION, PortId, TaskId, Time};
+use fatewire_wire::{Event, GroupId, Identity, Io, Machine, MapId, PAGE_SIZE, PROTOCOL_VERSION, PortId, TaskId, Time};
 use rand::prelude::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -158,15 +158,16 @@ impl Client {
         self.asked.is_none() && self.orders.len() + self.expected == 0 && self.burst == 0 && self.in_flight.is_empty()
     }
 
-    /// Whether it has been told anything through this mapping, and may be told more.
-    pub fn has_used(&self, mapping: MapId) -> bool {
+    /// Whether it has been told anything about this group through this mapping, and may be told more.
+    pub fn has_used(&self, mapping: MapId, group: GroupId) -> bool {
         let record = &self.diary.borrow().record;
         let (task, mut regions) = (&record.tasks[self.setup.task], self.attached.iter());
-        let Some((&region, _)) = regions.find(|(_, it)| it.mapping == mapping) else { return false };
+        let Some((&region, attachment)) = regions.find(|(_, it)| it.mapping == mapping) else { return false };
         let since = task.mappings.iter().rfind(|it| it.region == region).map_or(0, |it| it.attached.start);
+        let within = |page| Extent::find(&attachment.extents, page).is_some_and(|extent| extent.group == group);
         let mut ops = record.ops.iter().filter(|op| (op.task, op.region) == (self.setup.task, region));
         task.crashed.min(task.noticed).min(task.closed.start) == NEVER
-            && ops.any(|op| op.start >= since && op.outcome == Outcome::Done)
+            && ops.any(|op| op.start >= since && op.outcome == Outcome::Done && within(op.page / 2))
     }
 
     pub fn expect_order(&mut self) {

@@ -9,8 +9,8 @@ use fatewire_check::record::{Copies, Death, Nanos, RegionIndex, Span, TaskIndex}
 use fatewire_rack::query::EventKind;
 use fatewire_wire::command::{Command, Refusal, Reply};
 use fatewire_wire::domain::Verdict;
-use fatewire_wire::view::{Change, Extent, PartKind, RegionState, TaskState, View};
-use fatewire_wire::{Identity, Incarnation, MapId, RegionId};
+use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
+use fatewire_wire::{GroupId, Identity, Incarnation, MapId, RegionId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -68,9 +68,8 @@ impl Rig {
                 region.emptied.extend(matches!(command, Command::Reset(_)).then_some(Span::at(now)));
             }
             (Command::Settle { group, floor, lost_writes, .. }, _) => {
-                let row = &self.witness.before.groups[group];
-                if row.floor.is_some_and(|old| (1..floor.term).contains(&old.term)) {
-                    self.witness_restart(row.region, row.replicas, !lost_writes.is_empty());
+                if self.witness.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) {
+                    self.witness_restart(*group, !lost_writes.is_empty());
                 }
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
@@ -99,14 +98,15 @@ impl Rig {
         }
     }
 
-    /// A volume has started again from its disks. It may go back in time only if no task that has used it lives on.
-    fn witness_restart(&mut self, id: RegionId, copies: u8, admitted: bool) {
+    /// A volume's group has started again from its disks. It may go back in time only if no task that has used it lives on.
+    fn witness_restart(&mut self, group: GroupId, admitted: bool) {
+        let GroupRow { region: id, replicas: copies, .. } = self.view().groups[&group];
         self.cover("volumes restarted from their disks");
         let (&volume, _) = self.witness.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
         let view = self.consensus.rack.view();
         let mappings = view.mappings.iter().filter(|(_, row)| row.region == id);
         let mut survivors = mappings.filter(|(_, row)| view.tasks[&row.task].state == TaskState::Running);
-        let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().has_used(*mapping));
+        let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().has_used(*mapping, group));
         let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
         let record = &mut self.diary.borrow_mut().record;
         if may_go_back {
