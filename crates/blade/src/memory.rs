@@ -8,10 +8,15 @@ use std::ops::Range;
 /// Pages under one leaf of the index. A full leaf costs 0.2% of its pages, and a lone page pays 12%.
 const LEAF_PAGES: u32 = 64;
 
+/// Leaves under one branch. With branches, the index of a sparse copy follows its pages and not its length.
+const BRANCH_LEAVES: u32 = 64;
+const BRANCH_PAGES: u32 = BRANCH_LEAVES * LEAF_PAGES;
+
 /// Freeing more leaves than this takes long enough to delay a heartbeat, so another thread does it.
 const LEAVES_FREED_IN_LINE_MAX: usize = 64;
 
 type Leaf = [Option<Frame>; LEAF_PAGES as usize];
+type Branch = [Option<Box<Leaf>>; BRANCH_LEAVES as usize];
 
 /// Keeps pages in this process's memory, and nothing across a restart.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,7 +26,7 @@ impl Store for MemoryStore {
     type Pages = MemoryPages;
 
     fn open(&self, _: GroupId, _: u32) -> Result<MemoryPages, StoreError> {
-        Ok(MemoryPages { leaves: Vec::new(), position: Position::default() })
+        Ok(MemoryPages { branches: Vec::new(), position: Position::default() })
     }
 
     fn remove(&self, _: GroupId) -> Result<(), StoreError> {
@@ -36,21 +41,23 @@ impl Store for MemoryStore {
 /// One copy in memory. Holes take no room.
 #[derive(Debug)]
 pub struct MemoryPages {
-    leaves: Vec<Option<Box<Leaf>>>,
+    branches: Vec<Option<Box<Branch>>>,
     position: Position,
 }
 
-fn split(page: u32) -> (usize, usize) {
-    ((page / LEAF_PAGES) as usize, (page % LEAF_PAGES) as usize)
+/// A page's branch, its leaf within that, and its place within the leaf.
+fn split(page: u32) -> (usize, usize, usize) {
+    ((page / BRANCH_PAGES) as usize, (page % BRANCH_PAGES / LEAF_PAGES) as usize, (page % LEAF_PAGES) as usize)
 }
 
 impl MemoryPages {
     fn write(&mut self, page: u32, image: &Page) -> Result<(), StoreError> {
-        let (leaf, index) = split(page);
-        if self.leaves.len() <= leaf {
-            self.leaves.resize_with(leaf + 1, || None);
+        let (branch, leaf, index) = split(page);
+        if self.branches.len() <= branch {
+            self.branches.resize_with(branch + 1, || None);
         }
-        match &mut self.leaves[leaf].get_or_insert_with(|| Box::new([const { None }; _]))[index] {
+        let leaves = self.branches[branch].get_or_insert_with(|| Box::new([const { None }; _]));
+        match &mut leaves[leaf].get_or_insert_with(|| Box::new([const { None }; _]))[index] {
             Some(frame) => frame.copy_from_slice(image),
             hole => {
                 *hole = Some(Frame::new(image).map_err(|error| StoreError(format!("it is out of memory: {error}")))?)
@@ -61,13 +68,16 @@ impl MemoryPages {
 
     fn discard(&mut self, mut pages: Range<u32>) {
         while !pages.is_empty() {
-            let (leaf, index) = split(pages.start);
+            let (branch, leaf, index) = split(pages.start);
             let count = (LEAF_PAGES - pages.start % LEAF_PAGES).min(pages.end - pages.start);
-            let Some(entry) = self.leaves.get_mut(leaf) else { return };
-            if let Some(frames) = entry {
+            let Some(entry) = self.branches.get_mut(branch) else { return };
+            if let Some(leaves) = entry
+                && let Some(frames) = &mut leaves[leaf]
+            {
                 frames[index..][..count as usize].fill_with(|| None);
                 if frames.iter().all(Option::is_none) {
-                    *entry = None;
+                    leaves[leaf] = None;
+                    entry.take_if(|leaves| leaves.iter().all(Option::is_none));
                 }
             }
             pages.start += count;
@@ -81,13 +91,15 @@ impl Pages for MemoryPages {
     }
 
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
-        let (leaf, index) = split(page);
-        let frame = self.leaves.get(leaf).and_then(|leaf| leaf.as_ref()?[index].as_deref());
+        let (branch, leaf, index) = split(page);
+        let frame = self.branches.get(branch).and_then(|leaves| leaves.as_ref()?[leaf].as_ref()?[index].as_deref());
         Ok(frame.map_or(Content::Hole, Content::Data))
     }
 
     fn next_filled(&self, page: u32) -> Option<u32> {
-        let leaves = (page / LEAF_PAGES..).zip(self.leaves.get(split(page).0..)?);
+        let branches = (page / BRANCH_PAGES..).zip(self.branches.get(split(page).0..)?);
+        let leaves = branches.filter_map(|(number, leaves)| Some((number * BRANCH_LEAVES..).zip(leaves.as_deref()?)));
+        let leaves = leaves.flatten().skip_while(|(number, _)| *number < page / LEAF_PAGES);
         let mut frames =
             leaves.filter_map(|(number, leaf)| Some((number * LEAF_PAGES..).zip(leaf.as_deref()?))).flatten();
         frames.find(|(number, frame)| *number >= page && frame.is_some()).map(|(number, _)| number)
@@ -112,10 +124,35 @@ impl Pages for MemoryPages {
 
 impl Drop for MemoryPages {
     fn drop(&mut self) {
-        if self.leaves.iter().flatten().count() > LEAVES_FREED_IN_LINE_MAX {
-            let leaves = std::mem::take(&mut self.leaves);
+        let mut leaves = self.branches.iter().flatten().flat_map(|leaves| leaves.iter().flatten());
+        if leaves.nth(LEAVES_FREED_IN_LINE_MAX).is_some() {
+            let branches = std::mem::take(&mut self.branches);
             // If no thread can be had, the closure is dropped here, which frees the pages all the same.
-            let _ = std::thread::Builder::new().name("free".into()).spawn(move || drop(leaves));
+            let _ = std::thread::Builder::new().name("free".into()).spawn(move || drop(branches));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn the_index_agrees_with_a_set_across_leaves_and_branches() {
+        let mut copy = MemoryStore.open(GroupId(1), 0).unwrap();
+        let edges = [LEAF_PAGES, BRANCH_PAGES, BRANCH_PAGES + LEAF_PAGES, 5 * BRANCH_PAGES];
+        let near: Vec<_> = edges.into_iter().flat_map(|edge| edge - 2..edge + 2).collect();
+        let mut held: BTreeSet<_> = near.iter().copied().collect();
+        held.iter().for_each(|page| copy.write(*page, &[1; _]).unwrap());
+        for range in [0..0, 63..65, 100..BRANCH_PAGES + 1, 0..4 * BRANCH_PAGES, 0..u32::MAX] {
+            copy.discard(range.clone());
+            held.retain(|page| !range.contains(page));
+            for &page in &near {
+                assert_eq!(matches!(copy.read(page), Ok(Content::Data(_))), held.contains(&page));
+                assert_eq!(copy.next_filled(page), held.range(page..).next().copied());
+            }
+        }
+        assert!(copy.branches.iter().all(Option::is_none), "an empty copy keeps no branch");
     }
 }
