@@ -1,15 +1,16 @@
 //! Page frames carved from huge pages.
 //!
 //! A memory blade holds millions of pages for owners that come and go. Taking them from one pool of huge pages
-//! makes a first write cheap, wastes at most one block, and lets the kernel tear a killed blade down quickly.
+//! makes a first write cheap, wastes little, and lets the kernel tear a killed blade down quickly.
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::ops::{Deref, DerefMut};
 use std::ptr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex, MutexGuard, Once};
 
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
@@ -17,15 +18,40 @@ const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
 /// Blocks reserved with one system call.
 const BLOCKS_PER_RESERVATION: usize = 64;
 
+/// A huge page's first touch can take milliseconds, so a thread touches blocks ahead of need: one for this many in
+/// use, up to `READY_MAX`.
+const BLOCKS_PER_READY: usize = 256;
+const READY_MAX: usize = 32;
+
 /// Address space is never unmapped, so an address from the pool stays valid for the life of the process.
 struct Pool {
     /// The free frames of each block that is partly in use, by the block's address.
     partial: BTreeMap<usize, Vec<usize>>,
     /// Blocks with no frame in use and no memory behind them.
     unused: Vec<usize>,
+    /// Blocks with no frame in use, that have been touched.
+    ready: Vec<usize>,
+    blocks_in_use: usize,
 }
 
-static POOL: Mutex<Pool> = Mutex::new(Pool { partial: BTreeMap::new(), unused: Vec::new() });
+static POOL: Mutex<Pool> =
+    Mutex::new(Pool { partial: BTreeMap::new(), unused: Vec::new(), ready: Vec::new(), blocks_in_use: 0 });
+static READY_TAKEN: Condvar = Condvar::new();
+
+fn touch_ahead() {
+    // The thread starts on its parent's one core, which is the core that it is meant to relieve.
+    let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cores| sched_setaffinity(None, &cores));
+    loop {
+        let enough = |pool: &mut Pool| pool.ready.len() >= READY_MAX.min(2 + pool.blocks_in_use / BLOCKS_PER_READY);
+        let mut pool = READY_TAKEN.wait_while(Pool::lock(), enough).expect("nothing panics under the lock");
+        // Without address space, the next frame's taker meets the same error and reports it.
+        let Ok(block) = pool.unused_block() else { return };
+        drop(pool);
+        // SAFETY: the advice changes no contents. If it fails, the block's user takes the faults.
+        let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxPopulateWrite) };
+        Pool::lock().ready.push(block);
+    }
+}
 
 impl Pool {
     fn lock() -> MutexGuard<'static, Self> {
@@ -44,6 +70,13 @@ impl Pool {
         Ok(())
     }
 
+    fn unused_block(&mut self) -> io::Result<usize> {
+        if self.unused.is_empty() {
+            self.reserve()?;
+        }
+        Ok(self.unused.pop().expect("just reserved"))
+    }
+
     fn take(&mut self) -> io::Result<usize> {
         loop {
             if let Some(mut block) = self.partial.first_entry() {
@@ -53,12 +86,13 @@ impl Pool {
                 }
                 return Ok(frame);
             }
-            match self.unused.pop() {
-                Some(block) => {
-                    let frames = (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES);
-                    self.partial.insert(block, frames.collect());
-                }
-                None => self.reserve()?,
+            let block = self.ready.pop().map_or_else(|| self.unused_block(), Ok)?;
+            self.partial.insert(block, (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES).collect());
+            self.blocks_in_use += 1;
+            if self.blocks_in_use > 1 {
+                static TOUCHER: Once = Once::new();
+                TOUCHER.call_once(|| drop(std::thread::Builder::new().name("touch".into()).spawn(touch_ahead)));
+                READY_TAKEN.notify_one();
             }
         }
     }
@@ -70,6 +104,7 @@ impl Pool {
         free.push(frame);
         (free.len() == BLOCK_FRAMES && self.partial.len() > 1).then(|| {
             self.partial.remove(&block);
+            self.blocks_in_use -= 1;
             block
         })
     }
