@@ -84,7 +84,8 @@ impl Processors {
 
     /// Answers the heartbeats that have come. Only a switch that holds its own lease may.
     pub fn grant(&mut self, now: Time, view: &View, slack: Duration, io: &mut impl Io<Mail>) {
-        for (life, processor) in &mut self.processors {
+        // A hold that counts on the end of a lease must not be undone by another.
+        for (life, processor) in self.processors.iter_mut().filter(|(_, it)| it.unconfirmed.is_none()) {
             let (Some(asked), Some(link)) = (processor.beat.take(), processor.link) else { continue };
             let length = lease_length(view.parts[&life.part].detect, slack);
             processor.leased_until = processor.leased_until.max(now + outlast(length));
