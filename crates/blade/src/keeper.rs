@@ -34,6 +34,11 @@ impl<S: Store> Keeper<S> {
         };
         match decode(frame)? {
             ToBlade::Ping => io.say(link, &FromBlade::Pong),
+            ToBlade::Lifeline => {
+                self.links.remove(&link);
+                io.say(link, &FromBlade::Pong);
+                io.lifeline(link);
+            }
             ToBlade::List => io.say(link, &FromBlade::Groups(self.blade.groups())),
             ToBlade::Drop { groups, version } => {
                 self.blade.obeys(reign)?;

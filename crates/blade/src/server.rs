@@ -128,7 +128,7 @@ impl<S: Store> Server<S> {
                 copy.ledger.forget(&tasks, &mappings);
                 Ok(())
             }),
-            ToBlade::Claim { .. } | ToBlade::List | ToBlade::Drop { .. } => Err(Malformed.into()),
+            ToBlade::Claim { .. } | ToBlade::Lifeline | ToBlade::List | ToBlade::Drop { .. } => Err(Malformed.into()),
         }
         .map(drop)
     }

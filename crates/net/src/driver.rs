@@ -430,6 +430,13 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         }
     }
 
+    fn lifeline(&mut self, id: LinkId) {
+        self.write(id);
+        if let Some(Err(error)) = self.remove(id).map(|link| fatewire_sys::lifeline::hold(link.stream.into())) {
+            tracing::warn!("cannot keep a lifeline, so its peer will take this part for dead: {error}");
+        }
+    }
+
     /// A driver that is no lane of [`crate::serve`] is the only lane of its process, and gets all its own mail.
     #[inline]
     fn post(&mut self, to: Lane, mail: Mail) {

@@ -134,6 +134,8 @@ pub enum ToBlade<'a> {
     Claim { boot: Boot, switch: SwitchEpoch },
     /// Answered by [`FromBlade::Pong`].
     Ping,
+    /// On the control lane. Answered by [`FromBlade::Pong`], after which the link only shows when the blade dies.
+    Lifeline,
     /// On the control lane. Answered by [`FromBlade::Groups`].
     List,
     /// On the control lane. Frees copies, except any that was opened with rows newer than `version`.

@@ -79,6 +79,10 @@ pub trait Io<Mail> {
     /// Posts to another lane of this process, in order, and starts that lane if need be.
     fn post(&mut self, to: Lane, mail: Mail);
 
+    /// Sends what is queued on an accepted link, and then keeps it only so that it closes the moment this process dies,
+    /// sooner than its other links may. The machine has no more use for it.
+    fn lifeline(&mut self, _: LinkId) {}
+
     /// Queues one control message.
     fn say(&mut self, link: LinkId, message: &impl Serialize) {
         self.send(link, &encode(message), &[]);

@@ -21,6 +21,8 @@ pub enum ToSwitch {
     Renew { switch: SwitchEpoch, asked: Time, hears_blades: bool },
     /// The standby echoes a request that it grants.
     Grant { switch: SwitchEpoch, asked: Time },
+    /// From the standby. It is echoed, after which the link only shows when the active switch dies.
+    Lifeline,
     /// From a controller replica or an operator. Answered with an [`Answer`].
     Ask(Question),
 }

@@ -3,6 +3,7 @@
 mod case;
 mod groups;
 mod lease;
+mod lifeline;
 mod loader;
 mod processors;
 mod reign;
@@ -106,6 +107,11 @@ impl Supervisor {
     ) -> Result<(), Malformed> {
         let base = &mut self.base;
         match (decode(frame)?, self.visitors.get(&link).ok_or(Malformed)?, &mut self.role) {
+            (ToSwitch::Lifeline, Identity::Part(_), _) => {
+                self.visitors.remove(&link);
+                io.say(link, &ToSwitch::Lifeline);
+                io.lifeline(link);
+            }
             (ToSwitch::Ask(question), _, Role::Active(reign)) => reign.ask(now, base, link, question, io),
             (ToSwitch::Ask(Question::Health), _, Role::Standby(_)) => io.say(link, &Answer::Health(base.health())),
             (ToSwitch::Ask(_), _, Role::Standby(_)) => io.say(link, &Answer::NotActive),

@@ -65,7 +65,8 @@ impl Standby {
         let hears_blades = base.watch.hears_blades(view);
         let (quiet, silence) = (base.watch.quiet(active.switch.part), row.detect.silence + base.timing.slack());
         let deaf = contact.is_some_and(|contact| !contact.hears_blades);
-        let gone = contact.is_some_and(|contact| contact.link.is_none()) || quiet >= silence;
+        let hung_up = contact.is_some_and(|contact| contact.link.is_none()) || base.watch.hung_up(active.switch.part);
+        let gone = hung_up || quiet >= silence;
         if hears_blades && !drained && (row.drained || deaf) {
             Some(true)
         } else {

@@ -53,13 +53,13 @@ impl Suspects {
                 _ => (peer.refused || processors.has_left(now, peer.life)).then_some(Verdict::LinkClosed),
             };
             let weighed = quiet.max(lane_quiet / lane_silences);
-            if certain.is_some() || peer.hung_up || weighed >= silence / 2 {
+            if certain.is_some() || peer.hung_up() || weighed >= silence / 2 {
                 suspects.doubted.insert(peer.life);
             }
             let spent_grace = quiet.max(lane_quiet) >= row.detect.last_copy_grace + base.timing.slack();
             match certain {
                 Some(verdict) => _ = suspects.verdicts.insert(peer.life, verdict),
-                None if peer.hung_up => uncertain.push((peer.life, Verdict::LinkClosed, spent_grace)),
+                None if peer.hung_up() => uncertain.push((peer.life, Verdict::LinkClosed, spent_grace)),
                 None if weighed >= silence => uncertain.push((peer.life, Verdict::Silent, spent_grace)),
                 None => {}
             }

@@ -2,6 +2,7 @@
 //!
 //! Silence is measured on a clock that stops while this thread is stalled, so a busy or paused detector blames no one.
 
+use super::lifeline::Lifeline;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::view::{PartKind, PartRow, PartState, View};
@@ -28,7 +29,8 @@ pub struct Peer {
     /// On the detector's clock.
     heard_at: Time,
     /// Its link has closed since it last spoke.
-    pub hung_up: bool,
+    hung_up: bool,
+    lifeline: Lifeline,
     /// Nothing listens at its address.
     pub refused: bool,
     /// Why it says that it cannot go on.
@@ -40,6 +42,17 @@ pub struct Peer {
     due: Time,
     dials: u32,
     sweep_at: Time,
+}
+
+impl Peer {
+    /// Whether one of its links has closed, and not been made again.
+    pub fn hung_up(&self) -> bool {
+        self.hung_up || self.lifeline.cut
+    }
+
+    fn close(self, io: &mut impl Io<Mail>) {
+        self.link.into_iter().chain(self.lifeline.link).for_each(|link| io.close(link));
+    }
 }
 
 #[derive(Default)]
@@ -77,6 +90,7 @@ impl Watch {
             life,
             heard_at: self.clock,
             hung_up: false,
+            lifeline: Lifeline::default(),
             refused: false,
             failed: None,
             greeted: false,
@@ -90,7 +104,7 @@ impl Watch {
     /// Watches exactly the living parts, other than this switch and the controller.
     pub fn follow(&mut self, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
         let gone = self.peers.extract_if(.., |_, peer| view.alive(peer.life).is_none());
-        gone.filter_map(|(_, peer)| peer.link).for_each(|link| io.close(link));
+        gone.for_each(|(_, peer)| peer.close(io));
         for (part, _) in view.parts.iter().filter(|(part, row)| **part != me.part && row.kind != PartKind::Controller) {
             if let Some(life) = view.life(*part).filter(|_| !self.peers.contains_key(part)) {
                 self.peers.insert(*part, self.fresh(life));
@@ -102,8 +116,8 @@ impl Watch {
     pub fn begin_reign(&mut self, reign: SwitchEpoch, io: &mut impl Io<Mail>) {
         self.reign = reign;
         for (part, old) in std::mem::take(&mut self.peers) {
-            old.link.into_iter().for_each(|link| io.close(link));
             self.peers.insert(part, self.fresh(old.life));
+            old.close(io);
         }
     }
 
@@ -114,6 +128,10 @@ impl Watch {
 
     pub fn quiet(&self, part: PartId) -> Duration {
         self.peers.get(&part).map_or(Duration::ZERO, |peer| self.clock.since(peer.heard_at))
+    }
+
+    pub fn hung_up(&self, part: PartId) -> bool {
+        self.peers.get(&part).is_some_and(Peer::hung_up)
     }
 
     pub fn heard(&mut self, part: PartId) {
@@ -146,6 +164,10 @@ impl Watch {
     /// Takes the event if it is on a link to a blade, and says whether it was.
     pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        if let Some(peer) = self.peers.values_mut().find(|peer| peer.lifeline.link == Some(link)) {
+            peer.lifeline.handle(now, event);
+            return true;
+        }
         let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)) else { return false };
         match event {
             Event::Frame(_, frame) if let Ok(message) = decode(frame) => {
@@ -176,6 +198,12 @@ impl Watch {
         self.planned = due.min(now + SLEEP_MAX).max(now);
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
+            // The active switch needs to hear of a blade's crash at once, and the standby of the active switch's.
+            let urgent =
+                if self.reign.0 == 0 { view.active.is_some_and(|it| it.switch == peer.life) } else { is_blade(row) };
+            if urgent && peer.greeted {
+                peer.lifeline.keep(now, row, self.reign, io);
+            }
             if !is_blade(row) {
                 continue;
             }
