@@ -5,6 +5,7 @@ mod drive;
 mod harness;
 mod tenant;
 
+mod bench_pages;
 mod controller;
 mod docs;
 mod files;

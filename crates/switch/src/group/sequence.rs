@@ -10,10 +10,11 @@
 use super::{Group, Past};
 use crate::Map;
 use crate::mail::{Commit, Mail};
+use crate::pipeline::share::{self, Share};
 use crate::pipeline::{Caller, Turn};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::page::{Op, Request, Status};
-use fatewire_wire::{Incarnation, Io, MapId, Position};
+use fatewire_wire::{Incarnation, Io, MapId, Position, Time};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
@@ -105,6 +106,18 @@ impl Group {
         let writes = matches!(request.op, Op::Write | Op::Discard);
         let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
         self.serving() && !(writes && (blocked() || self.durable() && !self.settled(turn)))
+    }
+
+    /// Whether the request must wait so that other regions get their turn. A volume waits for its disks, not for the
+    /// pipeline, and a deep queue is what lets it commit many writes at once.
+    pub fn over_share(&self, now: Time, share: &mut Share, op: Op) -> bool {
+        !self.durable()
+            && share.observe(now, self.assignment.row.region)
+            && match op {
+                Op::Read | Op::Probe => self.stream.reads.len() >= share::READS_MAX,
+                Op::Write | Op::Discard => self.stream.writes.len() >= share::WRITES_MAX,
+                Op::Flush => false,
+            }
     }
 
     /// Starts a request that has been admitted.

@@ -2,6 +2,7 @@
 
 mod blades;
 mod ports;
+pub(crate) mod share;
 mod stages;
 
 pub(crate) use blades::Blades;
@@ -99,6 +100,7 @@ impl<I: Io<Mail>> Turn<'_, I> {
 pub struct Pipeline {
     id: PipelineId,
     stages: Stages,
+    share: share::Share,
     groups: Map<GroupId, Group>,
     shared: Shared,
     /// Requests that wait for a lease, a rule or the end of a hold.
@@ -120,7 +122,16 @@ impl Pipeline {
             serial: 0,
         };
         let (stages, groups, parked) = (Stages::new(tables), Map::default(), VecDeque::new());
-        Self { id, stages, groups, shared, parked, tried_at: None, next_round: Time::NEVER }
+        Self {
+            id,
+            stages,
+            share: share::Share::default(),
+            groups,
+            shared,
+            parked,
+            tried_at: None,
+            next_round: Time::NEVER,
+        }
     }
 
     /// Runs a request through the stages. Unless it has to wait, it is on its way or has been answered.
@@ -150,7 +161,9 @@ impl Pipeline {
             return Some(Wait::Tables("the switch is loading the extent's rule"));
         };
         let page = u32::try_from(request.page.get() - extent.first).expect("the page lies in the extent");
-        if !group.has_room(&mut Turn { now, io, shared: &mut self.shared }, request, page) {
+        if group.over_share(now, &mut self.share, request.op)
+            || !group.has_room(&mut Turn { now, io, shared: &mut self.shared }, request, page)
+        {
             return Some(Wait::Group(extent.group));
         }
         let edge = match request.op {

@@ -1,0 +1,59 @@
+//! `fatewire bench pages`, which also makes a checked load for the ports' recovery.
+
+use crate::harness::{Background, Cluster, wait_until};
+use fatewire_rack::status::{PartHealth, Role};
+use serde_json::Value;
+
+const SMALL: [&str; 5] = ["bench", "pages", "--json", "--size", "16MiB"];
+
+fn assert_clean(report: &Value) {
+    assert_eq!([&report["wrong"], &report["errors"]], [0, 0], "{report}");
+    assert!(report["ops_per_s"].as_u64() > Some(0) && report["p50_us"].as_f64() <= report["p99_us"].as_f64());
+}
+
+/// A load that has filled its pages and runs until it is interrupted.
+fn endless(cluster: &Cluster, more: &[&str]) -> Background {
+    let bench = cluster.spawn(&[&SMALL, &["--seconds", "1h"][..], more].concat());
+    wait_until("the load to start", || bench.stderr().contains("measuring"));
+    bench
+}
+
+#[test]
+fn every_kind_of_load_is_clean_and_leaves_nothing_behind() {
+    let cluster = Cluster::up();
+    for more in [&[][..], &["--uniform", "--clients", "9", "--depth", "256"], &["--scattered"], &["--rate", "1000"]] {
+        assert_clean(&cluster.json(&[&SMALL, &["--seconds", "1"][..], more].concat()));
+    }
+    assert!(cluster.status().regions.is_empty());
+    assert!(cluster.events().iter().all(|event| event["event"] != "declared"));
+    cluster.run(&["bench", "pages", "--size", "1P"]).refused("--size");
+    cluster.run(&["bench", "pages", "--depth", "257"]).refused("--depth");
+}
+
+#[test]
+fn shared_hot_pages_stay_fresh_through_the_deaths_of_a_blade_and_the_switch() {
+    let cluster = Cluster::up();
+    let bench = endless(&cluster, &["--scattered"]);
+    let blade = cluster.status().regions[0].blades[0].clone();
+    for part in [blade, cluster.with_role(Role::Active).name] {
+        cluster.kill(&part);
+        cluster.wait_part(&part, PartHealth::Dead);
+    }
+    // A second load shows that the rack serves again, and gives the first time to be measured.
+    assert_clean(&cluster.json(&[&SMALL, &["--seconds", "1"][..]].concat()));
+    crate::harness::signal(bench.pid(), rustix::process::Signal::INT);
+    assert_clean(&serde_json::from_str(&bench.finish().ok()).unwrap());
+    assert!(cluster.status().regions.is_empty());
+}
+
+#[test]
+fn lost_pages_end_the_load_with_their_cause() {
+    let cluster = Cluster::up();
+    let bench = endless(&cluster, &["--clients", "1", "--fate", "unmirrored"]);
+    let blade = cluster.status().tasks[0].blades[0].clone();
+    cluster.kill(&blade);
+    let output = bench.finish();
+    let report: Value = serde_json::from_str(&output.stdout).unwrap();
+    assert!(report["errors"].as_u64() > Some(0) && report["wrong"] == 0, "{report}");
+    assert!(output.stderr.contains(&blade), "{}", output.stderr);
+}

@@ -1,0 +1,47 @@
+//! How regions share a pipeline.
+//!
+//! Requests that have started queue on the links to the blades, in order, where a quiet tenant's one read would wait
+//! behind all of a busy tenant's. So while a pipeline serves more than one region, each group may start only a few
+//! requests at a time. The rest wait in that group's own backlog. A region that is alone has no such limit.
+
+use fatewire_wire::{RegionId, Time};
+use std::time::Duration;
+
+/// Reads that a group may have at its blades while the pipeline is shared.
+pub const READS_MAX: usize = 64;
+
+/// Likewise writes, which cost twice as much.
+pub const WRITES_MAX: usize = 32;
+
+/// How long a pipeline counts as shared after a second region has used it.
+const MEMORY: Duration = Duration::from_secs(1);
+
+/// Notices whether regions take turns.
+#[derive(Default)]
+pub struct Share {
+    last: Option<RegionId>,
+    shared_until: Time,
+}
+
+impl Share {
+    /// Notes a request of `region`, and says whether the pipeline is shared.
+    pub fn observe(&mut self, now: Time, region: RegionId) -> bool {
+        if self.last.replace(region).is_some_and(|last| last != region) {
+            self.shared_until = now + MEMORY;
+        }
+        now < self.shared_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pipeline_is_shared_from_a_second_region_until_one_has_been_alone_for_a_while() {
+        let (mut share, start) = (Share::default(), Time(1));
+        assert!(!share.observe(start, RegionId(1)) && !share.observe(start, RegionId(1)));
+        assert!(share.observe(start, RegionId(2)) && share.observe(start + MEMORY / 2, RegionId(2)));
+        assert!(!share.observe(start + MEMORY, RegionId(2)));
+    }
+}
