@@ -21,7 +21,7 @@ pub fn complete(
     stale: Option<String>,
 ) -> Status {
     let unknown = || Status { racks: vec![RackStatus { rack, ..RackStatus::default() }], ..Status::default() };
-    let mut status = said.unwrap_or_else(unknown);
+    let mut status = said.map_or_else(unknown, |status| with_unjoined(config, rack, status));
     stale.inspect(|why| status.mark_stale(why));
     for part in config.of_kind(PartKind::Controller) {
         let listed = status.parts.extract_if(.., |row| row.name == part.name).next();
@@ -39,6 +39,17 @@ pub fn complete(
             _ => (PartHealth::Suspect, None),
         };
         status.parts.push(row);
+    }
+    status
+}
+
+/// Lists the parts that the cluster's description has, and the rack has yet to hear from.
+fn with_unjoined(config: &Config, rack: RackId, mut status: Status) -> Status {
+    for part in config.parts.iter().filter(|part| part.rack == rack && part.kind != PartKind::Controller) {
+        let removed = status.racks.iter().any(|it| it.removed.contains(&part.name));
+        if !removed && status.parts.iter().all(|row| row.name != part.name) {
+            status.parts.push(unjoined(config, part, rack));
+        }
     }
     status
 }

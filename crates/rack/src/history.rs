@@ -14,7 +14,7 @@ const NOTES_MAX: usize = 2048;
 const INCIDENTS_MAX: usize = 2048;
 /// Failed tasks in all incidents. The last incident stays whole, whatever its size.
 const FALLEN_MAX: usize = 16_384;
-const EXITED_MAX: usize = 512;
+const EXITED_MAX: usize = 2048;
 
 /// What is remembered of a task that has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

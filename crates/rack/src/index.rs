@@ -95,6 +95,10 @@ impl<V: Copy> Names<V> {
         }
     }
 
+    pub fn count(&self, tenant: &str) -> u64 {
+        self.0.get(tenant).map_or(0, |names| names.len() as u64)
+    }
+
     pub fn get(&self, tenant: &str, name: &str) -> Option<V> {
         self.0.get(tenant)?.get(name).copied()
     }

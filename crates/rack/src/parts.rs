@@ -18,6 +18,7 @@ fn has_domain(kind: PartKind) -> bool {
 
 impl Rack {
     pub(crate) fn part(&self, name: &str) -> Step<(PartId, &PartRow)> {
+        check_name("part", name)?;
         self.view().part_named(name).ok_or_else(|| {
             let rack = self.state.settings.rack;
             Refusal::Invalid(format!("rack {rack} has no part named {name:?}; `fatewire status` lists them"))

@@ -10,6 +10,15 @@ use fatewire_wire::command::{Quota, Refusal};
 /// Tenants that have a quota.
 const QUOTAS_MAX: usize = 4096;
 
+fn check_count(tenant: &str, what: &str, held: u64, limit: Option<u64>) -> Step {
+    match limit.filter(|limit| held >= *limit) {
+        None => Ok(()),
+        Some(limit) => Err(Refusal::Full(format!(
+            "tenant {tenant} is at its quota of {limit} {what}; end one, or have the operator raise it"
+        ))),
+    }
+}
+
 impl Rack {
     /// Resolves the class that a task or region asked for.
     pub(crate) fn class_named(&self, name: Option<String>) -> Step<String> {
@@ -54,12 +63,11 @@ impl Rack {
     }
 
     pub(crate) fn check_task_quota(&self, tenant: &str) -> Step {
-        match self.quota(tenant).tasks.filter(|limit| self.index.tenant_tasks.of(tenant) >= *limit) {
-            None => Ok(()),
-            Some(limit) => Err(Refusal::Full(format!(
-                "tenant {tenant} is at its quota of {limit} tasks; stop one, or have the operator raise it"
-            ))),
-        }
+        check_count(tenant, "tasks", self.index.tenant_tasks.of(tenant), self.quota(tenant).tasks)
+    }
+
+    pub(crate) fn check_region_quota(&self, tenant: &str) -> Step {
+        check_count(tenant, "regions and volumes", self.index.region_names.count(tenant), self.quota(tenant).regions)
     }
 
     pub(crate) fn set_quota(&mut self, tenant: String, quota: Quota) -> Step {

@@ -180,6 +180,8 @@ pub struct Tenant {
     pub storage_bytes: u64,
     /// Its tasks that have not failed.
     pub tasks: u64,
+    /// Its named regions and volumes.
+    pub regions: u64,
     /// Who runs its detached tasks on other hosts than their caller's.
     pub user: Option<String>,
 }

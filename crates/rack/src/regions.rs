@@ -13,6 +13,7 @@ pub(crate) fn empty_row() -> RegionRow {
 
 impl Rack {
     pub(crate) fn region(&self, tenant: &str, name: &str) -> Step<RegionId> {
+        check_name("tenant", tenant).and(check_name("region or volume", name))?;
         self.index.region_names.get(tenant, name).ok_or_else(|| {
             Refusal::Invalid(format!(
                 "tenant {tenant} has no region or volume named {name:?} in rack {}; `fatewire status` lists them",
@@ -53,6 +54,7 @@ impl Rack {
         let mut info = self.blank_region(shelf, &tenant, &name, &self.class_named(class)?)?;
         info.spread |= spread;
         let pages = bytes.div_ceil(PAGE_SIZE as u64);
+        self.check_region_quota(&tenant)?;
         self.check_quota(&info, pages)?;
         let plan = self.plan(&info, &[], pages, &self.named_blades(&info, &on)?)?;
         let id = RegionId(self.state.next_id());

@@ -302,6 +302,7 @@ impl Rack {
             memory_bytes: bytes(index.tenant_memory.of(name)),
             storage_bytes: bytes(index.tenant_storage.of(name)),
             tasks: index.tenant_tasks.of(name),
+            regions: index.region_names.count(name),
             user: self.state.services.users.get(name).cloned(),
         };
         names.into_iter().map(tenant).collect()

@@ -166,6 +166,8 @@ pub struct Quota {
     pub storage: Option<u64>,
     /// Running tasks.
     pub tasks: Option<u64>,
+    /// Named regions and volumes, each of which takes rows of the switch's tables however small it is.
+    pub regions: Option<u64>,
 }
 
 /// Where a mirror group is to go.

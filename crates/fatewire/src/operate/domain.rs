@@ -102,7 +102,7 @@ pub fn why(global: &Global, Why { task }: Why) -> anyhow::Result<()> {
     if let Some(why) = found.max_by_key(|why| why.unix_ns) {
         return global.print(&why, || format!("task {task} failed:\n  {}", why.chain.join("\n  ")));
     }
-    let status = session.client.status(&session.racks, true)?;
+    let status = session.status(true)?;
     let known = status.tasks.iter().find(|known| known.name == task);
     let known = known
         .with_context(|| format!("no task named {task:?} runs or has ended lately; see `fatewire status --all`"))?;

@@ -77,6 +77,10 @@ fn load(global: &Global, path: &Path) -> anyhow::Result<Option<Spec>> {
     if read.with_context(|| format!("cannot read {path:?} as UTF-8 text"))? as u64 > FILE_BYTES_MAX {
         bail!("{path:?} is over 1 MiB, which no specification is; check the file's name");
     }
+    // Applying it would drop every class but the built-in ones, which is more often a failed copy than a wish.
+    if text.trim().is_empty() {
+        bail!("{path:?} is empty; for the built-in classes alone, write `version = 1`");
+    }
     let problems = match fatewire_spec::parse(&text) {
         Ok(spec) => return Ok(Some(spec)),
         Err(problems) => problems,

@@ -65,6 +65,9 @@ pub struct Create {
 #[derive(clap::Args)]
 pub struct Move {
     name: String,
+    /// NAME is a task, and its private memory is to move
+    #[arg(long)]
+    task: bool,
     /// The blade to leave
     #[arg(long, value_name = "BLADE", requires = "to", required_unless_present = "pipeline")]
     from: Option<String>,
@@ -152,7 +155,7 @@ impl<'g> Shelf<'g> {
     }
 
     fn list(&mut self) -> anyhow::Result<()> {
-        let status = self.session.client.status(&self.session.racks, false)?;
+        let status = self.session.status(false)?;
         if let Some(why) = status.racks.iter().find_map(|rack| rack.stale.as_ref()) {
             complain(&format!("this may be out of date: {why}"));
         }
@@ -170,35 +173,48 @@ impl<'g> Shelf<'g> {
         self.global.print(&json!({ "name": name, "rack": rack }), || format!("{verb} {} {name}", self.noun()))
     }
 
+    /// The region, or with `task` that task's private one.
+    fn movable(&mut self, rack: RackId, name: &str, task: bool) -> anyhow::Result<RegionStatus> {
+        let (status, tenant) = (self.session.client.status(&[rack], task)?, self.session.tenant());
+        let (noun, all) = match task {
+            true => ("task with remote memory", status.tasks.into_iter().filter_map(|task| task.private).collect()),
+            false => (self.noun(), self.listed(status)),
+        };
+        let found = all.into_iter().find(|found| found.name == name && found.tenant == tenant);
+        found.with_context(|| format!("rack {rack} has no {noun} named {name:?}; see `fatewire status`"))
+    }
+
     /// Placement is the operator's, so here `--tenant` only says whose name is meant.
     fn relocate(&mut self, args: Move) -> anyhow::Result<()> {
-        let Move { name, from, to, pipeline, extent } = args;
-        let rack = self.rack_of(&name)?;
-        let found = self.find(&[rack], &name)?.pop();
-        let found =
-            found.with_context(|| format!("there is no {0} named {name:?}; see `fatewire {0} list`", self.noun()))?;
-        let wanted = found.extents.iter().enumerate().filter(|(index, _)| extent.is_none_or(|only| only == *index));
+        let Move { name, task, from, to, pipeline, extent } = args;
+        let rack = if task { self.session.config.rack(self.global.rack)? } else { self.rack_of(&name)? };
+        let extents = self.movable(rack, &name, task)?.extents.into_iter().enumerate();
+        let wanted = extents.filter(|(index, _)| extent.is_none_or(|only| only == *index));
         let wanted = wanted.filter(|(_, extent)| from.as_ref().is_none_or(|from| extent.blades.contains(from)));
         let groups: Vec<_> = wanted.map(|(_, extent)| extent.group).collect();
         if groups.is_empty() {
-            bail!(
-                "{name} has no such extent, or none on that blade; `fatewire {} list --json` shows them",
-                self.noun()
-            );
+            bail!("{name} has no such extent, or none on that blade; `fatewire status --json` shows them");
         }
-        let to = match (from, to) {
+        let to = match (from.clone(), to) {
             (Some(from), Some(to)) => Destination::Blade { from, to },
             _ => Destination::Pipeline(PipelineId(pipeline.context("give --from and --to, or --pipeline")?)),
         };
         let mut operator = Session::open(&Global { tenant: None, ..self.global.clone() })?;
         for group in groups {
             operator.commit(rack, Command::Move { group, to: to.clone() })?;
-            let moving = |found: &RegionStatus| found.extents.iter().any(|extent| extent.rebuilding_on.is_some());
             super::parts::wait(|| {
-                Ok(self.find(&[rack], &name)?.iter().any(moving).then(|| format!("{name} is being copied")))
+                match self.movable(rack, &name, task)?.extents.iter().find(|it| it.group == group) {
+                    Some(extent) if extent.rebuilding_on.is_some() => {
+                        Ok(Some(format!("{} of {} pages of an extent are copied", extent.rebuilt_pages, extent.pages)))
+                    }
+                    Some(extent) if from.as_ref().is_some_and(|from| extent.blades.contains(from)) => {
+                        bail!("a death cut the move short, and {name} stays where it was; see `fatewire events`")
+                    }
+                    _ => Ok(None),
+                }
             })?;
         }
-        self.done(&name, rack, "moved")
+        self.global.print(&json!({ "name": name, "rack": rack }), || format!("moved {name}"))
     }
 }
 

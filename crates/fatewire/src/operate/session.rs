@@ -66,6 +66,19 @@ impl Session {
         self.racks.clone().into_iter().map(|rack| self.ask(rack, query.clone())).collect()
     }
 
+    /// Every rack's status. They are asked at once, so that a silent switch or a lost majority is waited for only once.
+    pub fn status(&self, tasks: bool) -> anyhow::Result<Status> {
+        let (config, credentials) = (&self.config, &self.credentials);
+        let ask = |rack| anyhow::Ok(Client::new(config, credentials)?.status(&[rack], tasks)?);
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = self.racks.iter().map(|rack| scope.spawn(move || ask(*rack))).collect();
+            threads.into_iter().try_fold(Status::default(), |mut all, thread| {
+                all.append(thread.join().expect("a panic ends the process")?);
+                Ok(all)
+            })
+        })
+    }
+
     /// One rack's status, as a majority has it.
     pub fn current(&mut self, rack: RackId, tasks: bool) -> anyhow::Result<Status> {
         let status = self.client.status(&[rack], tasks)?;
@@ -78,7 +91,7 @@ impl Session {
     /// The rack of a part. A part that another host added may be missing from this host's description.
     pub fn rack_of(&mut self, name: &str) -> anyhow::Result<RackId> {
         self.config.part(name).map(|part| part.rack).or_else(|unknown| {
-            let status = self.client.status(&self.racks, false)?;
+            let status = self.status(false)?;
             let removed = status.racks.iter().find(|rack| rack.removed.iter().any(|part| part == name));
             let listed = status.parts.iter().find(|part| part.name == name).map(|part| part.rack);
             Ok(listed.or(removed.map(|rack| rack.rack)).ok_or(unknown)?)
@@ -100,6 +113,6 @@ pub fn control_lane(part: &PartStatus) -> Endpoint {
 }
 
 pub fn find_part<'s>(status: &'s Status, name: &str) -> anyhow::Result<&'s PartStatus> {
-    let part = status.parts.iter().find(|part| part.name == name);
+    let part = status.parts.iter().find(|part| part.name == name && part.epoch.0 > 0);
     part.with_context(|| format!("{name} is not in its rack: it has yet to join, or was removed"))
 }

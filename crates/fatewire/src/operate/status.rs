@@ -33,8 +33,8 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
-    let mut status = session.client.status(&session.racks, true)?;
+    let session = Session::open(global)?;
+    let mut status = session.status(true)?;
     add_usage(&session, &mut status)?;
     global.print(&status, || show(&status, args.all))
 }

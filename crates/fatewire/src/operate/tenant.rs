@@ -47,6 +47,9 @@ struct Set {
     /// Running tasks; or `unlimited`
     #[arg(long, value_name = "N", group = "limits", value_parser = |text: &str| limit(text, count))]
     tasks: Option<Limit>,
+    /// Named regions and volumes; or `unlimited`
+    #[arg(long, value_name = "N", group = "limits", value_parser = |text: &str| limit(text, count))]
+    regions: Option<Limit>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,10 +86,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     };
     let mut listed = tenants(&mut session)?;
     listed.retain(|tenant| changed.as_ref().is_none_or(|name| *name == tenant.name));
-    global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS,USER", listed.iter().map(row)))
+    global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS,REGIONS,USER", listed.iter().map(row)))
 }
 
-fn set_quota(session: &mut Session, Set { name, memory, storage, tasks }: Set) -> anyhow::Result<String> {
+fn set_quota(session: &mut Session, Set { name, memory, storage, tasks, regions }: Set) -> anyhow::Result<String> {
     let listed = tenants(session)?;
     for rack in session.racks.clone() {
         let old = listed.iter().find(|it| it.name == name && it.rack == rack).map(|it| it.quota).unwrap_or_default();
@@ -95,13 +98,14 @@ fn set_quota(session: &mut Session, Set { name, memory, storage, tasks }: Set) -
             memory: pick(memory, old.memory),
             storage: pick(storage, old.storage),
             tasks: pick(tasks, old.tasks),
+            regions: pick(regions, old.regions),
         };
         session.commit(rack, Command::SetQuota { tenant: name.clone(), quota })?;
     }
     Ok(name)
 }
 
-fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks, user }: &Tenant) -> [String; 6] {
+fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks, regions, user }: &Tenant) -> [String; 7] {
     let used = |held: &u64, limit: Option<u64>, show: fn(u64) -> String| match limit {
         Some(limit) => format!("{} of {}", show(*held), show(limit)),
         None => show(*held),
@@ -114,6 +118,7 @@ fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks, user }: &
         memory,
         storage,
         used(tasks, quota.tasks, |count| count.to_string()),
+        used(regions, quota.regions, |count| count.to_string()),
         cell(user.as_ref()),
     ]
 }

@@ -237,6 +237,21 @@ fn data_and_roles_move_under_load_and_no_task_dies() {
 }
 
 #[test]
+fn a_tasks_private_memory_moves_too() {
+    let cluster = Cluster::up();
+    let memory_on = vec!["r0-mem0".into(), "r0-mem1".into()];
+    let options = Options { name: Some("t".into()), private_bytes: 1 << 20, memory_on, ..Options::default() };
+    let task = Task::open(cluster.dir(), &options).unwrap();
+    let (mut port, mut page) = (task.port().unwrap(), [0; PAGE_SIZE]);
+    port.write(task.private().unwrap(), 0, &[9; PAGE_SIZE]).unwrap();
+    ok(&cluster, "region move t --task --from r0-mem0 --to r0-mem2");
+    ok(&cluster, "region move t --task --from r0-mem1 --to r0-mem3");
+    cluster.kill_all(&["r0-mem0", "r0-mem1"]);
+    port.read(task.private().unwrap(), 0, &mut page).unwrap();
+    assert_eq!(page, [9; PAGE_SIZE]);
+}
+
+#[test]
 fn status_and_scrub_do_not_hide_a_missing_copy() {
     let cluster = Cluster::up_with(&["--storage", "2"]);
     ok(&cluster, "volume create v --size 1M");
@@ -308,7 +323,7 @@ fn tenants_keep_to_their_quotas_and_their_own_things() {
 
     as_small("region create mine --size 2MiB").ok();
     as_small("region create more --size 1").refused("memory quota of 2.0 MiB");
-    for listing in ["status --json", "events", "region list", "tenant list", "fate rules"] {
+    for listing in ["status --json", "events", "region list", "tenant list", "fate rules", "what-if r0-mem0 r0-mem1"] {
         assert!(!as_small(listing).ok().contains("secret"), "{listing}");
     }
     assert!(as_small("status").ok().starts_with("rack 0: healthy"));
@@ -316,7 +331,7 @@ fn tenants_keep_to_their_quotas_and_their_own_things() {
     as_small("region delete secret --tenant default").refused("holds the credentials");
     as_small("why secret-job").refused("no task named");
     let orders = ["tenant set small --tasks 9", "drain r0-mem0", "declare-dead r0-mem0", "remove r0-mem0", "scrub"];
-    for order in orders.into_iter().chain(["what-if r0-mem0", "region move mine --pipeline 0"]) {
+    for order in orders.into_iter().chain(["region move mine --pipeline 0"]) {
         as_small(order).refused("operator's credential");
     }
 
@@ -324,7 +339,7 @@ fn tenants_keep_to_their_quotas_and_their_own_things() {
     as_small("region create more --size 1G").ok();
     assert_eq!(
         json(&cluster, "tenant list --tenant small")[0]["quota"],
-        json!({"memory": null, "storage": null, "tasks": 1})
+        json!({"memory": null, "storage": null, "tasks": 1, "regions": null})
     );
 }
 
@@ -351,6 +366,7 @@ fn each_mistake_gets_one_line() {
         ("tenant set t", "required"),
         ("fate check nope.toml", "cannot read"),
         ("fate check binary", "UTF-8"),
+        ("fate apply /dev/null", "is empty"),
     ];
     mistakes.into_iter().for_each(|(line, text)| refused(&cluster, line, text));
     ok(&cluster, "down");

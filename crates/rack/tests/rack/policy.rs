@@ -53,7 +53,7 @@ fn detection_and_pace_follow_the_classes_on_each_part() {
 #[test]
 fn a_quota_is_charged_when_an_extent_is_made_and_returned_when_it_goes() {
     let mut rig = Rig::new();
-    let quota = Quota { memory: Some(2 * MIB), storage: Some(0), tasks: Some(1) };
+    let quota = Quota { memory: Some(2 * MIB), storage: Some(0), tasks: Some(1), regions: Some(2) };
     rig.ok(Command::SetQuota { tenant: DEFAULT_TENANT.into(), quota });
     rig.create(NewRegion::new("r", MIB));
     let id = rig.add(NewTask { private_pages: 256, ..task("t", "mirrored", &[]) }).task;
@@ -62,7 +62,8 @@ fn a_quota_is_charged_when_an_extent_is_made_and_returned_when_it_goes() {
     rig.refused(rig.adding(task("u", "mirrored", &[])), "quota of 1 task");
     rig.add(NewTask { tenant: "other".into(), private_pages: 1 << 20, ..task("t", "mirrored", &[]) });
     rig.ok(Command::EndTasks { tasks: vec![(id, 0)] });
-    rig.create(NewRegion::new("s", MIB));
+    rig.create(NewRegion::new("s", 1));
+    rig.refused(Command::Create(NewRegion::new("t", 1)), "quota of 2 regions and volumes");
 }
 
 #[test]
