@@ -121,7 +121,7 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
 
 
 def busy(rack: Rack, args: argparse.Namespace) -> Json:
-    hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(4 * CORES)]
+    hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(args.hogs)]
     try:
         figures = rack.under_load(args.seconds, lambda: None)
     finally:
@@ -141,6 +141,7 @@ def main() -> None:
     parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
+    parser.add_argument("--hogs", type=int, default=4 * CORES, help="spinning processes that `busy` starts")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
         rack = Rack(args.binary, folder, args.rate, args.size)
