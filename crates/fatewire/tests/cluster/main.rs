@@ -4,10 +4,12 @@ mod browser;
 mod drive;
 mod harness;
 mod tenant;
+mod witness;
 
 mod bench_pages;
 mod controller;
 mod docs;
+mod failures;
 mod files;
 mod launch;
 mod nbd;

@@ -1,0 +1,279 @@
+//! The three failures that bite, forced on real processes, and a short run of `fatewire chaos`.
+
+use crate::harness::{Cluster, PATIENCE, wait_for, wait_until};
+use crate::witness::Witness;
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{Action, Outcome};
+use fatewire_port::gate::{Gate, State};
+use fatewire_rack::status::{PartHealth, RegionHealth, Role};
+use fatewire_wire::view::PartKind;
+use serde_json::Value;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+#[test]
+fn a_memory_blade_dies_under_3000_processes_while_taint_races_40000_writes_a_second() {
+    let report: Value = Cluster::up().json(&["bench", "fate", "--tasks", "3000", "--rate", "40000"]);
+    assert_eq!(report["tasks"], 3000);
+    assert!(["missed", "extra", "late_acks", "wrong"].iter().all(|count| report[count] == 0), "{report}");
+}
+
+/// What else goes wrong once a write has reached one replica and its processor has died.
+#[derive(Clone, Copy, PartialEq)]
+enum Then {
+    Nothing,
+    TheSwitchDies,
+    TheReplicaThatHasItDies,
+    TheReplicaThatLacksItDies,
+}
+
+fn processor_dies_between_two_replicas(then: Then) {
+    const PATIENT: Class = Class { name: "patient", ..Class::MIRRORED };
+    let (cluster, witness) = (Cluster::up(), Arc::new(Witness::default()));
+    // The second replica can so be stopped for as long as the test needs, and not be taken for dead.
+    let spec = cluster.scratch("fate.toml");
+    std::fs::write(&spec, "version = 1\n[class.patient]\nsilence = \"10m\"\nlast_copy_grace = \"10m\"\n").unwrap();
+    cluster.ok(&["fate", "apply", spec.to_str().unwrap()]);
+    let (ahead, behind) = ("r0-mem0", "r0-mem1");
+    let region = witness.region(&cluster, PATIENT, [ahead, behind]);
+    let mut writer = witness.task(&cluster, "writer", Class::MIRRORED, "r0-proc0", &[region]);
+    let mut reader = witness.task(&cluster, "reader", Class::MIRRORED, "r0-proc1", &[region]);
+    assert_eq!(writer.perform(region, writer.fresh_write()).outcome, Outcome::Done);
+
+    cluster.pause(behind);
+    let (write, gate) = (writer.fresh_write(), writer.task.gate().clone());
+    let writing = std::thread::spawn(move || (writer.perform(region, write).outcome, writer.await_notice()));
+    // The switch names each replica that has yet to apply the write.
+    let owes = |why: String| why.contains(behind) && !why.contains(ahead);
+    wait_until("the write to reach one replica", || gate.waiting().is_some_and(owes));
+    cluster.kill("r0-proc0");
+    assert_eq!(writing.join().unwrap().0, Outcome::Failed);
+    cluster.wait_part("r0-proc0", PartHealth::Dead);
+
+    let gate = reader.task.gate().clone();
+    let reading = std::thread::spawn(move || (reader.read(region), reader));
+    wait_until("the read to wait for the second replica", || gate.waiting().is_some_and(|why| why.contains(behind)));
+    match then {
+        Then::Nothing => {}
+        Then::TheSwitchDies => cluster.kill(&cluster.with_role(Role::Active).name),
+        Then::TheReplicaThatHasItDies => cluster.kill(ahead),
+        Then::TheReplicaThatLacksItDies => cluster.kill(behind),
+    }
+    if then != Then::TheReplicaThatLacksItDies {
+        cluster.resume(behind);
+    }
+    let (seen, mut reader) = reading.join().unwrap();
+    assert!(Action::Write(seen) == write || then == Then::TheReplicaThatHasItDies, "the switch finishes what it began");
+
+    // Each copy in turn becomes the source of the next.
+    for _ in 0..2 {
+        let blade = cluster.wait_region("r0", RegionHealth::Healthy).blades.remove(0);
+        cluster.ok(&["scrub"]);
+        cluster.kill(&blade);
+        assert_eq!(reader.read(region), seen);
+        cluster.start(&blade);
+    }
+    cluster.wait_region("r0", RegionHealth::Healthy);
+    assert_eq!(witness.judge(&cluster, Vec::new()), ["writer"]);
+}
+
+#[test]
+fn a_processor_dies_between_two_replicas_and_readers_never_see_them_disagree() {
+    processor_dies_between_two_replicas(Then::Nothing);
+}
+
+#[test]
+fn a_processor_dies_between_two_replicas_and_then_the_switch_does() {
+    processor_dies_between_two_replicas(Then::TheSwitchDies);
+}
+
+#[test]
+fn a_processor_dies_between_two_replicas_and_then_the_one_with_the_write_does() {
+    processor_dies_between_two_replicas(Then::TheReplicaThatHasItDies);
+}
+
+#[test]
+fn a_processor_dies_between_two_replicas_and_then_the_one_without_the_write_does() {
+    processor_dies_between_two_replicas(Then::TheReplicaThatLacksItDies);
+}
+
+/// A chain of busy tasks. `first` dies with any copy of its source and taints what `second` reads, and `second` taints
+/// what `third` reads. `survivor` shares the source, and lives.
+struct Chain {
+    witness: Arc<Witness>,
+    load: Vec<JoinHandle<()>>,
+    last_gate: Gate,
+}
+
+const CHAIN: [&str; 3] = ["first", "second", "third"];
+
+impl Chain {
+    fn start(cluster: &Cluster, source: [&str; 2]) -> Self {
+        let witness = Arc::new(Witness::default());
+        let source = witness.region(cluster, Class::MIRRORED, source);
+        let [middle, end] = [(); 2].map(|()| witness.region(cluster, Class::TAINTED, ["r0-mem2", "r0-mem3"]));
+        let actors = [
+            witness.task(cluster, "survivor", Class::MIRRORED, "r0-proc3", &[source]),
+            witness.task(cluster, "first", Class::PROCESS, "r0-proc0", &[source, middle]),
+            witness.task(cluster, "second", Class::MIRRORED, "r0-proc1", &[middle, end]),
+            witness.task(cluster, "third", Class::MIRRORED, "r0-proc2", &[end, source]),
+        ];
+        let last_gate = actors[3].task.gate().clone();
+        Self { witness, load: actors.map(|actor| actor.keep_busy()).into(), last_gate }
+    }
+
+    fn judge(self, cluster: &Cluster) -> Vec<String> {
+        cluster.wait_region("r0", RegionHealth::Healthy);
+        self.witness.judge(cluster, self.load)
+    }
+}
+
+/// Pauses a part for two seconds, or until it has been declared dead if a busy machine takes longer.
+fn pause_until_dead(cluster: &Cluster, part: &str) {
+    cluster.pause(part);
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.wait_part(part, PartHealth::Dead);
+}
+
+fn resume_and_rejoin(cluster: &Cluster, part: &str) {
+    cluster.resume(part);
+    assert!(cluster.wait_part(part, PartHealth::Live).epoch.0 > 1, "it came back as its old life");
+}
+
+#[test]
+fn a_paused_blade_returns_with_writes_queued_and_none_takes_effect() {
+    for source in [["r0-mem0", "r0-mem1"], ["r0-disk0", "r0-disk1"]] {
+        let cluster = Cluster::up();
+        let chain = Chain::start(&cluster, source);
+        pause_until_dead(&cluster, source[0]);
+        resume_and_rejoin(&cluster, source[0]);
+        assert_eq!(chain.judge(&cluster), CHAIN);
+    }
+}
+
+#[test]
+fn a_paused_switch_returns_with_requests_queued_and_none_takes_effect() {
+    let cluster = Cluster::up();
+    let (chain, switch) = (Chain::start(&cluster, ["r0-mem0", "r0-mem1"]), cluster.with_role(Role::Active).name);
+    pause_until_dead(&cluster, &switch);
+    resume_and_rejoin(&cluster, &switch);
+    assert_eq!(chain.judge(&cluster), [""; 0]);
+}
+
+#[test]
+fn a_paused_processor_s_task_keeps_writing_after_its_domain_is_torn_down() {
+    let cluster = Cluster::up();
+    let chain = Chain::start(&cluster, ["r0-mem0", "r0-mem1"]);
+    let (witness, quiet) = (&chain.witness, chain.witness.region(&cluster, Class::MIRRORED, ["r0-mem0", "r0-mem1"]));
+    let mut ghost = witness.task(&cluster, "ghost", Class::MIRRORED, "r0-proc0", &[quiet]);
+    let mut reader = witness.task(&cluster, "reader", Class::MIRRORED, "r0-proc3", &[quiet]);
+    ghost.perform(quiet, ghost.fresh_write());
+    let before = reader.read(quiet);
+
+    witness.excuse("r0-proc0");
+    pause_until_dead(&cluster, "r0-proc0");
+    assert_eq!(ghost.task.gate().state(), State::Open, "only the switch stands in its way");
+    assert_eq!(ghost.perform(quiet, ghost.fresh_write()).outcome, Outcome::Failed);
+    ghost.queue(quiet, ghost.fresh_write());
+    resume_and_rejoin(&cluster, "r0-proc0");
+    ghost.send();
+    assert_ne!(ghost.finish().outcome, Outcome::Done);
+    ghost.await_notice();
+    assert_eq!(reader.read(quiet), before);
+    assert_eq!(chain.judge(&cluster), ["first", "ghost", "second", "third"]);
+}
+
+/// A blade dies and its domain is held. Before any notice can go out, the part with this role is killed or paused.
+fn lose_between_hold_and_notice(role: Role, killed: bool) {
+    let cluster = Cluster::up();
+    let (chain, victim) = (Chain::start(&cluster, ["r0-mem0", "r0-mem1"]), cluster.with_role(role).name);
+    // While these are stopped nothing commits, so the hold stays for as long as the test needs.
+    let stopped: Vec<_> = cluster.parts(PartKind::Controller).into_iter().filter(|name| *name != victim).collect();
+    stopped.iter().for_each(|replica| cluster.pause(replica));
+    cluster.kill("r0-mem0");
+    wait_until("the end of the chain to be held", || matches!(chain.last_gate.state(), State::Held(_)));
+    if killed {
+        cluster.kill(&victim)
+    } else {
+        cluster.pause(&victim)
+    }
+    assert!(matches!(chain.last_gate.state(), State::Held(_)), "a notice got ahead of the fault");
+    stopped.iter().for_each(|replica| cluster.resume(replica));
+
+    wait_until("the last notice", || chain.last_gate.state() == State::Failed);
+    cluster.wait_region("r0", RegionHealth::Healthy);
+    if killed {
+        cluster.start(&victim)
+    } else {
+        cluster.resume(&victim)
+    }
+    cluster.wait_part(&victim, PartHealth::Live);
+    assert_eq!(chain.judge(&cluster), CHAIN);
+}
+
+#[test]
+fn the_switch_is_killed_between_hold_and_notice() {
+    lose_between_hold_and_notice(Role::Active, true);
+}
+
+#[test]
+fn the_switch_is_paused_between_hold_and_notice() {
+    lose_between_hold_and_notice(Role::Active, false);
+}
+
+#[test]
+fn the_controller_s_leader_is_killed_between_hold_and_notice() {
+    lose_between_hold_and_notice(Role::Leader, true);
+}
+
+#[test]
+fn the_controller_s_leader_is_paused_between_hold_and_notice() {
+    lose_between_hold_and_notice(Role::Leader, false);
+}
+
+/// The numbers of the promises that a run of `chaos` kept. None may be broken.
+fn kept(report: &str) -> Vec<u64> {
+    let report: Value = serde_json::from_str(report).unwrap();
+    assert_eq!(report["broken"], 0, "{report:#}");
+    let promises = report["promises"].as_array().unwrap().iter();
+    promises.filter(|it| it["verdict"] == "kept").map(|it| it["promise"].as_u64().unwrap()).collect()
+}
+
+/// How soon a notice comes is for a benchmark to say, on a machine with cores to spare.
+fn chaos(options: &str) -> Vec<String> {
+    format!("chaos --json --notice-within {}s {options}", PATIENCE.as_secs()).split(' ').map(String::from).collect()
+}
+
+#[test]
+fn a_short_run_of_chaos_breaks_no_promise_and_leaves_the_rack_empty() {
+    let cluster = Cluster::up();
+    let kept = kept(&crate::harness::output(cluster.command(&[]).args(chaos("--seed 1 --seconds 30"))).ok());
+    assert!([1, 2, 3, 4, 5, 7, 8, 10].iter().all(|promise| kept.contains(promise)), "{kept:?}");
+    let status = cluster.status();
+    assert!(status.regions.is_empty() && status.parts.iter().all(|part| part.state == PartHealth::Live));
+}
+
+#[test]
+fn chaos_keeps_its_faults_away_from_a_cluster_that_holds_something() {
+    let cluster = Cluster::up();
+    cluster.ok(&["region", "create", "precious", "--size", "1MiB"]);
+    assert!(kept(&crate::harness::output(cluster.command(&[]).args(chaos("--seed 2 --seconds 2"))).ok()).contains(&3));
+    assert!(cluster.events().iter().all(|event| event["event"] != "declared"));
+}
+
+#[test]
+fn chaos_without_faults_judges_those_that_someone_else_injects() {
+    let cluster = Cluster::up();
+    let run = crate::harness::Background::spawn(cluster.command(&[]).args(chaos("--no-faults --seconds 10")));
+    let blade = wait_for("the load", || {
+        let status = cluster.status();
+        status.regions.first().filter(|_| status.tasks.len() > 8).map(|region| region.blades[0].clone())
+    });
+    for part in [&blade, "r0-proc0", &cluster.with_role(Role::Active).name] {
+        pause_until_dead(&cluster, part);
+        resume_and_rejoin(&cluster, part);
+    }
+    let kept = kept(&run.finish().ok());
+    assert!([3, 4, 7].iter().all(|promise| kept.contains(promise)), "{kept:?}");
+}
