@@ -27,6 +27,12 @@ impl Drop for Seat {
     }
 }
 
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.seat.task.make_way();
+    }
+}
+
 impl Port {
     pub(crate) fn new(pipelined: fatewire_port::Port, seat: Seat) -> Self {
         Self { pipelined, seat }

@@ -32,6 +32,18 @@ struct Shared {
     seats: Mutex<BTreeSet<u16>>,
 }
 
+impl Shared {
+    fn make_way(&self) {
+        std::thread::sleep(self.gate.teardown().since(pipelined::now()));
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.make_way();
+    }
+}
+
 impl Task {
     /// Opens a task in the cluster whose folder is `dir`.
     pub fn open(dir: impl AsRef<Path>, options: &Options) -> Result<Self, Error> {
@@ -137,6 +149,14 @@ impl Task {
     /// Fails the task on purpose, with a [`Cause::Crashed`] or a [`Cause::Quota`]. Its notice follows.
     pub fn crash(&self, cause: Cause) {
         self.session().say(&FromTask::Crash(cause));
+    }
+
+    /// If the task failed along with many others, waits for its turn to exit: at most a second.
+    ///
+    /// Thousands of exits would otherwise take the cores that the last notices and the survivors need. Dropping a port or the task's last
+    /// handle does this too, so only a program that exits without dropping them needs to call it.
+    pub fn make_way(&self) {
+        self.0.make_way();
     }
 
     /// The memory that the task shares with its processor blade: its lease, and the numbers for `status`.

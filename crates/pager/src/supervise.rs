@@ -135,8 +135,14 @@ impl Supervisor<'_> {
             }
             Event::Failed(cause) => {
                 let mitigation = self.task.admission().mitigation;
-                self.signal(mitigation.signal, mitigation.grace);
-                self.task.signalled();
+                if mitigation.signal == libc::SIGKILL {
+                    self.tenant.kill_quietly();
+                    self.task.signalled();
+                    self.task.make_way();
+                } else {
+                    self.signal(mitigation.signal, mitigation.grace);
+                    self.task.signalled();
+                }
                 self.fate = Some(cause);
             }
         }

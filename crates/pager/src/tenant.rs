@@ -146,23 +146,31 @@ impl Tenant {
         self.tracer.signal_all(signal);
     }
 
+    /// Kills every process, and leaves the freeing of their memory to the next [`Tenant::turn`].
+    pub fn kill_quietly(&mut self) {
+        self.tracer.put_off_teardown();
+        self.tracer.signal_all(libc::SIGKILL);
+    }
+
     /// Follows the tenant for a moment. If it needs nothing, sleeps until it does, `also` is readable or `limit` passes.
     ///
     /// Once the last process has gone, it returns how the first one ended.
     pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
         let began = Instant::now();
+        // A frozen tenant has no next stop to be quick for, and thousands may be freezing at once.
+        let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
         let waiting = loop {
             if !self.take_stops() {
                 return Some(self.conclude());
             }
             let waiting = self.tracer.retry();
-            if self.active.elapsed() > SPIN || began.elapsed() > TURN {
+            if self.active.elapsed() > spin || began.elapsed() > TURN {
                 break waiting;
             }
             std::thread::yield_now();
         };
         let limit = match self.active.elapsed() {
-            quiet if quiet <= SPIN => Duration::ZERO,
+            quiet if quiet < spin => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
             _ => limit,
         };

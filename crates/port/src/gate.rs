@@ -27,6 +27,7 @@ const REIGN: usize = 1;
 const LEASE: usize = 2;
 const STOP: usize = 3;
 const CELLS_USED: usize = 4;
+const TEARDOWN: usize = 5;
 const GAUGES: usize = 8;
 const SWITCH: Range<usize> = 16..48;
 const CAUSE: Range<usize> = 48..144;
@@ -207,6 +208,16 @@ impl Gate {
     /// Renews the lease.
     pub fn set_lease(&self, until: Time) {
         self.word(LEASE).store(until.0, SeqCst);
+    }
+
+    /// The time before which a failed task should not start to exit, since others have yet to hear.
+    pub fn teardown(&self) -> Time {
+        Time(self.word(TEARDOWN).load(SeqCst))
+    }
+
+    /// Sets that time, ahead of [`Gate::fail`].
+    pub fn set_teardown(&self, at: Time) {
+        self.word(TEARDOWN).store(at.0, SeqCst);
     }
 
     /// Whether `fatewire stop` has asked the task to end.

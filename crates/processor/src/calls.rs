@@ -188,7 +188,7 @@ impl<H: Host> Processor<H> {
         self.tasks.insert(id, task);
         self.clients.insert(client, id);
         if let Some(cause) = failure {
-            self.notify(now, id, cause);
+            self.notify_all(now, vec![(id, cause)]);
         } else if self.held.contains(&id) {
             self.hold(now, id);
         }

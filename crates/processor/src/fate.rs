@@ -17,6 +17,15 @@ const WAKE_AFTER: Duration = Duration::from_millis(100);
 /// A pager that has still not done so, this long after its grace, is killed with its program.
 const KILL_AFTER: Duration = Duration::from_secs(5);
 
+/// A process's exit costs tens of times more than its notice. So failed tasks put theirs off, by this much for each
+/// other task of this processor that must hear first.
+const TEARDOWN_DELAY_EACH: Duration = Duration::from_millis(1);
+const TEARDOWN_DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// Then they leave one by one, which keeps cores free for the survivors.
+const TEARDOWN_STEP: Duration = Duration::from_millis(5);
+const TEARDOWN_SPAN_MAX: Duration = Duration::from_millis(900);
+
 impl<H: Host> Processor<H> {
     /// Makes exactly these tasks held. The switch gets its confirmation once every program among them is frozen.
     pub(crate) fn on_hold(&mut self, now: Time, serial: u64, tasks: Vec<TaskId>) {
@@ -59,14 +68,25 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Gives a task its notice. The switch and the controller both bring it, and the second changes nothing.
-    pub(crate) fn notify(&mut self, now: Time, id: TaskId, cause: String) {
+    /// Gives tasks their notices. The switch and each controller replica bring them, and only the first counts.
+    pub(crate) fn notify_all(&mut self, now: Time, notices: Vec<(TaskId, String)>) {
+        let others = u32::try_from(notices.len().saturating_sub(1)).unwrap_or(u32::MAX);
+        let mut teardown = now + TEARDOWN_DELAY_EACH.saturating_mul(others).min(TEARDOWN_DELAY_MAX);
+        let step = TEARDOWN_STEP.min(TEARDOWN_SPAN_MAX / others.max(1));
+        for (id, cause) in notices {
+            self.notify(now, id, cause, teardown);
+            teardown = teardown + step;
+        }
+    }
+
+    fn notify(&mut self, now: Time, id: TaskId, cause: String, teardown: Time) {
         let Some(task) = self.tasks.get_mut(&id) else { return self.strays.saw(id, Some(cause)) };
         let signals = match task.stage {
             Stage::Failed(_) => return,
             Stage::Running | Stage::Crashed => task.runs_program() && task.client.is_some(),
             Stage::Closing | Stage::Ended => false,
         };
+        task.gate.set_teardown(teardown);
         task.gate.fail(&cause);
         (task.stage, task.forgotten) = (Stage::Failed(cause), false);
         self.unfrozen.remove(&id);
@@ -76,7 +96,7 @@ impl<H: Host> Processor<H> {
             self.unsignalled.insert(id);
             self.chase(id, now + WAKE_AFTER, Signal::Continue);
         } else {
-            self.confirm_notice(now, id);
+            self.confirm_notice(teardown, id);
         }
     }
 
@@ -106,8 +126,7 @@ impl<H: Host> Processor<H> {
     /// This life is over, and with it every task.
     pub(crate) fn fail_all(&mut self, now: Time) {
         let cause = format!("its processor blade {} was declared dead", self.name);
-        let ids: Vec<_> = self.tasks.keys().copied().collect();
-        ids.into_iter().for_each(|id| self.notify(now, id, cause.clone()));
+        self.notify_all(now, self.tasks.keys().map(|id| (*id, cause.clone())).collect());
         self.ring();
         for client in self.unsignalled.iter().filter_map(|id| self.tasks[id].client) {
             self.host.signal(client, Signal::Continue);

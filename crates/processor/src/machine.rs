@@ -136,19 +136,20 @@ impl<H: Host> Processor<H> {
                 Heard::Joined(me) => tracing::info!(epoch = me.epoch.0, "joined"),
                 Heard::Update(update) => self.on_update(now, update, io),
                 Heard::Outcome(request, outcome) => self.on_outcome(now, request, outcome),
+                Heard::Notices(notices) => self.notify_all(now, notices),
                 Heard::Fenced => self.fence(now),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
-                Heard::Notices(notices) => notices.into_iter().for_each(|(id, cause)| self.notify(now, id, cause)),
                 Heard::Lease(..) => {}
             }
         }
     }
 
     fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<Local>) {
+        let mut notices = Vec::new();
         for change in update.changes {
             match change {
                 Change::Task(id, Some(row)) => match row.state {
-                    TaskState::Failed(cause) => self.notify(now, id, cause),
+                    TaskState::Failed(cause) => notices.push((id, cause)),
                     TaskState::Running if !self.tasks.contains_key(&id) => self.strays.saw(id, None),
                     // Only a declaration ends a condemned task, and that will name it again.
                     TaskState::Running | TaskState::Condemned(_) => {}
@@ -157,6 +158,7 @@ impl<H: Host> Processor<H> {
                 _ => {}
             }
         }
+        self.notify_all(now, notices);
         self.uplink.forget_tasks();
 
         let Some((active, row)) = self.uplink.view().reigning() else { return };
@@ -189,7 +191,7 @@ impl<H: Host> Processor<H> {
         match message {
             ToProcessor::Lease { asked, length } => self.on_lease(now, asked, length),
             ToProcessor::Hold { serial, tasks } => self.on_hold(now, serial, tasks),
-            ToProcessor::Notice(notices) => notices.into_iter().for_each(|(id, cause)| self.notify(now, id, cause)),
+            ToProcessor::Notice(notices) => self.notify_all(now, notices),
             ToProcessor::Advise { tasks, text } => self.on_advice(&tasks, &text),
             ToProcessor::Fenced => self.fence(now),
         }

@@ -12,6 +12,14 @@ pub type Registers = libc::user_regs_struct;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tracee(pub i32);
 
+const OPTIONS: libc::c_int = libc::PTRACE_O_EXITKILL
+    | libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_TRACEEXEC
+    | libc::PTRACE_O_TRACEFORK
+    | libc::PTRACE_O_TRACESECCOMP
+    | libc::PTRACE_O_TRACESYSGOOD
+    | libc::PTRACE_O_TRACEVFORK;
+
 /// Why a traced thread needs attention. It is stopped, unless it has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -19,6 +27,8 @@ pub enum Stop {
     Exited(u8),
     /// It was killed by this signal.
     Killed(i32),
+    /// It has ended and has yet to free anything, as [`Tracee::stop_at_exit`] asked.
+    Exiting,
     /// It is about to make a call that the seccomp filter selects.
     CallEntry,
     /// It is about to return from a call, as [`Resume::UntilCallExit`] asked.
@@ -70,6 +80,7 @@ pub fn next_stop() -> Wait {
         _ if libc::WIFEXITED(status) => Stop::Exited(libc::WEXITSTATUS(status).to_le_bytes()[0]),
         _ if libc::WIFSIGNALED(status) => Stop::Killed(libc::WTERMSIG(status)),
         (libc::PTRACE_EVENT_SECCOMP, _) => Stop::CallEntry,
+        (libc::PTRACE_EVENT_EXIT, _) => Stop::Exiting,
         (libc::PTRACE_EVENT_EXEC, _) => Stop::Exec,
         (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => Stop::Paused,
         (libc::PTRACE_EVENT_STOP, signal) => Stop::GroupStop(signal),
@@ -83,14 +94,12 @@ pub fn next_stop() -> Wait {
 impl Tracee {
     /// Traces this thread and all that descend from it. They are killed when the calling thread ends.
     pub fn seize(self) -> io::Result<()> {
-        let options = libc::PTRACE_O_EXITKILL
-            | libc::PTRACE_O_TRACECLONE
-            | libc::PTRACE_O_TRACEEXEC
-            | libc::PTRACE_O_TRACEFORK
-            | libc::PTRACE_O_TRACESECCOMP
-            | libc::PTRACE_O_TRACESYSGOOD
-            | libc::PTRACE_O_TRACEVFORK;
-        self.command(libc::PTRACE_SEIZE, 0, options.cast_unsigned().into())
+        self.command(libc::PTRACE_SEIZE, 0, OPTIONS.cast_unsigned().into())
+    }
+
+    /// Makes a stopped thread stop once more when it ends, even by SIGKILL, while it still has its memory.
+    pub fn stop_at_exit(self) -> io::Result<()> {
+        self.command(libc::PTRACE_SETOPTIONS, 0, (OPTIONS | libc::PTRACE_O_TRACEEXIT).cast_unsigned().into())
     }
 
     /// Lets a stopped thread go on.

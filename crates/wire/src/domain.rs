@@ -1,10 +1,10 @@
 //! Who dies together: the one fixpoint behind holds, declarations, `what-if` and `why`.
 
-use crate::view::{MappingRow, RegionState, TaskState, View};
+use crate::view::{MappingRow, RegionState, TaskRow, TaskState, View};
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::BitOr;
+use std::ops::{BitOr, Range};
 
 /// What a task has done with a region, as a set of bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,52 +141,78 @@ impl Domain {
 
     /// Whether holding this domain also holds all of `other`.
     pub fn covers(&self, other: &Self) -> bool {
-        other.hurt.keys().all(|id| self.hurt.contains_key(id))
-            && other.broken.keys().all(|id| self.broken.contains_key(id))
-            && other.failed.keys().all(|id| self.failed.contains_key(id))
+        /// One walk along both, which are in order.
+        fn has_keys<K: Ord, V>(whole: &BTreeMap<K, V>, part: &BTreeMap<K, V>) -> bool {
+            let mut keys = whole.keys();
+            part.keys().all(|wanted| keys.find(|key| *key >= wanted) == Some(wanted))
+        }
+        has_keys(&self.hurt, &other.hurt)
+            && has_keys(&self.broken, &other.broken)
+            && has_keys(&self.failed, &other.failed)
     }
 }
 
 enum Step {
-    Task(TaskId),
+    Task(usize),
     Region(RegionId),
 }
 
+/// What the walk needs of a task.
+struct Member {
+    id: TaskId,
+    team: Option<TeamId>,
+    can_fail: bool,
+    cause: Option<Cause>,
+}
+
 /// A breadth-first walk over the edges.
+///
+/// It copies the rows into arrays in one pass, because thousands of look-ups in cold trees would take most of its time.
 struct Search<'a, F> {
     view: &'a View,
     edge: F,
-    by_task: Vec<(TaskId, MapId)>,
-    by_region: Vec<(RegionId, MapId)>,
+    /// In id order.
+    tasks: Vec<Member>,
+    /// The mappings that can taint.
+    by_task: Vec<(MapId, MappingRow)>,
+    by_region: Vec<(MapId, MappingRow)>,
     teams: BTreeMap<TeamId, Vec<TaskId>>,
     queue: VecDeque<Step>,
+    /// All but its tasks, until the walk ends.
     domain: Domain,
 }
 
-fn mappings_of<K: Ord + Copy>(index: &[(K, MapId)], key: K) -> Vec<MapId> {
-    let first = index.partition_point(|(other, _)| *other < key);
-    index[first..].iter().take_while(|(other, _)| *other == key).map(|(_, id)| *id).collect()
+/// Where the mappings with this key are, among some that are sorted by it.
+fn span<K: Ord>(mappings: &[(MapId, MappingRow)], key: impl Fn(&MappingRow) -> K, wanted: K) -> Range<usize> {
+    let first = mappings.partition_point(|(_, row)| key(row) < wanted);
+    first..first + mappings[first..].iter().take_while(|(_, row)| key(row) == wanted).count()
 }
 
 impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
     fn new(view: &'a View, edge: F) -> Self {
-        let tainting = view.mappings.iter().filter(|(_, row)| row.rule.taints);
-        let mut by_task: Vec<_> = tainting.map(|(id, row)| (row.task, *id)).collect();
-        let mut by_region: Vec<_> = view.mappings.iter().map(|(id, row)| (row.region, *id)).collect();
-        by_task.sort_unstable();
-        by_region.sort_unstable();
+        let mut by_region: Vec<_> = view.mappings.iter().map(|(id, row)| (*id, *row)).collect();
+        let mut by_task: Vec<_> = by_region.iter().filter(|(_, row)| row.rule.taints).copied().collect();
+        by_task.sort_by_key(|(_, row)| row.task);
+        by_region.sort_by_key(|(_, row)| row.region);
+        let member = |(id, row): (&TaskId, &TaskRow)| Member {
+            id: *id,
+            team: row.team,
+            can_fail: !matches!(row.state, TaskState::Failed(_)),
+            cause: None,
+        };
+        let tasks: Vec<_> = view.tasks.iter().map(member).collect();
         let mut teams = BTreeMap::<_, Vec<_>>::new();
-        for (team, id) in view.tasks.iter().filter_map(|(id, row)| Some((row.team?, *id))) {
+        for (team, id) in tasks.iter().filter_map(|task| Some((task.team?, task.id))) {
             teams.entry(team).or_default().push(id);
         }
-        Self { view, edge, by_task, by_region, teams, queue: VecDeque::new(), domain: Domain::default() }
+        Self { view, edge, tasks, by_task, by_region, teams, queue: VecDeque::new(), domain: Domain::default() }
     }
 
     fn fail(&mut self, id: TaskId, cause: Cause) {
-        let can_fail = self.view.tasks.get(&id).is_some_and(|task| !matches!(task.state, TaskState::Failed(_)));
-        if can_fail && !self.domain.failed.contains_key(&id) {
-            self.domain.failed.insert(id, cause);
-            self.queue.push_back(Step::Task(id));
+        let Ok(index) = self.tasks.binary_search_by_key(&id, |task| task.id) else { return };
+        if std::mem::take(&mut self.tasks[index].can_fail) {
+            self.tasks[index].cause = Some(cause);
+            self.queue.push_back(Step::Task(index));
         }
     }
 
@@ -203,23 +229,24 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
     }
 
     fn fail_dependents(&mut self, region: RegionId, cause: &Cause) {
-        for id in mappings_of(&self.by_region, region) {
-            let row = &self.view.mappings[&id];
+        for index in span(&self.by_region, |row| row.region, region) {
+            let (id, row) = self.by_region[index];
             let exposed = row.rule.dies_when_hurt || matches!(cause, Cause::Broken(_));
-            if exposed && ((self.edge)(id, row) | Edge::MAPPED).meets(row.rule.depends) {
+            if exposed && ((self.edge)(id, &row) | Edge::MAPPED).meets(row.rule.depends) {
                 self.fail(row.task, cause.clone());
             }
         }
     }
 
-    fn spread_from(&mut self, task: TaskId) {
-        for id in mappings_of(&self.by_task, task) {
-            let row = &self.view.mappings[&id];
-            if (self.edge)(id, row).meets(Edge::WROTE) {
+    fn spread_from(&mut self, member: usize) {
+        let Member { id: task, team, .. } = self.tasks[member];
+        for index in span(&self.by_task, |row| row.task, task) {
+            let (id, row) = self.by_task[index];
+            if (self.edge)(id, &row).meets(Edge::WROTE) {
                 self.break_region(row.region, Break::Tainted(task));
             }
         }
-        for other in self.view.tasks[&task].team.and_then(|team| self.teams.remove(&team)).unwrap_or_default() {
+        for other in team.and_then(|team| self.teams.remove(&team)).unwrap_or_default() {
             self.fail(other, Cause::Team(task));
         }
     }
@@ -236,6 +263,7 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
                 Step::Region(region) => self.fail_dependents(region, &Cause::Broken(region)),
             }
         }
-        self.domain
+        let failed = self.tasks.into_iter().filter_map(|task| Some((task.id, task.cause?))).collect();
+        Domain { failed, ..self.domain }
     }
 }

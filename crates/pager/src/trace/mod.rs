@@ -39,7 +39,7 @@ pub struct Tracer {
     unevictable: u64,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
-    frozen: bool,
+    pub frozen: bool,
     dying: bool,
     /// Whether the first process has begun its command.
     pub started: bool,
@@ -173,6 +173,11 @@ impl Tracer {
         }
     }
 
+    /// Makes the threads that are frozen keep their memory after a SIGKILL, until their stops are handled.
+    pub fn put_off_teardown(&mut self) {
+        self.threads.keys().for_each(|id| drop(id.stop_at_exit()));
+    }
+
     /// Sends a signal to every process. After SIGKILL, any that is being born is killed too.
     pub fn signal_all(&mut self, signal: i32) {
         self.dying |= signal == libc::SIGKILL;
@@ -203,6 +208,9 @@ impl Tracer {
             self.leave_image(id);
             self.threads.remove(&id);
             return Ok(());
+        }
+        if stop == Stop::Exiting {
+            return Ok(id.resume(Resume::Run(0))?);
         }
         let alone = self.threads.len() <= 1;
         let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(Instant::now())));

@@ -10,16 +10,15 @@ use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::{Domain, Edge, Seeds, Touch, Verdict};
 use fatewire_wire::view::{MappingRow, TaskState, View};
 use fatewire_wire::{Incarnation, MapId, SwitchEpoch, TaskId, Time, Version};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The wait after a refusal that no newer rows will explain.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-fn absorb(whole: &mut Domain, part: Domain) {
-    whole.hurt.extend(part.hurt);
-    whole.broken.extend(part.broken);
-    whole.failed.extend(part.failed);
+fn absorb(whole: &mut Domain, mut part: Domain) {
+    whole.hurt.append(&mut part.hurt);
+    whole.broken.append(&mut part.broken);
+    whole.failed.append(&mut part.failed);
 }
 
 #[derive(Default)]
@@ -89,26 +88,26 @@ impl Case {
         }
         (self.seeds, self.stale) = (seeds, self.stale && !stale);
 
-        // Each pass sees the touches that raced the last one's holds. Held tasks and regions gain none, so this ends.
-        let mut held = Domain::default();
+        // A pass stands if no edge that it consulted changed before its holds were set. Held tasks and regions gain
+        // no touches, so this ends.
         loop {
-            let mut touches = BTreeMap::new();
+            let mut consulted = Vec::new();
             let edge = |id: MapId, row: &MappingRow| {
-                let Some(mut touch) = loader.touch(id) else { return Edge::NONE };
-                if unknowable(row) {
-                    touch.edge = Edge::TOUCHED;
-                }
-                touches.insert(id, touch);
-                touch.edge
+                let Some(seen) = loader.touch(id) else { return Edge::NONE };
+                let edge = if unknowable(row) { Edge::TOUCHED } else { seen.edge };
+                consulted.push((seen, edge));
+                edge
             };
             self.domain =
                 if self.seeds == Seeds::default() { Domain::default() } else { Domain::of(view, &self.seeds, edge) };
-            if held.covers(&self.domain) {
-                self.touches = touches.into_values().filter(|touch| touch.edge != Edge::NONE).collect();
+            loader.hold(now, &self.domain, false);
+            if consulted.iter().all(|(seen, _)| loader.touch(seen.mapping) == Some(*seen)) {
+                let touched = consulted.into_iter().filter(|(_, edge)| *edge != Edge::NONE);
+                self.touches = touched.map(|(seen, edge)| Touch { edge, ..seen }).collect();
+                self.touches.sort_by_key(|touch| touch.mapping);
+                self.touches.dedup();
                 break;
             }
-            absorb(&mut held, self.domain.clone());
-            loader.hold(now, &held, false);
         }
         self.held = self.proposed.clone();
         absorb(&mut self.held, self.domain.clone());

@@ -8,7 +8,8 @@ use arc_swap::ArcSwap;
 use fatewire_wire::domain::{Domain, Edge, Touch};
 use fatewire_wire::view::{Change, TaskState, Update, View};
 use fatewire_wire::{MapId, RegionId, TaskId, Time};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use foldhash::fast::FixedState;
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -54,9 +55,9 @@ enum Row {
 
 pub struct Loader {
     tables: Arc<Tables>,
-    tasks: BTreeMap<TaskId, TaskKey>,
+    tasks: HashMap<TaskId, TaskKey, FixedState>,
     regions: BTreeMap<RegionId, Arc<RegionEntry>>,
-    mappings: BTreeMap<MapId, Arc<MappingEntry>>,
+    mappings: HashMap<MapId, Arc<MappingEntry>, FixedState>,
     task_slots: Slots,
     region_slots: Slots,
     arriving: BTreeMap<u64, Row>,
@@ -71,9 +72,9 @@ impl Loader {
         let sizes = tables.sizes;
         Self {
             tables,
-            tasks: BTreeMap::new(),
+            tasks: HashMap::default(),
             regions: BTreeMap::new(),
-            mappings: BTreeMap::new(),
+            mappings: HashMap::default(),
             task_slots: Slots::new(sizes.tasks),
             region_slots: Slots::new(sizes.regions),
             arriving: BTreeMap::new(),

@@ -30,9 +30,6 @@ pub struct Args {
     /// The time between its writes, in microseconds
     #[arg(long, default_value_t = 0)]
     interval: u64,
-    /// The time from its notice to its exit, in microseconds
-    #[arg(long, default_value_t = 0)]
-    linger: u64,
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
@@ -96,7 +93,6 @@ fn work(task: &Task, board: &Board, args: &Args) -> Result<(), Error> {
         if let Some(error) = failure {
             if matches!(error, Error::Failed(_)) {
                 board.stamp(args.row, Field::Notice, now());
-                std::thread::sleep(Duration::from_micros(args.linger));
             }
             return Err(error);
         }

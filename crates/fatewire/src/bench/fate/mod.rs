@@ -57,9 +57,6 @@ pub struct Args {
     /// Their writes a second, all together
     #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
-    /// How long each library task's process stays after its notice, before it exits
-    #[arg(long, value_name = "TIME", default_value = "0", value_parser = crate::units::time)]
-    linger: Duration,
     /// How many times to do it
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,

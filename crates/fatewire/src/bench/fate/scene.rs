@@ -20,7 +20,6 @@ use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Stdio};
-use std::time::Duration;
 
 pub const TAINTED: &str = "tainted";
 const PROCESS: &str = "process";
@@ -51,7 +50,6 @@ pub struct Scene {
     pub writers: usize,
     pub programs: usize,
     writes_per_second: u64,
-    linger: Duration,
     others: Vec<String>,
     /// Starts every name, and is new for each run.
     prefix: String,
@@ -85,7 +83,6 @@ impl Scene {
             writers,
             programs,
             writes_per_second: args.rate,
-            linger: args.linger,
             prefix: format!("fate{:04x}", rand::random::<u16>()),
             regions: Vec::new(),
         })
@@ -179,7 +176,7 @@ impl Scene {
             let (chain, hop) = (self.chain(row), self.hop(row));
             let interval = 1_000_000 * self.writers as u64 / self.writes_per_second;
             command.args(member).arg(name).args([0, hop, hop + 1].map(|hop| self.region(chain, hop)));
-            command.args(["--interval", &interval.to_string(), "--linger", &self.linger.as_micros().to_string()]);
+            command.args(["--interval", &interval.to_string()]);
         } else {
             command.args(["run", "--local", "4MiB", "--fate", PROCESS, "--name", &name]);
             command.args(["--memory-on", &self.victim.name, "--"]).arg(program).args(member);
