@@ -70,7 +70,11 @@ impl FileMedium {
     /// Opens the file, creating it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
         let cached = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        cached.try_lock().map_err(|error| io::Error::other(format!("another blade is using it ({error})")))?;
+        // A process that has been killed keeps the lock until its last write or sync has ended.
+        if cached.try_lock().is_err() {
+            tracing::warn!(?path, "waiting for another process to let go of the file");
+            cached.lock()?;
+        }
         let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path)?;
         Ok(Self { cached, direct, run: Mutex::default() })
     }

@@ -99,9 +99,12 @@ fn a_folder_serves_one_blade_at_a_time() {
     let dir = tempdir().unwrap();
     write_sample(dir.path());
     let first = DiskStore::open(dir.path()).unwrap();
-    assert!(DiskStore::open(dir.path()).unwrap_err().0.contains("another blade is using it"));
-    drop(first);
-    check_sample(dir.path());
+    std::thread::scope(|scope| {
+        let second = scope.spawn(|| check_sample(dir.path()));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        assert!(!second.is_finished());
+        drop(first);
+    });
 }
 
 #[test]
