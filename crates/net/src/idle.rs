@@ -17,8 +17,8 @@ const EVENTS_PER_TURN: usize = 256;
 const GAP_MAX: Duration = Duration::from_millis(1);
 
 /// A yield that takes longer than this gave the core to a thread that will not give it back soon. A sleeper would
-/// have been woken ahead of that thread, so polling does harm.
-const YIELD_MAX: Duration = Duration::from_micros(200);
+/// have been woken ahead of that thread, so polling does harm. A partner that works through a batch takes less.
+const YIELD_MAX: Duration = Duration::from_millis(1);
 
 /// Polling stops for this many times as long as such a yield took, which bounds the share of time so lost.
 const BACK_OFF: u32 = 100;

@@ -1,6 +1,6 @@
 //! What all of the pager's threads share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -11,7 +11,6 @@ use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::budget::Budget;
 use crate::crew::{self, Crew, lock};
-use crate::escort::Escorts;
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
 use crate::space::{Fault, Origin, Space};
@@ -51,7 +50,7 @@ pub struct Pager {
     pub heard: AtomicU64,
     pub heard_from_another: AtomicU64,
     pub last_thread: AtomicI32,
-    pub escorts: Escorts,
+    pub escorted_cores: Mutex<BTreeSet<usize>>,
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
     pub clock: AtomicU64,
@@ -89,7 +88,7 @@ impl Pager {
             heard: 0.into(),
             heard_from_another: 0.into(),
             last_thread: 0.into(),
-            escorts: Escorts::default(),
+            escorted_cores: Mutex::default(),
             reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(tune!("RECLAIMERS", 6) as usize)),
             clock: 0.into(),
             streams: Mutex::default(),
@@ -172,7 +171,7 @@ impl Pager {
         if crew(self).recruit(enough) {
             let pager = Arc::clone(self);
             let started = std::thread::Builder::new().name(name.into()).spawn(move || {
-                crate::escort::release_from_core(None);
+                crate::escort::use_all_cores();
                 pager.fail(work(&pager));
             });
             if let Err(error) = started

@@ -48,7 +48,7 @@ pub fn plan(
     let mut streak =
         if is_coming { entry.trail.streak + entry.trail.streak.signum() } else { streak_of_neighbours(table, page) };
     // A stream that was here before goes on as it did then.
-    if is_remote && entry.standing.rank == clock::SCANNED && streak >= tune!("AGAINAT", 0) as i8 {
+    if is_remote && entry.standing.rank == clock::SCANNED && streak >= tune!("AGAINAT", 1) as i8 {
         streak = streak.max(entry.trail.streak.min(tune!("AGAIN", 6) as i8));
     }
     let streak = streak.clamp(-STREAK_MAX, STREAK_MAX);

@@ -130,9 +130,12 @@ impl Server<'_> {
         self.wakes = false;
         loop {
             space.receive(&mut self.faults)?;
+            self.pager.make_room();
             let began = Instant::now();
             while !self.is_free() && began.elapsed() < escort::WAIT_MAX {
-                self.work()?;
+                if !self.work()? {
+                    std::thread::yield_now();
+                }
             }
             if !self.is_free() || !escort.hand_over_core() {
                 self.wakes = true;
@@ -174,13 +177,9 @@ impl Server<'_> {
         let pager = self.pager;
         self.set_idle(false);
         let retrying = !self.faults.is_empty() || !self.ready.is_empty();
-        let escorted = pager.escorts.any();
         match &mut self.link {
             Some(link) if self.reads > 0 => {
-                link.wait(
-                    Some(pager.faults.as_fd()),
-                    if retrying || escorted { RETRY } else { Duration::from_secs(1) },
-                );
+                link.wait(Some(pager.faults.as_fd()), if retrying { RETRY } else { Duration::from_secs(1) });
             }
             _ => {
                 if !retrying && pager.servers.rest(1) {
@@ -190,7 +189,7 @@ impl Server<'_> {
                 if evict::has_stale_slots(pager) {
                     pager.recruit_reclaimer(1);
                 }
-                let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying || escorted);
+                let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
                 let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
             }
         }
@@ -201,7 +200,6 @@ impl Server<'_> {
         let pager = self.pager;
         let Ok(_listening) = pager.listening.try_lock() else { return Ok(false) };
         // With others waiting for work, one space's faults are this server's share.
-        pager.escorts.relieve_stuck(pager);
         let mut events = [MaybeUninit::uninit(); 8];
         let share = if pager.idle_servers.load(Relaxed) > 1 { 1 } else { events.len() };
         let Ok((events, _)) = epoll::wait(&pager.faults, &mut events[..share], Some(&Timespec::default())) else {
@@ -213,7 +211,7 @@ impl Server<'_> {
                 self.faults.append(&mut lock(&pager.requests));
             } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
                 space.receive(&mut self.faults)?;
-                if space.exclusive().habit.wants_escort() {
+                if lock(&space.company).wants_escort() {
                     self.invitation = Some(space);
                 }
                 pager.make_room();

@@ -18,7 +18,7 @@ use crate::Failure;
 use crate::abi::{PAGE, area};
 use crate::clock::Observation;
 use crate::crew::{self, lock};
-use crate::escort::Habit;
+use crate::escort::Company;
 use crate::evictor::Evictor;
 use crate::pager::Pager;
 use crate::table::{Census, Table};
@@ -42,6 +42,7 @@ pub struct Space {
     table: Mutex<Table>,
     /// A copy of the table's count, for those who only glance.
     pub local_pages: AtomicI64,
+    pub company: Mutex<Company>,
     pub page_map: OnceLock<File>,
     pub evictor: Mutex<Option<Evictor>>,
     /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
@@ -70,7 +71,6 @@ pub struct Events {
     /// How many times pages have been remapped.
     pub remaps: u64,
     pub closed: bool,
-    pub habit: Habit,
 }
 
 impl Space {
@@ -85,6 +85,7 @@ impl Space {
             events: RwLock::default(),
             table: Mutex::new(table),
             local_pages: (census.charged + census.pinned).into(),
+            company: Mutex::default(),
             page_map: OnceLock::new(),
             evictor: Mutex::default(),
             under_clock: false.into(),
@@ -141,7 +142,7 @@ impl Space {
             match message {
                 Message::Fault { address, write, thread } => {
                     faults.push_back(Fault { space: Arc::clone(self), page: address / PAGE, write });
-                    events.habit.record(thread);
+                    lock(&self.company).record_fault(thread);
                     self.pager.count_fault(thread);
                 }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),

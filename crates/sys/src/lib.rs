@@ -11,7 +11,6 @@ pub mod shared;
 
 pub mod anchor;
 pub mod frames;
-pub mod idle_class;
 pub mod ptrace;
 mod raw;
 pub mod tenant;

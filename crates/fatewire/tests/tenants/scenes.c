@@ -4,6 +4,7 @@
 #include <grp.h>
 #include <linux/futex.h>
 #include <linux/io_uring.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
@@ -201,6 +202,23 @@ static void only_a_handled_signal_interrupts_a_wait(void) {
     ualarm(0, 0);
 }
 
+static void *count_cores(void *unused) {
+    cpu_set_t cores;
+    MUST(!sched_getaffinity(0, sizeof cores, &cores));
+    return unused + CPU_COUNT(&cores);
+}
+
+static void a_thread_that_faults_keeps_its_cores(void) {
+    void *cores = count_cores(NULL), *inherited;
+    pthread_t thread;
+    for (int i = 0; i < 4; i++) {
+        push();
+        MUST(count_cores(NULL) == cores);
+        push();
+        MUST(!pthread_create(&thread, NULL, count_cores, NULL) && !pthread_join(thread, &inherited) && inherited == cores);
+    }
+}
+
 static void *replace_process(void *unused) {
     execl("/proc/self/exe", "scenes", "cold_code_runs", NULL);
     return unused;
@@ -241,6 +259,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_futex_in_a_cold_page_wakes), SCENE(io_uring_reads_into_cold_and_registered_buffers),
     SCENE(a_handler_runs_on_a_cold_stack), SCENE(only_a_handled_signal_interrupts_a_wait),
     SCENE(a_second_thread_execs), SCENE(threads_remap_into_each_others_holes),
+    SCENE(a_thread_that_faults_keeps_its_cores),
 };
 
 int main(int count, char **arguments) {

@@ -10,6 +10,7 @@ use super::filter::MADV_GUARD_INSTALL;
 use super::{Handled, Hitch, Phase, Thread, Tracer, proc, to};
 use crate::abi::PAGE;
 use crate::count;
+use crate::crew::lock;
 use crate::space::{Space, addresses, pages};
 use crate::table::State;
 
@@ -33,7 +34,9 @@ pub enum Call {
         advice: u64,
     },
     Fork,
-    /// A `clone3` that shares the address space, with the new thread's exit word.
+    /// A call that reads or sets the cores on which a thread may run, or takes them to another program.
+    Affinity,
+    /// A clone that shares the address space, with the new thread's exit word.
     Clone {
         exit_word: u64,
     },
@@ -65,7 +68,16 @@ impl Tracer {
             libc::SYS_clone => {
                 // A thread that escaped the tracer would have its memory calls refused.
                 registers.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
-                if has(registers.rdi, libc::CLONE_VM) { None } else { Some(self.enter_fork(id, &space)?) }
+                let exit_word = if has(registers.rdi, libc::CLONE_CHILD_CLEARTID) { registers.r10 } else { 0 };
+                Some(if has(registers.rdi, libc::CLONE_VM) {
+                    Call::Clone { exit_word }
+                } else {
+                    self.enter_fork(id, &space)?
+                })
+            }
+            libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
+            libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity | libc::SYS_execve | libc::SYS_execveat => {
+                Some(Call::Affinity)
             }
             libc::SYS_clone3 => self.enter_clone3(id, &space, registers.rdi)?,
             libc::SYS_mlockall => {
@@ -87,7 +99,10 @@ impl Tracer {
             self.release(id);
             return self.resume(id, Resume::Run(0));
         };
-        if !matches!(call, Call::Clone { .. }) {
+        if matches!(call, Call::Fork | Call::Clone { .. } | Call::Affinity) {
+            lock(&space.company).look(id);
+        }
+        if !matches!(call, Call::Clone { .. } | Call::Affinity) {
             self.own(id);
         }
         self.thread(id).phase = Phase::Calling(call);
@@ -143,7 +158,7 @@ impl Tracer {
             (Some(flags), Some(word)) if has(flags, libc::CLONE_CHILD_CLEARTID) => {
                 Some(Call::Clone { exit_word: word })
             }
-            _ => None,
+            _ => Some(Call::Clone { exit_word: 0 }),
         };
         self.keep_only_exit_word(id);
         Ok(call)
@@ -254,7 +269,7 @@ impl Tracer {
                 }
                 registers.rdx = advice;
             }
-            (Call::Break | Call::Fork | Call::Clone { .. }, _) => {}
+            (Call::Break | Call::Affinity | Call::Fork | Call::Clone { .. }, _) => {}
         }
         // Registration fails if another thread has replaced the mapping already, or for a kind that cannot be paged.
         if !new.is_empty() && space.uffd.register(addresses(new.clone())).is_ok() {
@@ -274,18 +289,12 @@ impl Tracer {
     /// The thread has made another.
     pub(super) fn claim_child(&mut self, id: Tracee) -> Handled {
         let child = id.other()?;
-        let registers = id.registers()?;
         let (mut place, mut forked) = (self.thread(id).image, false);
         let exit_word = match self.thread(id).phase {
             Phase::Calling(Call::Clone { exit_word }) => exit_word,
             Phase::Calling(Call::Fork) => {
                 (place, forked) = (self.adopt_newborn(id), true);
                 self.thread(id).exit_word
-            }
-            _ if registers.orig_rax.cast_signed() == libc::SYS_clone
-                && has(registers.rdi, libc::CLONE_CHILD_CLEARTID) =>
-            {
-                registers.r10
             }
             _ => 0,
         };
@@ -352,8 +361,11 @@ impl Tracer {
     /// Ends the thread's call, and lets the space's other threads make theirs.
     pub(super) fn release(&mut self, id: Tracee) {
         let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
-        let Some(image) = self.image(id).filter(|image| image.owner == Some(id)) else { return };
-        image.owner = None;
+        let Some(image) = self.image(id) else { return };
+        lock(&image.space.company).look_away(id);
+        if image.owner.take_if(|owner| *owner == id).is_none() {
+            return;
+        }
         image.space.table().eviction_paused = false;
         if let Phase::Calling(Call::Fork) = was {
             let mut events = image.space.exclusive();

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use foldhash::HashMap;
 
+use crate::crew::lock;
 use crate::pager::Pager;
 use crate::space::Space;
 use crate::{Failure, Privilege};
@@ -286,6 +287,7 @@ impl Tracer {
         self.thread(id).image = Some(place);
         if let Some(image) = self.image(id) {
             image.users += 1;
+            lock(&image.space.company).join(id);
         }
     }
 
@@ -296,6 +298,7 @@ impl Tracer {
         let kept = std::mem::take(&mut thread.kept);
         let Some(image) = thread.image.take().and_then(|place| self.images.get_mut(&place)) else { return };
         kept.into_iter().for_each(|page| image.space.table().let_go(page));
+        lock(&image.space.company).leave(id);
         image.users -= 1;
         if image.users == 0 {
             let space = Arc::clone(&image.space);
