@@ -114,6 +114,10 @@ pub fn report_usage(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
+    if error.kind() == ErrorKind::MissingSubcommand && std::env::args_os().len() == 1 {
+        eprint!("{}", <crate::Cli as clap::CommandFactory>::command().render_help());
+        return USAGE.into();
+    }
     let text = error.to_string();
     let paragraphs = text.split("\n\n").filter(|text| !text.starts_with("Usage:") && !text.starts_with("For more"));
     let paragraphs: Vec<_> = paragraphs.map(|text| text.split_whitespace().collect::<Vec<_>>().join(" ")).collect();

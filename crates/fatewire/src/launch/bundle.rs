@@ -42,6 +42,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             global.print(&serde_json::json!({ "token": token }), || token.clone())
         }
         (None, Some(tenant), Some(out)) => {
+            fatewire_spec::check_name("tenant", tenant).map_err(anyhow::Error::msg)?;
             ensure!(!out.exists(), "{out:?} exists; remove it, or name another file with --out");
             let out = std::path::absolute(out)?;
             global.config()?.authority()?.tenant(tenant).save(&out)?;

@@ -18,6 +18,7 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
     let stopped = stop_everything(&folder)?;
     global.print(&serde_json::json!({ "stopped": stopped }), || match stopped {
         0 => format!("nothing runs in {}", folder.root().display()),
+        1 => "stopped 1 part; `fatewire up` brings the cluster back".to_owned(),
         _ => format!("stopped {stopped} parts; `fatewire up` brings the cluster back"),
     })
 }

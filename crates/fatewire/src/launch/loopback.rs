@@ -6,8 +6,8 @@ use clap::value_parser;
 use fatewire_config::{Config, PIPELINES_MAX, Part};
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
-use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use socket2::{Domain, Socket, Type};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
 /// The host's name in a cluster that has no other.
@@ -106,7 +106,8 @@ impl Counts {
     fn add(&self, config: &mut Config, kind: PartKind, rack: RackId, count: usize) {
         let usual = config.of_kind(kind).next().map_or(BLADE_BYTES, |first| first.capacity);
         let capacity = if holds_pages(kind) { self.blade_size.unwrap_or(usual) } else { 0 };
-        let unused = |part: &Part| config.part(&part.name).is_err();
+        // A part that was removed may not join again, and its lock file keeps its name from being reused.
+        let unused = |part: &Part| config.part(&part.name).is_err() && !config.folder.lock(&part.name).exists();
         let parts = (0..).map(|number| Part { capacity, ..Part::new(kind, rack, number, HOST) });
         let parts: Vec<_> = parts.filter(unused).take(count).collect();
         config.parts.extend(parts);
@@ -114,19 +115,31 @@ impl Counts {
 }
 
 /// Gives each controller replica free ports, keeping those it has if they still are. No part may be running.
-pub fn place_controllers(config: &mut Config) -> anyhow::Result<()> {
-    let mut chosen = BTreeSet::new();
+///
+/// Until the returned sockets are dropped, no other `up` can pick those ports, and the replicas can listen on them.
+pub fn place_controllers(config: &mut Config) -> anyhow::Result<Vec<Socket>> {
+    let mut held = Vec::new();
     let mut choose = |old: Option<SocketAddr>| {
-        let random = std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))));
-        let mut tries = old.filter(|old| old.port() != 0).into_iter().chain(random.take(PORT_TRIES_MAX));
-        let free = tries.find(|&address| TcpListener::bind(address).is_ok() && chosen.insert(address));
-        free.context("found no free loopback port; check that the loopback interface is up")
+        let kept = old.filter(|old| old.port() != 0).map(|old| (old, true));
+        let random = std::iter::repeat_with(|| ((Ipv4Addr::LOCALHOST, rand::random_range(PORTS)).into(), false));
+        let mut tries = kept.into_iter().chain(random.take(PORT_TRIES_MAX));
+        let free = tries.find(|&(address, ours)| reserve(address, ours).map(|socket| held.push(socket)).is_ok());
+        free.map(|(address, _)| address).context("found no free loopback port; check that the loopback interface is up")
     };
     for part in config.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
         part.bind = choose(Some(part.bind))?;
         part.http = Some(choose(part.http)?);
     }
-    Ok(())
+    Ok(held)
+}
+
+/// Binds without listening. Such a socket refuses a later bind that lacks `SO_REUSEADDR`, as a search for a new port
+/// does, and admits a server's, which has it. A port that was `ours` needs it too, to pass its own closed connections.
+fn reserve(address: SocketAddr, ours: bool) -> std::io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(ours)?;
+    socket.bind(&address.into())?;
+    socket.set_reuse_address(true).map(|()| socket)
 }
 
 #[cfg(test)]
@@ -156,6 +169,16 @@ mod tests {
     fn the_same_counts_again_change_nothing() {
         let counts = || (Counts { racks: Some(2), blade_size: Some(1 << 30), ..Counts::default() }, None);
         assert_eq!(grown(&[counts(), counts()]).unwrap(), grown(&[counts()]).unwrap());
+    }
+
+    #[test]
+    fn a_chosen_port_is_closed_to_another_search_and_open_to_its_replica() {
+        let mut config = grown(&[(Counts::default(), None)]).unwrap();
+        let _held = place_controllers(&mut config).unwrap();
+        let address = config.parts[0].bind;
+        assert!(reserve(address, false).is_err());
+        let _replica = fatewire_net::Listener::bind(address).unwrap();
+        assert!(reserve(address, true).is_err());
     }
 
     #[test]

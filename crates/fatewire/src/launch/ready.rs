@@ -44,14 +44,16 @@ pub fn wait(patience: Duration, mut look: impl FnMut() -> anyhow::Result<Lack>) 
 /// What keeps these local parts from being live in their present processes, and their racks from serving.
 /// It is an error if one of them has exited.
 pub fn serving(config: &Config, parts: &[&Part]) -> anyhow::Result<Lack> {
-    joined_and(config, parts, |status| {
-        let racks: BTreeSet<_> =
-            parts.iter().filter(|part| part.kind != PartKind::Controller).map(|p| p.rack).collect();
-        racks.into_iter().find_map(|id| match status.racks.iter().find(|rack| rack.rack == id) {
-            Some(rack) if rack.stale.is_some() => rack.stale.clone(),
-            Some(rack) if rack.serving => None,
-            _ => Some(format!("rack {id} has no active switch")),
-        })
+    joined_and(config, parts, |status| racks_serve(status, parts.iter().copied()))
+}
+
+/// What keeps the racks of these parts from serving.
+pub fn racks_serve<'a>(status: &Status, parts: impl Iterator<Item = &'a Part>) -> Lack {
+    let racks: BTreeSet<_> = parts.filter(|part| part.kind != PartKind::Controller).map(|part| part.rack).collect();
+    racks.into_iter().find_map(|id| match status.racks.iter().find(|rack| rack.rack == id) {
+        Some(rack) if rack.stale.is_some() => rack.stale.clone(),
+        Some(rack) if rack.serving => None,
+        _ => Some(format!("rack {id} has no active switch")),
     })
 }
 

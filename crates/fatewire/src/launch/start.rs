@@ -46,7 +46,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         false => ready::wait(args.wait.unwrap_or(PATIENCE), || ready::joined_and(&config, &parts, |_| None))?,
     };
     if let (Some(lack), Some(wait)) = (&lack, args.wait) {
-        bail!("after {wait:?}, {lack}; it keeps trying, and `fatewire status` shows when it has");
+        bail!("started, but not joined after {wait:?}: {lack}");
     }
     let started = children.iter().map(|(part, child)| serde_json::json!({ "name": part.name, "pid": child.id() }));
     let result = serde_json::json!({ "started": started.collect::<Vec<_>>(), "joined": lack.is_none() });

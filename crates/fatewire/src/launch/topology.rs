@@ -31,6 +31,9 @@ pub struct Topology {
     blade_size: Option<u64>,
     web_bind: Option<IpAddr>,
     tables: Option<TableSizes>,
+    /// Parts that the counts name, and that `fatewire remove` has taken out.
+    #[serde(default)]
+    removed: Vec<String>,
     hosts: BTreeMap<String, Host>,
 }
 
@@ -115,13 +118,19 @@ impl Topology {
     }
 
     /// The cluster with its parts' names and ports, and no addresses yet.
-    pub fn unplaced(&self, folder: Folder, this_host: &str) -> anyhow::Result<Config> {
+    fn unplaced(&self, folder: Folder, this_host: &str) -> anyhow::Result<Config> {
         let mut config = Config::new(folder, this_host);
         config.pipelines = self.pipelines.unwrap_or(PIPELINES);
         config.timing = Timing { round_trip: self.round_trip.unwrap_or(ROUND_TRIP) };
         config.tables = self.tables.unwrap_or_default();
         for (name, host) in &self.hosts {
             config.parts.extend(self.parts_of(name, host).with_context(|| format!("host {name:?}"))?);
+        }
+        for name in &self.removed {
+            let index = config.parts.iter().position(|part| part.name == *name && part.kind != PartKind::Controller);
+            config
+                .parts
+                .remove(index.with_context(|| format!("`removed` names {name:?}, which is no blade or switch"))?);
         }
         Ok(config)
     }
@@ -214,16 +223,9 @@ fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
     ensure!(old.pipelines == new.pipelines, "this cluster has {} pipelines, which cannot change", old.pipelines);
     ensure!(old.tables == new.tables, "a cluster's table sizes cannot change");
     ensure!(replicas(old) == replicas(new), "this cluster's controllers are {}, which cannot change", replicas(old));
-    for part in old.local() {
-        if new.part(&part.name).is_ok_and(|now| new.data_dir(now) != old.data_dir(part))
-            && new.data_dir(new.part(&part.name)?).read_dir().is_err()
-        {
-            bail!(
-                "{} keeps its data in {:?}; move that folder before changing data_dir",
-                part.name,
-                old.data_dir(part)
-            );
-        }
+    for (was, now) in old.local().filter_map(|was| Some((was, new.part(&was.name).ok()?))) {
+        let (from, to) = (old.data_dir(was), new.data_dir(now));
+        ensure!(from == to || to.exists(), "{} keeps its data in {from:?}; move that folder to {to:?} first", was.name);
     }
     Ok(())
 }
@@ -288,6 +290,8 @@ mod tests {
             (format!("ports = '7400-7402'\n{SMALL}"), "more parts than ports"),
             (format!("ports = '9-1'\n{SMALL}"), "line 1: write a range"),
             (format!("round_trip = 'soon'\n{SMALL}"), "line 1: write a time"),
+            (format!("removed = ['ctl0']\n{SMALL}"), "no blade or switch"),
+            (format!("removed = ['a-r0-switch0']\n{SMALL}"), "has 0 switches"),
             (format!("pipelines = 2\n{SMALL}"), "8 pipelines"),
             (format!("{SMALL}\ndata_dir = '/nonexistent'"), "move that folder"),
             (format!("{SMALL}\n[hosts.b]\naddress = '192.0.2.1'\ncontrollers = ['c']"), "no other host can reach"),

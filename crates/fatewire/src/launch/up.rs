@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 
 /// How long a host waits for the others, which may be started only after it, before it leaves its parts to it.
 const OTHER_HOSTS_PATIENCE: Duration = Duration::from_secs(15);
+/// How long the cluster gets to serve without a part that exited as it started.
+const EXIT_PATIENCE: Duration = Duration::from_secs(10);
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// This bounds how often a part that cannot start is tried.
 const RESPAWN_INTERVAL: Duration = Duration::from_secs(2);
@@ -42,7 +44,7 @@ pub struct Args {
     /// In the foreground, start a part again when its process has exited, as a service would
     #[arg(long, conflicts_with = "detach")]
     respawn: bool,
-    /// Fail unless the cluster serves within this time [default: 60s; with --topology, other hosts may come later]
+    /// With --detach, fail unless the cluster serves within this time [default: 60s; with --topology, other hosts may come later]
     #[arg(long, value_name = "TIME", value_parser = crate::units::time)]
     wait: Option<Duration>,
     /// Start this host's share of the cluster that FILE describes
@@ -62,6 +64,7 @@ struct Summary<'a> {
     dir: std::borrow::Cow<'a, str>,
     serving: bool,
     started: Vec<&'a str>,
+    failed: Vec<String>,
     web: Option<String>,
 }
 
@@ -75,16 +78,20 @@ pub struct Launched {
     children: Children,
     /// Why the cluster does not serve yet.
     lack: ready::Lack,
+    /// The parts that exited as they started.
+    exited: Vec<String>,
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let interrupted = catch_interrupts()?;
-    let Launched { config, children, lack } = bring_up(global, &args, &interrupted)?;
+    let Launched { config, mut children, lack, exited } = bring_up(global, &args, &interrupted)?;
     let web = config.local().find_map(|part| part.http).map(|address| format!("http://{address}/"));
+    children.retain(|_, name| !exited.contains(name));
     let started = children.values().map(String::as_str).collect();
-    let summary = Summary { dir: config.folder.root().to_string_lossy(), serving: lack.is_none(), started, web };
+    let summary =
+        Summary { dir: config.folder.root().to_string_lossy(), serving: lack.is_none(), started, failed: exited, web };
     global.print(&summary, || {
-        let state = lack.map_or("serving".to_owned(), |lack| format!("not serving yet, for other hosts: {lack}"));
+        let state = lack.map_or("serving".to_owned(), |lack| format!("not serving yet: {lack}"));
         let web = summary.web.as_ref().map(|url| format!("web page  {url}\n")).unwrap_or_default();
         let stop = if args.detach { "`fatewire down`" } else { "Ctrl-C" };
         format!("{}: {state}\nfolder    {}\n{web}stop with {stop}", shape(&config), summary.dir)
@@ -101,7 +108,8 @@ pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     Ok(flag)
 }
 
-/// Starts this host's parts that are not running, and waits for them. If that fails it stops them again.
+/// Starts this host's parts that are not running, and waits for them. A new cluster that does not start whole is
+/// stopped again.
 pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyhow::Result<Launched> {
     let folder = Folder::at(&global.dir)?;
     // A mistake in the arguments should leave no folder behind.
@@ -109,15 +117,14 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     folder.create()?;
     let turn = super::take_turn(&folder)?;
     let mut config = describe(global, args, &folder)?;
-    let idle = idle(&config)?;
+    let (idle, fresh) = (idle(&config)?, !folder.description().exists());
     let alone = config.local().count() == config.parts.len();
     let running = idle.len() < config.local().count();
     if !running {
         config.cores = fatewire_config::allowed_cores();
-        if config.host == loopback::HOST && args.topology.is_none() {
-            loopback::place_controllers(&mut config)?;
-        }
     }
+    let movable = !running && config.host == loopback::HOST && args.topology.is_none();
+    let _reserved = movable.then(|| loopback::place_controllers(&mut config)).transpose()?;
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     config.save()?;
@@ -126,25 +133,45 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     parts.sort_by_key(|part| std::cmp::Reverse(part.kind));
     let spawned = process::spawn_all(&config, &parts);
     drop(turn);
-    let launch = || {
-        let children = by_pid(spawned?);
-        let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
-        let local: Vec<&Part> = config.local().collect();
-        let lack = ready::wait(patience, || {
-            anyhow::ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            ready::serving(&config, &local)
-        })?;
-        match lack {
-            Some(lack) if alone || args.wait.is_some() => {
-                bail!("the cluster did not serve within {patience:?}: {lack}; see {:?}", folder.root().join("logs"))
-            }
-            lack => Ok((children, lack)),
-        }
-    };
-    match launch() {
-        Ok((children, lack)) => Ok(Launched { config, children, lack }),
-        Err(error) => down::stop_in_order(&folder, &idle).and(Err(error)),
+    let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
+    let waited =
+        spawned.and_then(|spawned| Ok((by_pid(spawned), await_service(&config, parts, patience, interrupted)?)));
+    let (children, (lack, exited)) = waited.inspect_err(|_| drop(down::stop_in_order(&folder, &idle)))?;
+
+    let why = |name: &String| format!("{name} stopped: {}", process::last_words(&folder, name));
+    let trouble = exited.first().map(why).or(lack.clone());
+    if let Some(trouble) = trouble.filter(|_| fresh && (alone || !exited.is_empty())) {
+        down::stop_in_order(&folder, &idle)?;
+        bail!("the cluster did not start: {trouble}");
     }
+    // A used folder has data to serve, so the parts that can run go on, and the operator can mend the rest.
+    exited.iter().for_each(|name| cli::complain(&why(name)));
+    if let Some(lack) = lack.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
+        bail!("the cluster does not serve: {lack}; its parts keep trying until `fatewire down`");
+    }
+    Ok(Launched { config, children, lack, exited })
+}
+
+/// Waits until the parts that were started have joined or exited, and this host's racks serve. Returns what is still
+/// lacking, and the names of those that exited.
+fn await_service(
+    config: &Config,
+    mut started: Vec<&Part>,
+    patience: Duration,
+    interrupted: &AtomicBool,
+) -> anyhow::Result<(ready::Lack, Vec<String>)> {
+    let (mut exited, mut first_exit, mut lack) = (Vec::new(), None, None);
+    ready::wait(patience, || {
+        anyhow::ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+        let idle = idle(config)?;
+        exited.extend(started.extract_if(.., |part| idle.contains(&part.name)).map(|part| part.name.clone()));
+        // A part that exits during this look is taken off the list at the next.
+        let seen = ready::joined_and(config, &started, |status| ready::racks_serve(status, config.local()));
+        lack = seen.unwrap_or_else(|error| Some(error.to_string()));
+        let hopeless = !exited.is_empty() && first_exit.get_or_insert_with(Instant::now).elapsed() > EXIT_PATIENCE;
+        Ok(lack.clone().filter(|_| !hopeless))
+    })?;
+    Ok((lack, exited))
 }
 
 /// The cluster that the arguments ask for, given what the folder holds.

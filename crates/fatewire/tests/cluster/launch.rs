@@ -89,6 +89,32 @@ fn down_leaves_no_process_and_up_brings_volumes_back_on_new_ports() {
 }
 
 #[test]
+fn a_part_that_cannot_start_does_not_keep_the_others_down() {
+    let cluster = Cluster::up();
+    cluster.ok(&["volume", "create", "disk", "--size", "1MiB"]);
+    write(&cluster, "disk", b"kept");
+    let folders = ["r0-mem0", "ctl2"].map(|name| cluster.part(name).data_dir);
+    let spoil = |folder: &str| std::fs::remove_dir_all(folder).and_then(|()| std::fs::write(folder, "")).unwrap();
+
+    cluster.ok(&["down"]);
+    spoil(&folders[0]);
+    let up = cluster.run(&["up", "--detach", "--json"]);
+    assert!(up.stderr.contains("r0-mem0 stopped: cannot make"), "{up:?}");
+    assert_eq!(serde_json::from_str::<Value>(&up.ok()).unwrap()["failed"], json!(["r0-mem0"]));
+    assert_eq!(read(&cluster, "disk", 4), b"kept");
+
+    // A cold start needs every replica, or the operator's word, which the others must be running to hear.
+    cluster.ok(&["down"]);
+    spoil(&folders[1]);
+    let up = cluster.run(&["up", "--detach"]);
+    assert!(!up.status.success() && up.stderr.lines().last().unwrap().contains("ctl2"), "{up:?}");
+    std::fs::remove_file(&folders[1]).unwrap();
+    cluster.ok(&["controller", "replace", "ctl2", "--force"]);
+    cluster.ok(&["up", "--detach"]);
+    assert_eq!(read(&cluster, "disk", 4), b"kept");
+}
+
+#[test]
 fn a_part_runs_once_even_if_its_folder_is_wiped() {
     let cluster = Cluster::up();
     let before = cluster.part("r0-mem0");
@@ -153,6 +179,9 @@ fn blades_and_racks_join_a_running_cluster() {
     cluster.ok(&["run", "--rack", "1", "--name", "far", "--local", "16MiB", "--", "true"]);
     assert!(cluster.wait_task("far", |_| true).processor.starts_with("r1-"));
     assert_eq!((cluster.pid("r0-mem0"), read(&cluster, "big", 5)), (first, b"roomy".to_vec()));
+
+    cluster.ok(&["remove", "r1-mem4"]);
+    assert_eq!(cluster.json::<Value>(&["up", "--detach", "--memory", "5"])["started"], json!(["r1-mem5"]));
 }
 
 #[test]
