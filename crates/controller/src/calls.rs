@@ -4,6 +4,7 @@
 
 use crate::raft::peers::PeerCall;
 use fatewire_rack::query::Query;
+use fatewire_wire::Time;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
@@ -60,6 +61,8 @@ pub struct RackReport {
     pub applied: u64,
     /// The entries that it has dropped in favour of a snapshot.
     pub compacted: u64,
+    /// When it last applied a declaration that failed a task, on its host's monotonic clock. Zero for never.
+    pub declared_at: Time,
     /// Why it knows of no leader with a majority, if it does not.
     pub trouble: Option<String>,
 }

@@ -286,6 +286,7 @@ impl Group {
             term: image.vote.map_or(0, |vote| vote.leader_id().term),
             applied,
             compacted: image.purged.next_index(),
+            declared_at: self.reader.declared_at(),
             trouble: leading.err().and_then(Result::err),
         }
     }

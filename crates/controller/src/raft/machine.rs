@@ -7,9 +7,9 @@ use super::log::Log;
 use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
 use crate::front::{Mail, Outbox};
 use fatewire_rack::{Notices, Rack};
-use fatewire_wire::RackId;
 use fatewire_wire::command::Outcome;
 use fatewire_wire::view::{PartKind, Update};
+use fatewire_wire::{RackId, Time};
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::SnapshotMetaOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -70,18 +70,25 @@ pub struct Reader {
     backlog: Mutex<Vec<Entry>>,
     caught_up: AtomicBool,
     wishes: Mutex<Wishes>,
+    declared_at: Mutex<Time>,
 }
 
 impl Reader {
     /// A reader of a rack that has yet to apply anything.
     pub fn new(rack: Rack) -> Arc<Self> {
         let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
-        Arc::new(Self { state, backlog: Mutex::default(), caught_up: false.into(), wishes: Mutex::default() })
+        let (backlog, caught_up, wishes, declared_at) = Default::default();
+        Arc::new(Self { state, backlog, caught_up, wishes, declared_at })
     }
 
     /// Whether this replica has applied all that it could have applied in an earlier life.
     pub fn caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Acquire)
+    }
+
+    /// When the apply path last ruled that tasks had failed, which is where the time to their notices counts from.
+    pub fn declared_at(&self) -> Time {
+        *self.declared_at.lock()
     }
 
     /// What the rack asks of its leader.
@@ -146,6 +153,9 @@ impl RaftStateMachine<Types> for StateMachine {
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
             let (outcome, update) = self.state.apply(&entry, |notices| {
+                if !notices.is_empty() {
+                    *reader.declared_at.lock() = fatewire_net::now();
+                }
                 if reader.caught_up() {
                     (self.outbox)(Mail::Notices(self.id, notices));
                 }

@@ -2,27 +2,23 @@
 
 mod board;
 mod bystander;
+mod judge;
 pub mod member;
 mod report;
 mod scene;
 
 use crate::cli::Global;
+use crate::launch;
 use crate::part::lock;
-use crate::{launch, tasks};
 use anyhow::{Context, bail, ensure};
 use board::{Board, Field, MEMBERS_MAX};
 use clap::builder::RangedU64ValueParser;
 use fatewire_controller::Client;
 use fatewire_net::now;
-use fatewire_rack::query::{self, Event, EventKind, Query};
-use fatewire_rack::status::PartHealth;
-use fatewire_wire::Time;
-use fatewire_wire::processor::{Answer, Question};
-use fatewire_wire::view::PartKind;
+use judge::{Timeline, events, judge};
 use report::{Figures, Report, milliseconds};
 use rustix::process::{Signal, kill_process};
 use scene::{Cast, Scene};
-use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
@@ -86,15 +82,6 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// The moments of one run.
-struct Timeline {
-    killed: Time,
-    /// The wall clock at `killed`, in nanoseconds.
-    killed_unix: u64,
-    last_exit: Time,
-    writes_per_s: u64,
-}
-
 fn play(scene: &Scene, client: &mut Client) -> anyhow::Result<Figures> {
     let (board, file) = Board::create()?;
     let after = events(scene, client, 0)?.last().map_or(0, |event| event.seq);
@@ -115,7 +102,7 @@ fn play(scene: &Scene, client: &mut Client) -> anyhow::Result<Figures> {
     });
     let timeline = timeline?;
 
-    let mut figures = judge(scene, &board, &timeline, &events(scene, client, after)?, last_signal(scene, client)?)?;
+    let mut figures = judge(scene, client, &board, &timeline, after)?;
     for witness in witnesses {
         let witness = match witness {
             Err(fatewire_client::Error::Failed(_)) if figures.extra > 0 => continue,
@@ -160,57 +147,6 @@ fn strike(scene: &Scene, cast: &mut Cast<'_>) -> anyhow::Result<Timeline> {
         Ok(cast.children.is_empty())
     });
     Ok(Timeline { killed, killed_unix: unix?.as_nanos().try_into()?, last_exit: now(), writes_per_s })
-}
-
-/// When a processor blade of this host last heard that a program had had its signal.
-fn last_signal(scene: &Scene, client: &mut Client) -> anyhow::Result<Time> {
-    let (credentials, mut last) = (scene.config.authority()?.operator(), Time(0));
-    let parts = if scene.programs > 0 { client.status(&[scene.rack], false)?.parts } else { Vec::new() };
-    for part in parts.iter().filter(|part| part.kind == PartKind::Processor && part.host == scene.config.host) {
-        if part.state == PartHealth::Live
-            && let Answer::LastSignal(at) = tasks::Processor::dial(&credentials, part)?.ask(&Question::LastSignal)?
-        {
-            last = last.max(at);
-        }
-    }
-    Ok(last)
-}
-
-/// Holds the members' own records, and the controller's declarations, against the scene.
-fn judge(scene: &Scene, board: &Board, timeline: &Timeline, events: &[Event], signal: Time) -> anyhow::Result<Figures> {
-    let declarations = || events.iter().filter(|event| event.event == EventKind::Declared);
-    let death = declarations().find(|event| event.part.as_ref() == Some(&scene.victim.name));
-    let death = death.context("the blade was killed and never declared dead; see `fatewire status`")?;
-    ensure!(death.unix_ns >= timeline.killed_unix, "the controller's wall clock is behind this host's; set both");
-    let declared = timeline.killed + Duration::from_nanos(death.unix_ns - timeline.killed_unix);
-
-    let rows = || 0..scene.members();
-    let mut strangers: BTreeSet<_> =
-        declarations().flat_map(|event| event.tasks.iter().chain(&event.regions)).collect();
-    let noticed = |row| row >= scene.writers || board.time(row, Field::Notice).is_some();
-    let missed = rows().filter(|row| !(strangers.remove(&scene.member_name(*row)) && noticed(*row))).count()
-        + scene.doomed_regions().iter().filter(|name| !strangers.remove(*name)).count();
-    let notices = || rows().filter_map(|row| board.time(row, Field::Notice));
-    let last_notice = notices().fold(signal, Time::max);
-    Ok(Figures {
-        missed,
-        extra: strangers.len(),
-        late_acks: rows().filter(|row| board.time(*row, Field::Alive) > Some(declared)).count(),
-        kill_to_declared_ms: milliseconds(declared.since(timeline.killed)),
-        declared_to_first_notice_ms: milliseconds(notices().min().unwrap_or(declared).since(declared)),
-        declared_to_last_notice_ms: milliseconds(last_notice.since(declared)),
-        kill_to_last_notice_ms: milliseconds(last_notice.since(timeline.killed)),
-        kill_to_last_exit_ms: milliseconds(timeline.last_exit.since(timeline.killed)),
-        writes_per_s: timeline.writes_per_s,
-        ..Figures::default()
-    })
-}
-
-fn events(scene: &Scene, client: &mut Client, after: u64) -> anyhow::Result<Vec<Event>> {
-    match client.query(scene.rack, Query::Events { after })?.answer {
-        query::Answer::Events(events) => Ok(events),
-        other => bail!("the controller answered {other:?}"),
-    }
 }
 
 fn wait(what: &str, mut holds: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {

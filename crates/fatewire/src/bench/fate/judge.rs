@@ -1,0 +1,93 @@
+//! What one run comes to.
+
+use super::board::{Board, Field};
+use super::report::{Figures, milliseconds};
+use super::scene::Scene;
+use crate::tasks;
+use anyhow::{Context, bail, ensure};
+use fatewire_controller::{Client, Report};
+use fatewire_rack::query::{self, Event, EventKind, Query};
+use fatewire_rack::status::PartHealth;
+use fatewire_wire::Time;
+use fatewire_wire::processor::{Answer, Question};
+use fatewire_wire::view::PartKind;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// The moments of one run.
+pub struct Timeline {
+    pub killed: Time,
+    /// The wall clock at `killed`, in nanoseconds.
+    pub killed_unix: u64,
+    pub last_exit: Time,
+    pub writes_per_s: u64,
+}
+
+/// When a processor blade of this host last heard that a program had had its signal.
+fn last_signal(scene: &Scene, client: &mut Client) -> anyhow::Result<Time> {
+    let (credentials, mut last) = (scene.config.authority()?.operator(), Time(0));
+    let parts = if scene.programs > 0 { client.status(&[scene.rack], false)?.parts } else { Vec::new() };
+    for part in parts.iter().filter(|part| part.kind == PartKind::Processor && part.host == scene.config.host) {
+        if part.state == PartHealth::Live
+            && let Answer::LastSignal(at) = tasks::Processor::dial(&credentials, part)?.ask(&Question::LastSignal)?
+        {
+            last = last.max(at);
+        }
+    }
+    Ok(last)
+}
+
+/// Holds the members' own records, and the controller's declarations, against the scene.
+/// Those events are the ones after `after`.
+pub fn judge(
+    scene: &Scene,
+    client: &mut Client,
+    board: &Board,
+    timeline: &Timeline,
+    after: u64,
+) -> anyhow::Result<Figures> {
+    let (events, signal) = (events(scene, client, after)?, last_signal(scene, client)?);
+    let declarations = || events.iter().filter(|event| event.event == EventKind::Declared);
+    let death = declarations().find(|event| event.part.as_ref() == Some(&scene.victim.name));
+    let death = death.context("the blade was killed and never declared dead; see `fatewire status`")?;
+    ensure!(death.unix_ns >= timeline.killed_unix, "the controller's wall clock is behind this host's; set both");
+    // An acknowledgement counts as late from the leader's stamp on, which is earlier than any replica's applying it.
+    let stamped = timeline.killed + Duration::from_nanos(death.unix_ns - timeline.killed_unix);
+    let only = declarations().all(|event| event.seq == death.seq);
+    let declared = first_applied(scene, client).filter(|at| only && *at > stamped).unwrap_or(stamped);
+
+    let rows = || 0..scene.members();
+    let mut strangers: BTreeSet<_> =
+        declarations().flat_map(|event| event.tasks.iter().chain(&event.regions)).collect();
+    let noticed = |row| row >= scene.writers || board.time(row, Field::Notice).is_some();
+    let missed = rows().filter(|row| !(strangers.remove(&scene.member_name(*row)) && noticed(*row))).count()
+        + scene.doomed_regions().iter().filter(|name| !strangers.remove(*name)).count();
+    let notices = || rows().filter_map(|row| board.time(row, Field::Notice));
+    let last_notice = notices().fold(signal, Time::max);
+    Ok(Figures {
+        missed,
+        extra: strangers.len(),
+        late_acks: rows().filter(|row| board.time(*row, Field::Alive) > Some(stamped)).count(),
+        kill_to_declared_ms: milliseconds(declared.since(timeline.killed)),
+        declared_to_first_notice_ms: milliseconds(notices().min().unwrap_or(declared).since(declared)),
+        declared_to_last_notice_ms: milliseconds(last_notice.since(declared)),
+        kill_to_last_notice_ms: milliseconds(last_notice.since(timeline.killed)),
+        kill_to_last_exit_ms: milliseconds(timeline.last_exit.since(timeline.killed)),
+        writes_per_s: timeline.writes_per_s,
+        ..Figures::default()
+    })
+}
+
+pub fn events(scene: &Scene, client: &mut Client, after: u64) -> anyhow::Result<Vec<Event>> {
+    match client.query(scene.rack, Query::Events { after })?.answer {
+        query::Answer::Events(events) => Ok(events),
+        other => bail!("the controller answered {other:?}"),
+    }
+}
+
+/// When the first replica applied the last declaration, if all of them share this host's clock and say.
+fn first_applied(scene: &Scene, client: &mut Client) -> Option<Time> {
+    let local = scene.config.of_kind(PartKind::Controller).all(|part| part.host == scene.config.host);
+    let at = |report: Report| Some(report.racks.iter().find(|it| it.rack == scene.rack)?.declared_at);
+    client.reports().into_values().map(|report| at(report.ok()?)).min().flatten().filter(|_| local)
+}
