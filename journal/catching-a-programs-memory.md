@@ -1,0 +1,62 @@
+# Catching an unmodified program's memory
+
+## The problem
+
+Every private anonymous page of any program must be evictable, and no program may ever read a zero-filled, stale or
+foreign page, whoever is killed. userfaultfd gives faults, but it must be made inside the process, ranges must be
+registered after they are mapped, pages can be taken only from inside, and its events arrive in any order.
+
+A C prototype had measured the ground before we began:
+
+| Question | Result |
+| --- | --- |
+| Catch `mmap` with `LD_PRELOAD` | Saw 2 of the 200 MiB that Python allocated |
+| Register from outside, late | 1.6, 15 and 136 MiB escaped after 1, 10 and 100 ms |
+| `mmap` and `munmap` under seccomp notification, and under ptrace | 16 and 375 µs; native 5.6 |
+| Kill the tenant when the pager dies (`PTRACE_O_EXITKILL` alone) | Wrong reads after 32 of 100 kills |
+| The same, with the userfaultfd held by an io_uring that the tenant maps | 0 of 500 |
+| Evict by write-protecting, copying and discarding | 1,863 of 1,872 direct reads corrupted; with `UFFDIO_MOVE`, 0 of 2,114 |
+| Follow `mremap` by events alone | 461 to 1,657 wrong reads in 2 s |
+
+## Options
+
+We wanted no ptrace, so that gdb could attach. We reasoned these through and built the last.
+
+| Option | Why not |
+| --- | --- |
+| No interception: watch resident size, and attach only to inject | No firm cap (`MAP_POPULATE` escapes whole), and events carry no thread id, so two threads' `mremap`s through one address cannot be put in order. A forked child runs before it is anchored. |
+| Seccomp notification | Cheap, but its wait is interruptible: `mmap` and `fork` would fail with `EINTR` under any handler that lacks `SA_RESTART`. It never sees a result either. |
+| A `SIGSYS` handler inside the tenant | A blocked signal kills the program. |
+| ptrace for life, with a filter | Chosen. `munmap` and `MADV_DONTNEED` need no stop, and the tracer polls for 300 µs after each stop. |
+
+The tracer never blocks: a stop that must wait goes on a list. That is what lets the same thread freeze the tenant for
+a hold or a lapsed lease, so there are no cgroups and no keeper process.
+
+Nearly every ordering rule comes from one fact: reading an event releases the thread that caused it. So events are read
+under a lock that fills share, a page on its way out stays `Moving` (or `Dropped`) until the evictor answers, and a traced
+call's exit waits until no event is outstanding. For `mremap` the entries are lifted out at entry and put back at exit,
+and the event is ignored.
+
+## What we got wrong
+
+- **One anchor for the whole task.** The plan was to pass one ring to every process. Unix sockets refuse to carry an
+  io_uring (`EINVAL`). Each exec now makes a ring, and its forks share it.
+- **Read-write protection.** The kernel is built with `CONFIG_USERFAULTFD_RWP`, and the first policy relied on it to see
+  reads (`d621e68`). The kernel does not offer the feature, so the fallback was all that had ever run. We removed it.
+- **A private mapping of `/dev/zero`** registers, and then every fill fails, so the thread faulted for ever. The tracer
+  now adds `MAP_ANONYMOUS` to the call.
+- **Growing a locked mapping** deadlocked. The kernel fills the new tail before it reports the move, and refuses fills
+  until the move is reported. A wholly local mapping is now unregistered for the length of the call.
+- **An untraced evictor** outlived a killed pager, waiting for its own event to be read, and kept the tenant's memory
+  alive. Evictors are now traced, only so that they die too.
+- **Discards crossed extents**, which ended a build at 25% local with status 123. Only the real rack showed it.
+
+## Things that the prototype had not met
+
+- An exiting thread cannot wait for a page, so the kernel would silently skip waking `pthread_join` or the waiters of a
+  robust mutex. Those pages are brought in and kept at `exit`.
+- Tracing makes an ignored signal interrupt `epoll_wait`. The tracer turns that `EINTR` into a restart.
+- `UFFDIO_MOVE` refuses unwritable mappings. They are taken with `mremap(MREMAP_DONTUNMAP)`. That does not check for pins,
+  so a page that was registered for device writes and then made read-only could lose such a write. We know of no
+  program that does this.
+- `MADV_FREE` raises the event of a discard, but the page may stay and be written. It becomes `MADV_DONTNEED`.
