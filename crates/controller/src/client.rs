@@ -20,6 +20,7 @@ use std::time::Duration;
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// How long a replica may take to answer what needs no majority.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(1500);
+const DOUBTFUL_PATIENCE: Duration = Duration::from_millis(100);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a replica gave no answer.
@@ -53,8 +54,8 @@ pub struct Client {
     driver: Driver,
     replicas: Vec<(Endpoint, Option<LinkId>)>,
     last: RequestId,
-    /// A majority was missing last time, so the next rack need not wait as long to find the same.
-    doubtful: bool,
+    /// A majority was missing a moment ago, so until then the next rack need not wait as long to find the same.
+    doubt_until: Time,
 }
 
 impl Client {
@@ -62,7 +63,7 @@ impl Client {
     pub fn new(config: &Config, credentials: &Credentials) -> io::Result<Self> {
         let replicas = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
         let last = RequestId { client: rand::random(), serial: 0 };
-        Ok(Self { config: config.clone(), driver: Driver::new(credentials)?, replicas, last, doubtful: false })
+        Ok(Self { config: config.clone(), driver: Driver::new(credentials)?, replicas, last, doubt_until: Time(0) })
     }
 
     /// Commits a command, at most once. [`Refusal::Busy`] has already been retried until the deadline.
@@ -82,15 +83,19 @@ impl Client {
             let down = heard.iter().filter(|it| matches!(it, Err(Unreached::Down(_)))).count();
             heard.iter().any(Result::is_ok) || heard.len() - down <= heard.len() / 2
         };
-        let patience = if self.doubtful { RETRY_DELAY * 10 } else { self.config.timing.command_deadline() };
+        let (deadline, doubtful) = (self.config.timing.command_deadline(), now() < self.doubt_until);
+        let patience = if doubtful { DOUBTFUL_PATIENCE } else { deadline };
         let heard = self.gather(&Call::Read { rack, query: query.clone(), fresh: true }, patience, true, decided);
         let mut why = why_not(&heard);
-        self.doubtful = !heard.iter().any(Result::is_ok);
         if let Some(answer) = heard.into_iter().flatten().next() {
+            self.doubt_until = Time(0);
             return Ok(Reading { answer, stale: None });
         }
+        if !doubtful {
+            self.doubt_until = now() + deadline;
+        }
         let call = Call::Read { rack, query, fresh: false };
-        let heard = self.gather::<Answer>(&call, self.patience(), false, |heard| heard.iter().any(Result::is_ok));
+        let heard = self.gather::<Answer>(&call, deadline, false, |heard| heard.iter().any(Result::is_ok));
         if !heard.iter().any(Result::is_ok) {
             why = why_not(&heard);
         }

@@ -23,10 +23,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Queries that are being answered at once. More are refused, and their clients ask again.
 const READS_MAX: usize = 64;
+const SWITCH_REST: Duration = Duration::from_millis(20);
 const JOIN_RETRY: Duration = Duration::from_millis(20);
 
 /// One controller process.
@@ -41,6 +42,7 @@ pub struct Replica {
     outbox: Outbox,
     groups: Mutex<BTreeMap<RackId, Arc<Group>>>,
     reads: Semaphore,
+    switch_turns: Mutex<BTreeMap<RackId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Replica {
@@ -61,6 +63,7 @@ impl Replica {
             commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
             groups: Mutex::default(),
             reads: Semaphore::new(READS_MAX),
+            switch_turns: Mutex::default(),
         });
         replica.start_groups(config).map_err(unusable)?;
         tokio::spawn(replica.clone().beat());
@@ -147,9 +150,15 @@ impl Replica {
         Ok(answer)
     }
 
-    /// The answer of a rack's active switch, if it gives one.
+    /// The answer of a rack's active switch to a question that costs it a walk over its tables.
+    ///
+    /// The thread that answers also renews the rack's lease, so these go one at a time, with a rest between them.
     pub async fn ask_switch(&self, rack: RackId, question: Question) -> Option<to_switch::Answer> {
-        let active = self.running(rack).ok()?.read(|rack| switch::active(rack.view())).await.ok()?;
+        let group = self.running(rack).ok()?;
+        let turns = self.switch_turns.lock().entry(rack).or_default().clone();
+        let _turn = timeout(self.config.timing.command_deadline(), turns.lock()).await.ok()?;
+        sleep(SWITCH_REST).await;
+        let active = group.read(|rack| switch::active(rack.view())).await.ok()?;
         switch::ask(&self.credentials, self.config.timing, active, question).await
     }
 

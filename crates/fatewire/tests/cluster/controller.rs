@@ -285,12 +285,14 @@ fn in_a_cold_start_the_best_log_wins_over_two_old_ones() {
     let tenant = Tenant::start(&cluster);
     let names = three(&cluster);
     let copies = names[1..].iter().map(|name| (log_of(&cluster, name), back_up(&cluster, name))).collect::<Vec<_>>();
+    // With one follower gone, nothing commits before the leader's own disk has it.
+    cluster.kill(&names[2]);
     create(&cluster, "latest");
-    // Once a follower has applied it, a majority has stored it. The leader's own write may still be on its way.
-    create(&cluster, "later-still");
-    cluster.kill_all(&names);
+    cluster.kill_all(&names[..2]);
     tenant.carries_on();
     copies.into_iter().for_each(|(log, copy)| std::fs::write(log, copy).unwrap());
+    cluster.ok(&["start", &names[1], &names[2], "--no-wait"]);
+    cluster.run(&["region", "create", "latest", "--size", "2MiB"]).refused(NO_MAJORITY);
     cluster.ok(&["up", "--detach"]);
     assert!(has_region(&cluster, "latest"));
     tenant.carries_on();

@@ -103,13 +103,13 @@ export function graph({ detail, forecast, parts, picked, filter, width }) {
   const blades = parts.filter((part) => used.has(part.name)).map((part) => ({ ...part })).sort(byName);
 
   const height = Math.max(tasks.length * ROW, regions.length * ROW, blades.length * BLADE_ROW);
-  const columns = [[tasks, "Tasks", 0, 0.3], [regions, "Regions and volumes", 0.43, 0.29], [blades, "Blades", 0.87, 0.13]];
+  const columns = [[tasks, "Tasks", 0, 0.33], [regions, "Regions and volumes", 0.45, 0.29], [blades, "Blades", 0.87, 0.13]];
   for (const [rows, , x, share] of columns) {
     const place = (index) => ({ x: x * width + 1, width: share * width - 3, y: TOP + ((index + 0.5) * height) / rows.length });
     rows.forEach((row, index) => Object.assign(row, place(index)));
   }
   const lines = regions.flatMap((region) => [
-    region.users.map(({ row, kind }) => curve(row, region, [kind, row.fate && region.fate && "doomed"])),
+    region.users.map(({ row, kind }) => curve(row, region, [kind, kind !== "mapped" && row.fate && region.fate && "doomed"])),
     blades.filter((it) => region.blades.includes(it.name)).map((it) => curve(region, it, ["copy", it.name === picked && "doomed"])),
   ]);
   const hidden = [
