@@ -3,7 +3,7 @@
 A memory blade's crash may stall survivors for 20 ms in all, and one commit lies inside that. A switch that has lost its
 standby needs leases from the replicas every few milliseconds. Both must hold while tenants keep every core busy.
 
-All figures here are from a 32-core virtual machine that other builds and tests kept at a load average of 30 to 65.
+All figures here are from a 32-core virtual machine that other builds and tests kept at a load average of 30 to 80.
 
 ## Three things that never wait for each other
 
@@ -52,5 +52,5 @@ With 24 small racks on five replicas, the five processes together used 28% and 4
 timer in each group. One timer for the whole process lets heartbeats share wake-ups and packets: 20% and 24% in runs
 alternated with those.
 
-With 24 full racks they used 72%, and three quarters of that was the thread that answers 1,392 parts' pings. Pinging less
+With 24 full racks they used 72%, and three quarters of that was the thread that holds the links of 1,392 parts, each of which pings every second. Pinging less
 often is the next step if that matters, at the price of noticing a stuck link later.

@@ -27,6 +27,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Queries that are being answered at once. More are refused, and their clients ask again.
 const READS_MAX: usize = 64;
+/// Even a refused command takes room in the log, all of which must fit in the one frame that a recovery copies.
+const TENANT_COMMAND_BYTES_MAX: usize = 4096;
 const SWITCH_REST: Duration = Duration::from_millis(20);
 const JOIN_RETRY: Duration = Duration::from_millis(20);
 
@@ -220,6 +222,12 @@ impl Replica {
                 Ok(group) => group.answer(serial, call).await,
                 Err(why) => calls::frame(serial, &Err::<(), _>(why)),
             },
+            Call::Propose(..) if matches!(caller, Identity::Tenant(_)) && body.len() > TENANT_COMMAND_BYTES_MAX => {
+                let refusal = Refusal::Invalid(format!(
+                    "the command is over {TENANT_COMMAND_BYTES_MAX} bytes; shorten its names"
+                ));
+                calls::frame(serial, &Ok::<Outcome, String>(Err(refusal)))
+            }
             Call::Propose(rack, id, command) => {
                 let proposal = Proposal { link, rack, sender: caller, id, command, refusal: None };
                 calls::frame(serial, &self.commit(proposal).await.map_err(words))

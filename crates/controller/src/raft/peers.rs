@@ -72,12 +72,14 @@ pub struct Peers {
     names: Vec<String>,
     outbox: Outbox,
     waiting: Mutex<Waiting>,
+    turns: BTreeMap<ReplicaId, tokio::sync::Mutex<()>>,
 }
 
 impl Peers {
     /// Replica `me` among `names`, which calls the others through `outbox`.
     pub fn new(me: ReplicaId, names: Vec<String>, timing: Timing, outbox: Outbox) -> Self {
-        Self { me, timing, names, outbox, waiting: Mutex::default() }
+        let turns = (0..names.len() as u64).map(|id| (id, Default::default())).collect();
+        Self { me, timing, names, outbox, waiting: Mutex::default(), turns }
     }
 
     /// The number of replicas, this one included.
@@ -127,6 +129,17 @@ impl Peers {
         deadline: Instant,
     ) -> Result<T, String> {
         self.request(to, &Call::Peer(rack, call), deadline).await
+    }
+
+    /// Makes a call that carries a snapshot or is answered with one. A link cannot queue every rack's at once.
+    pub async fn call_in_turn<T: DeserializeOwned>(
+        &self,
+        to: ReplicaId,
+        rack: RackId,
+        call: PeerCall,
+    ) -> Result<T, String> {
+        let _turn = self.turns[&to].lock().await;
+        self.call(to, rack, call, Instant::now() + CALL_DEADLINE).await
     }
 
     /// Makes one call of any kind.
@@ -249,9 +262,10 @@ impl RaftNetworkV2<Types> for Network {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let install = PeerCall::Install(vote, snapshot.meta, snapshot.snapshot);
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            answer = self.call(PeerCall::Install(vote, snapshot.meta, snapshot.snapshot)) => Ok(answer?),
+            answer = self.peers.call_in_turn(self.target, self.rack, install) => Ok(answer.map_err(Unreachable::from_string)?),
         }
     }
 }

@@ -5,7 +5,7 @@
 //! promised in an earlier life. From then on it is an ordinary member.
 
 use super::log::{Image, Log};
-use super::peers::{CALL_DEADLINE, PeerCall, Peers};
+use super::peers::{PeerCall, Peers};
 use super::{Entry, LogId, Record, ReplicaId, Vote};
 use fatewire_wire::RackId;
 use fatewire_wire::time::outlast;
@@ -137,8 +137,7 @@ impl Recovery {
                 Plan::Adopt { from, leap } => {
                     self.silent.lock().clear();
                     if from != peers.me {
-                        let copy = peers.call::<Image>(from, rack, PeerCall::Image, Instant::now() + CALL_DEADLINE);
-                        match copy.await {
+                        match peers.call_in_turn::<Image>(from, rack, PeerCall::Image).await {
                             Ok(copy) if copy.last() >= round.heard[&from].last => image = copy,
                             _ => continue,
                         }

@@ -5,7 +5,7 @@ use fatewire_client::{Event, Options, Task};
 use fatewire_config::Config;
 use fatewire_controller::{Client, LOG_FILE, RackReport};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
-use fatewire_wire::command::{Command, Quota};
+use fatewire_wire::command::{Command, NewRegion, Quota};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};
 use serde_json::json;
@@ -457,6 +457,19 @@ fn a_drained_leader_hands_over_to_a_replica_that_is_not_drained() {
     cluster.ok(&["drain", &leader]);
     assert_eq!(cluster.with_role(Role::Leader).name, third);
     create(&cluster, "after");
+}
+
+#[test]
+fn a_tenants_oversized_command_never_reaches_the_log() {
+    let cluster = Cluster::up();
+    let name = "n".repeat(5000);
+    let config = Config::load(cluster.dir()).unwrap();
+    let mut tenant = Client::new(&config, &config.authority().unwrap().tenant("default")).unwrap();
+    let refusal = tenant.propose(RackId(0), Command::Create(NewRegion::new(&name, 1))).unwrap_err();
+    assert!(refusal.to_string().contains("over 4096 bytes"), "{refusal}");
+    create(&cluster, "short");
+    let log = back_up(&cluster, &three(&cluster)[0]);
+    assert!(!log.windows(100).any(|bytes| *bytes == name.as_bytes()[..100]));
 }
 
 #[test]
