@@ -28,6 +28,7 @@ pub struct Standing {
 
 /// The rank of a page that a long sequential read brought in.
 pub const SCANNED: u8 = 0;
+pub const RANK_MAX: u8 = 18;
 const MARKED: u8 = 0x80;
 
 impl Standing {
@@ -38,7 +39,7 @@ impl Standing {
         let doublings = u8::try_from((u32::from(away) + 1).ilog2()).unwrap_or(u8::MAX);
         let earned = (tune!("TOP", 24) as u8)
             .saturating_sub(doublings * RANKS_PER_DOUBLING / 2)
-            .clamp(RANKS_PER_DOUBLING, tune!("RANKMAX", 18) as u8);
+            .clamp(RANKS_PER_DOUBLING, RANK_MAX);
         if self.rank == SCANNED { earned } else { (earned + self.rank).div_ceil(2) }
     }
 
@@ -120,19 +121,26 @@ pub fn inspect_scanned(table: &mut Table, run: Range<u64>, seen: &[Observation],
 }
 
 /// Renews the pages that have been written, and appends those whose life is over. Returns whether any needs a mark.
-pub fn inspect(table: &mut Table, number: u64, seen: &[Observation], victims: &mut Vec<Victim>) -> bool {
+pub fn inspect(
+    table: &mut Table,
+    number: u64,
+    seen: &[Observation],
+    any_will_do: bool,
+    victims: &mut Vec<Victim>,
+) -> bool {
     let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
     let mut needs_marks = false;
     for ((page, entry), seen) in (number * CHUNK_PAGES..).zip(entries).zip(seen) {
         if !matches!(entry.state(), State::Resident | State::Pinned) {
             continue;
         }
+        let is_taken_anyway = any_will_do && entry.state() == State::Resident;
         let standing = &mut entry.standing;
         if standing.life & MARKED != 0 && seen.is_unmarked() {
             standing.life = standing.turns().max(tune!("WRITTEN", 9) as u8);
             standing.rank = standing.rank.max(1);
         }
-        if standing.turns() == 0 && standing.life & MARKED != 0 {
+        if is_taken_anyway || (standing.turns() == 0 && standing.life & MARKED != 0) {
             victims.push(Victim { page, shared: seen.is_shared() });
         }
         standing.life |= MARKED;

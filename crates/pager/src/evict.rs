@@ -18,6 +18,8 @@ use crate::{Failure, PAGE_BYTES, ZEROS, count, tune};
 pub const TURN: u64 = 1 << 32;
 /// The most chunks that the hand passes in search of one batch.
 const CHUNKS_PER_BATCH_MAX: usize = 32;
+/// Turns that may find no victim while faults wait, before any page will do.
+const BARREN_TURNS_MAX: u64 = 8;
 /// Most forks are followed by an exec within this time, which ends the excess that they caused.
 const FORK_GRACE: Duration = Duration::from_millis(20);
 /// How long to pause when nothing can be evicted, or the region cannot grow yet.
@@ -118,18 +120,21 @@ impl Reclaimer<'_> {
                 break;
             };
             *hand = number + 1;
+            // A thread that writes every page faster than the hand goes round must not starve the others.
+            let is_desperate = self.pager.budget.free() <= 0
+                && space.clock.load(Relaxed) > space.last_victim.load(Relaxed) + BARREN_TURNS_MAX * TURN;
             let (local, due) = clock::pass(&mut table, number);
             let chunk = number * CHUNK_PAGES..(number + 1) * CHUNK_PAGES;
             let mappings: Vec<_> = table.mapped.overlapping(&chunk).cloned().collect();
             drop((table, hand));
             let all = space.local_pages.load(Relaxed).max(1).cast_unsigned();
             space.clock.fetch_add(local * TURN / all, Relaxed);
-            if !due {
+            if !(due || is_desperate) {
                 continue;
             }
             count!("scanned", local);
             let seen = space.observe(chunk.clone());
-            if clock::inspect(&mut space.table(), number, &seen, &mut victims) {
+            if clock::inspect(&mut space.table(), number, &seen, is_desperate, &mut victims) {
                 for mapping in mappings {
                     let pages = mapping.start.max(chunk.start)..mapping.end.min(chunk.end);
                     // A page that misses its mark only looks used for one more turn.
@@ -139,6 +144,9 @@ impl Reclaimer<'_> {
             if victims.len() * 2 >= self.pager.budget.batch() {
                 break;
             }
+        }
+        if victims.iter().any(|victim| space.table().get(victim.page).state() == State::Resident) {
+            space.last_victim.store(space.clock.load(Relaxed), Relaxed);
         }
         victims
     }
@@ -155,23 +163,20 @@ impl Reclaimer<'_> {
         let third = self.take(space, action::MOVE_EXECUTABLE, &first.refused)?;
         self.unshare(space, &third.busy);
         let mut pinned = [second.busy, self.take(space, action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
-        for run in third.refused.chunk_by(|a, b| a + 1 == *b) {
-            let mut runs = vec![run];
-            while let Some(run) = runs.pop() {
-                let refused = self.take(space, action::REMAP, run)?.refused;
-                // A run that crosses from one mapping into another is refused whole.
-                match run.split_at(run.len() / 2) {
-                    ([], _) => pinned.extend(refused),
-                    _ if refused.is_empty() => {}
-                    _ if run.iter().all(|page| space.table().get(*page).state() == State::Pinned) => {}
-                    (low, high) => runs.extend([low, high]),
-                }
+        let mut runs: Vec<&[u64]> = third.refused.chunk_by(|a, b| a + 1 == *b).collect();
+        while let Some(run) = runs.pop() {
+            let Left { busy, refused } = self.take(space, action::REMAP, run)?;
+            pinned.extend(busy);
+            // A run that crosses from one mapping into another is refused whole.
+            match run.split_at(run.len() / 2) {
+                (low @ [_, ..], high) if !refused.is_empty() => runs.extend([low, high]),
+                _ => pinned.extend(refused),
             }
         }
         let mut table = space.table();
         for page in pinned {
-            if table.get(page).state() == State::Resident {
-                table.set(page, State::Pinned);
+            if table.get(page).is_local() {
+                table.set(page, State::Pinned).standing.arrive(clock::RANK_MAX);
             }
         }
         Ok(())

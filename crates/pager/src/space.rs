@@ -53,6 +53,8 @@ pub struct Space {
     pub hand: Mutex<u64>,
     /// How far the hand has come, in the units of [`Pager::clock`].
     pub clock: AtomicU64,
+    /// What that read when the hand last found a victim.
+    pub last_victim: AtomicU64,
 }
 
 /// A page that a thread waits for.
@@ -92,6 +94,7 @@ impl Space {
             evictor_may_fault: false.into(),
             hand: Mutex::default(),
             clock: pager.clock().into(),
+            last_victim: pager.clock().into(),
             pager,
         }
     }

@@ -64,7 +64,7 @@ pub mod outcome {
     pub const TAKEN: u8 = 0;
     /// It was not there.
     pub const ABSENT: u8 = 1;
-    /// It is pinned for I/O, or shared since a fork.
+    /// It is pinned for I/O, locked, or shared since a fork.
     pub const BUSY: u8 = 2;
     /// Its mapping is locked, or has other permissions than the action suits.
     pub const REFUSED: u8 = 3;

@@ -181,13 +181,16 @@ fn remap(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Resul
     const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
     let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
     // The advice fails on a locked mapping, whose pages must stay.
-    let moved = advise(source, bytes, ADVISE_COLD)
-        // SAFETY: the target is the stub's own, and the pager holds back any thread that wants these pages.
-        .and_then(|()| unsafe { call(kernel::MREMAP, [source, bytes, bytes, TO_ADDRESS_LEAVING_SOURCE, staging]) });
-    if moved.is_ok() {
+    let outcome = if advise(source, bytes, ADVISE_COLD).is_err() {
+        outcome::BUSY
+    // SAFETY: the target is the stub's own, and the pager holds back any thread that wants these pages.
+    } else if unsafe { call(kernel::MREMAP, [source, bytes, bytes, TO_ADDRESS_LEAVING_SOURCE, staging]) }.is_ok() {
         protect_staging(staging, READABLE)?;
-        outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome::TAKEN));
-    }
+        outcome::TAKEN
+    } else {
+        outcome::REFUSED
+    };
+    outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
     Ok(())
 }
 
