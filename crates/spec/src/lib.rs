@@ -1,7 +1,7 @@
 //! The fate specification: a TOML file of classes that say how a death is detected, how far it spreads, and what is
 //! done about it.
 //!
-//! [`parse`] turns a file into a [`Spec`], and [`compile`] turns a spec's classes into the switch's rules.
+//! [`parse()`] turns a file into a [`Spec`], and [`compile`] turns a spec's classes into the switch's rules.
 //!
 //! ```
 //! let spec = fatewire_spec::parse("[class.cache]\nreplicas = 3\n").unwrap();

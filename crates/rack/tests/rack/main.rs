@@ -6,4 +6,5 @@ mod placement;
 mod policy;
 mod rebuilds;
 mod rig;
+mod stored;
 mod walk;

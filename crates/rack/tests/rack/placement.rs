@@ -78,9 +78,8 @@ fn a_full_rack_holds_six_terabytes_and_can_rebuild_any_blade() {
         }
         assert!(held >= 6_000_000_000_000, "{held}");
         rig.refused(Command::Create(NewRegion::new("more", GIB)), "free some or add a memory blade");
-        let full = rig.rack.clone();
         for victim in 0..16 {
-            (rig.rack, rig.follower) = (full.clone(), full.view().clone());
+            let mut rig = Rig::around(rig.rack.clone());
             rig.kill(&[&format!("m{victim}")]);
             rig.finish_rebuilds();
             assert_eq!(rig.status().racks[0].degraded_groups, 0, "m{victim}, regions of {region_bytes}");

@@ -79,6 +79,11 @@ impl Rig {
         rig
     }
 
+    /// Carries on with a rack that another rig made.
+    pub fn around(rack: Rack) -> Self {
+        Self { follower: rack.view().clone(), rack, touches: Vec::new(), shape: Shape::default(), serial: 1 << 32 }
+    }
+
     pub fn send_as(&mut self, sender: &Identity, command: Command) -> Outcome {
         self.serial += 1;
         let (id, mut notices) = (RequestId { client: 1, serial: self.serial }, Notices::new());

@@ -1,0 +1,106 @@
+//! What an earlier release wrote to its Raft log and its snapshots must open in this one.
+
+use crate::rig::*;
+use fatewire_rack::Rack;
+use fatewire_rack::status::RegionHealth;
+use fatewire_wire::class::Spec;
+use fatewire_wire::command::*;
+use fatewire_wire::domain::{Break, Cause, Domain, Edge, Seeds, Touch, Verdict};
+use fatewire_wire::service::{Account, Ending, NewService};
+use fatewire_wire::view::PartKind;
+use fatewire_wire::*;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/rack/format-1.postcard");
+
+/// One command of each kind.
+fn commands(spec: Spec) -> Vec<Command> {
+    let life = Incarnation { part: PartId(1), epoch: Epoch(2) };
+    let (switch, group, epoch, id, mapping) = (SwitchEpoch(3), GroupId(4), Epoch(5), TaskId(6), MapId(7));
+    let (floor, region_id, name) = (Position { term: 8, seq: 9 }, RegionId(10), || "name".to_owned());
+    let (kind, address) = (PartKind::Storage, ([127, 0, 0, 1], 11).into());
+    let failed = [(id, Cause::Hurt(region_id, life.part))].into();
+    let proposal = Proposal {
+        seeds: Seeds { parts: [(life, Verdict::Operator)].into(), tasks: [(id, Cause::Quota(name()))].into() },
+        held: Domain {
+            hurt: [(region_id, life.part)].into(),
+            broken: [(region_id, Break::Tainted(id))].into(),
+            failed,
+        },
+        touches: vec![Touch { mapping, generation: Generation(12), edge: Edge::WROTE }],
+        silent_for: std::time::Duration::from_millis(13),
+    };
+    let service = Box::new(NewService { name: Some(name()), ..NewService::default() });
+    vec![
+        Command::Join(Join {
+            name: name(),
+            kind,
+            boot: Boot(14),
+            host: name(),
+            address,
+            pid: 15,
+            data_dir: name(),
+            capacity: 16,
+        }),
+        Command::Promote { switch: life, replacing: switch, urgent: true },
+        Command::Declare { switch, proposal },
+        Command::Whole { switch, group, epoch, floor },
+        Command::Settle { switch, group, epoch, members: vec![life], floor, lost_writes: vec![id] },
+        Command::AddTask { processor: life, task: task("t", "process", &["r"]) },
+        Command::Map { task: id, name: name() },
+        Command::Unmap { task: id, mapping },
+        Command::Grow { task: id, pages: 17, widen: true },
+        Command::Condemn { tasks: vec![(id, Cause::Crashed(name()))] },
+        Command::EndTasks { tasks: vec![(id, -1)] },
+        Command::AddService { processor: life, caller: Account { uid: 18, gid: 19, groups: vec![20] }, service },
+        Command::EndAttempts(vec![(ServiceId(21), 22, Ending::FailedEarly)]),
+        Command::RemoveService { tenant: "tenant".into(), name: name() },
+        Command::SetUser { tenant: name(), user: None },
+        Command::Tick,
+        Command::Create(region("r", "tainted", &["m0"])),
+        Command::Delete { name: named("r"), durable: true },
+        Command::Untaint(named("r")),
+        Command::Reset(named("r")),
+        Command::ApplySpec { spec, dry_run: true },
+        Command::SetQuota { tenant: name(), quota: Quota { memory: Some(23), tasks: Some(24), ..Quota::default() } },
+        Command::Drain(name()),
+        Command::Undrain(name()),
+        Command::Remove(name()),
+        Command::DeclareDead { part: name(), epoch },
+        Command::Move { group, to: Destination::Pipeline(PipelineId(25)) },
+    ]
+}
+
+/// A rack in the middle of an incident.
+fn troubled_rack() -> Rack {
+    let mut rig = Rig::new();
+    rig.ok(Command::SetQuota { tenant: "small".into(), quota: Quota { tasks: Some(1), ..Quota::default() } });
+    rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
+    rig.create(region("r", "tainted", &["m0", "m1"]));
+    let writer = rig.add(task("writer", "process", &["r"]));
+    rig.touch(&writer.maps[0], Edge::WROTE);
+    let done = rig.add(task("done", "mirrored", &[])).task;
+    rig.ok(Command::EndTasks { tasks: vec![(done, 3)] });
+    rig.add(NewTask { private_pages: 5, group: Some("g".into()), ..task("survivor", "mirrored", &["v"]) });
+    rig.kill(&["m0", "d0"]);
+    rig.rack
+}
+
+#[test]
+fn a_log_and_a_snapshot_of_format_1_open_and_carry_on() {
+    // Only until a format has been released. After that, a change needs a new variant and a fixture of its own.
+    if std::env::var_os("FATEWIRE_BLESS").is_some() {
+        std::fs::write(FIXTURE, encode(&(commands(fatewire_spec::builtin()), troubled_rack()))).unwrap();
+    }
+    let stored = decode::<(Vec<Command>, Rack)>(&std::fs::read(FIXTURE).unwrap());
+    let (log, rack) = stored.expect("a stored type has changed: append a variant, or see FATEWIRE_BLESS above");
+    assert_eq!(log, commands(rack.rules(&Identity::Operator).spec));
+
+    let mut rig = Rig::around(rack);
+    let tasks: Vec<_> = rig.status().tasks.into_iter().map(|task| (task.name, task.exit_status)).collect();
+    assert_eq!(tasks, [("survivor".into(), None), ("done".into(), Some(3)), ("writer".into(), None)]);
+    assert!(rig.shown("r").cause.unwrap().contains("tainted by task writer"));
+    rig.ok(Command::Untaint(named("r")));
+    rig.pass_time();
+    rig.finish_rebuilds();
+    assert_eq!(["r", "v"].map(|name| rig.shown(name).state), [RegionHealth::Healthy; 2]);
+}
