@@ -1,4 +1,8 @@
 //! Remote memory and volumes for a Rust program.
+//!
+//! Open a [`Task`], take a [`Port`] for each thread, read and write through the task's mappings, and end with
+//! [`Task::close`]. [`Events`] brings the failure notice. The library blocks, and starts no threads.
+//! `docs/library.md` is the guide.
 
 mod error;
 mod events;
@@ -24,3 +28,8 @@ pub mod pipelined {
     pub use fatewire_port::{Completion, Error, Op, Options, Port, split};
     pub use fatewire_wire::Time;
 }
+
+/// Compiles the guide's examples.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct Guide;

@@ -58,13 +58,17 @@ impl<H: Host> Processor<H> {
         for orphan in self.strays.orphans() {
             self.ends.add(now + CONFIRM_DELAY, (orphan, FAILED_STATUS));
         }
-        if let Some(tasks) = self.crashes.take(now) {
+        // Each batch of crashes makes the switch compute a domain, so the next gathers until the last is committed.
+        if !self.condemning
+            && let Some(tasks) = self.crashes.take(now)
+        {
+            self.condemning = true;
             self.propose(now, Command::Condemn { tasks: tasks.clone() }, Errand::Condemn(tasks));
         }
         if let Some(tasks) = self.ends.take(now) {
             self.propose(now, Command::EndTasks { tasks: tasks.clone() }, Errand::End(tasks));
         }
-        self.crashes.due.min(self.ends.due)
+        if self.condemning { self.ends.due } else { self.crashes.due.min(self.ends.due) }
     }
 
     pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, refusal: Option<&Refusal>) {

@@ -44,6 +44,8 @@ pub struct Processor<H> {
     pub(crate) errands: BTreeMap<RequestId, Errand>,
     pub(crate) strays: Strays,
     pub(crate) crashes: Batch<(TaskId, Cause)>,
+    /// A batch of them is with the controller.
+    pub(crate) condemning: bool,
     pub(crate) ends: Batch<(TaskId, i32)>,
 
     pub(crate) link: SwitchLink,
@@ -87,6 +89,7 @@ impl<H: Host> Processor<H> {
             errands: BTreeMap::new(),
             strays: Strays::default(),
             crashes: Batch::new(),
+            condemning: false,
             ends: Batch::new(),
             link: SwitchLink::default(),
             lease: Time(0),
@@ -178,11 +181,14 @@ impl<H: Host> Processor<H> {
             }
             Some(Errand::Attach(id)) => self.mapping_answered(id, None, outcome),
             Some(Errand::Unmap(id, mapping)) => self.mapping_answered(id, Some(mapping), outcome),
-            Some(Errand::Condemn(tasks)) if outcome.is_err() => self.crashes.retry(now, tasks),
+            Some(Errand::Condemn(tasks)) => {
+                self.condemning = false;
+                self.crashes.retry(now, tasks.into_iter().filter(|_| outcome.is_err()));
+            }
             Some(Errand::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
             Some(Errand::Detach(client)) => self.detach_answered(client, outcome),
             Some(Errand::End(tasks)) => self.ends_answered(now, tasks, outcome.as_ref().err()),
-            Some(Errand::Condemn(_) | Errand::EndAttempts(_)) | None => {}
+            Some(Errand::EndAttempts(_)) | None => {}
         }
     }
 

@@ -68,17 +68,20 @@ impl Reign {
     }
 
     pub fn update(&mut self, now: Time, base: &mut Base, update: &Update, io: &mut impl Io<Mail>) {
-        let before = self.condemned.len();
+        let mut lost_writes = false;
         for change in &update.changes {
             if let Change::Task(id, row) = change {
-                match row.as_ref().and_then(condemnation) {
+                let cause = row.as_ref().and_then(condemnation);
+                lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));
+                match cause {
                     Some(cause) => self.condemned.insert(*id, cause),
                     None => self.condemned.remove(id),
                 };
             }
         }
-        // Tasks that lost writes must be held before their volume serves again.
-        if self.condemned.len() > before {
+        // Tasks that lost writes must be held before their volume serves again. Others wait for the tick, so that
+        // a storm of crashes costs one domain a turn.
+        if lost_writes {
             self.hold(now, base, io);
         }
         self.groups.update(now, base, update, io);

@@ -1,0 +1,69 @@
+# From a crash to the last notice
+
+The scene is `fatewire bench fate`: a memory blade is killed with 3,000 processes mapped to it, taint runs on for three
+hops, and 40,000 writes a second are in flight. The target is 50 ms from the kill to the last notice.
+
+Figures are medians of two to five runs on 32 virtual cores, in a rack of 32 processor and 16 memory blades. Those
+marked *busy* come from a machine that was also compiling, at a load of 40 to 80. Until commit b818eda the benchmark
+counted "declaration" from the leader's stamp on the proposal, and so do the figures before the last section.
+
+## The first version was exact and nine times too slow
+
+Nothing was missed, nothing extra died and no acknowledgement was late. But the last notice came 446 to 504 ms after the
+kill (commit 7af0cad), and with 3,000 `fatewire run` programs 4.0 to 5.0 s after it.
+
+My guess was the fan-out, since the design warns of it. That was wrong: a processor blade writes its hundred gates and
+rings its hundred sockets in about 2 ms. To tell the stages apart I gave the benchmark a time for the *first* notice,
+and an option that made each process linger before it exited.
+
+| Commit 7af0cad, ms | Kill to stamp | Stamp to first notice | Stamp to last notice | Bystanders' stall |
+| --- | --- | --- | --- | --- |
+| Processes exit at once | 27–50 | 55–81 | 419–464 | 402–461 |
+| They linger for 200 ms | 35–41 | 46–54 | 86–99 | 254–330 |
+
+So there were three separate costs.
+
+## Exits get ahead of notices
+
+An exit costs a few milliseconds of kernel time here, and a notice about a tenth of one. The first tasks to hear took
+the cores from the rest, and from the bystanders.
+
+| Option | Verdict |
+| --- | --- |
+| Let the benchmark's processes linger (7af0cad) | Fixes the benchmark and no user's program. Removed. |
+| Lower a failed process's priority | A library must not do that to its host, an ordinary user cannot undo it, and on a busy machine the memory would never be freed. Not built. |
+| The processor writes a time for teardown into each gate (13802ca) | Chosen. Dropping a failed task's port waits until then. A task that fails alone waits for nothing. |
+
+With one time for all tasks, the last notice came 30 ms after the stamp, but the bystanders still stalled for 174 ms
+(*busy*), now under a wall of exits. Spacing each processor's exits 5 ms apart brought that to 81 ms, and with programs
+from 1,356 to 362 ms. The price is the last exit, which moved from 421 to 820 ms after the kill. No promise depends on it,
+and the survivors' stall is the figure that matters.
+
+A `run` task's notice *is* a SIGKILL, which starts the teardown at once. Its threads are frozen by then, so the pager
+asks for a ptrace stop at exit just before the signal. The program dies at once, and frees its memory when its turn
+comes. A profile had shown those exits in the kernel's `mm_update_next_owner` and queueing on the task list's lock, which
+I take to be why programs were ten times worse than library tasks. The pager also polled for 300 µs after each stop, which
+3,000 pagers freezing together cannot afford; a frozen pager now sleeps.
+
+## The domain took 20 ms, three times
+
+Each pass of the fixpoint made tens of thousands of look-ups in trees that no cache held. The switch ran it twice, the
+second time only to see whether a touch had raced its holds, and the controller ran it again as its check.
+
+- The walk now copies the rows into arrays first. A pass takes about 6 ms (*busy*, under the profiler).
+- The switch reads again only the edges that the pass consulted. If none has changed, the pass stands.
+- Skipping the edges of tasks that have already failed would save more, and is wrong. The controller recomputes from its
+  own rows, in which the mapping that killed a task may have gone, and then needs the other edge.
+- Huge pages for the parts' heaps (`glibc.malloc.hugetlb=1`) gave 49 against 56 ms from kill to last notice (*busy*), with
+  worst runs of 70 and 66. That is within the noise, so it was not adopted.
+
+## Notices waited for bookkeeping
+
+After its ruling, a replica spent about 25 ms retiring 3,000 tasks' rows, and its feed 10 ms more cutting the update into
+shares. Replicas now send the notices straight to the processors as soon as they have ruled, and the rows follow.
+
+## A storm of crashes
+
+Ten thousand library tasks that crashed at once kept the switch computing a domain for every batch of condemnations,
+until its standby replaced it. Now the switch computes once a turn, and a processor has one batch with the controller at a
+time. Killing 7,000 processes together then took four declarations and no failover.
