@@ -66,4 +66,4 @@ shares. Replicas now send the notices straight to the processors as soon as they
 
 Ten thousand library tasks that crashed at once kept the switch computing a domain for every batch of condemnations,
 until its standby replaced it. Now the switch computes once a turn, and a processor has one batch with the controller at a
-time. Killing 7,000 processes together then took four declarations and no failover.
+time. When 7,000 processes were then killed together, the last was declared within 0.7 s, with no failover (*busy*).

@@ -103,6 +103,7 @@ impl<H: Host> Processor<H> {
     pub(crate) fn on_signalled(&mut self, now: Time, id: TaskId) {
         if self.unsignalled.remove(&id) {
             self.last_signal = now;
+            self.chase(id, now + self.tasks[&id].grace + KILL_AFTER, Signal::Kill);
             self.confirm_notice(now, id);
         }
     }

@@ -163,6 +163,29 @@ fn a_pager_that_ignores_its_notice_is_woken_and_then_killed() {
 }
 
 #[test]
+fn a_task_that_fails_alone_may_exit_at_once_and_a_crowd_leaves_in_turn() {
+    let mut bench = Bench::new();
+    let alone = bench.open(5, Library);
+    let ids: Vec<_> = (1..=2000).map(|id| id * 10).collect();
+    let crowd: Vec<_> = ids.iter().map(|id| bench.open(*id, Library)).collect();
+    bench.switch_says(&notice(&[5]));
+    bench.switch_says(&notice(&ids));
+    let waits: Vec<_> = crowd.iter().map(|gate| gate.teardown().since(bench.now)).collect();
+    assert_eq!(alone.teardown(), bench.now);
+    assert!(waits[0] >= SECOND / 20 && waits.is_sorted_by(|one, next| one < next) && waits[1999] <= SECOND);
+}
+
+#[test]
+fn crashes_gather_while_a_batch_is_with_the_controller() {
+    let mut bench = Bench::new();
+    [10, 20, 30].into_iter().for_each(|id| drop(bench.open(id, Library)));
+    [10, 20, 30].into_iter().for_each(|id| bench.vanish(id));
+    let (first, _) = bench.proposal();
+    bench.settle(first, Ok(Reply::Done(Version(1))));
+    assert!(matches!(bench.proposal().1, Command::Condemn { tasks } if tasks.len() == 2));
+}
+
+#[test]
 fn a_lease_counts_from_the_beat_and_wakes_only_a_pager_that_may_have_frozen() {
     let mut bench = Bench::new();
     let (gate, asked) = (bench.open(10, Run), bench.now);
