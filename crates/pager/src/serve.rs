@@ -134,6 +134,10 @@ impl Server<'_> {
             let began = Instant::now();
             while !self.is_free() && began.elapsed() < escort::WAIT_MAX {
                 if !self.work()? {
+                    // What holds up a fault or a fill may be an event that nobody else will read.
+                    if !self.faults.is_empty() || !self.ready.is_empty() {
+                        space.receive(&mut self.faults)?;
+                    }
                     std::thread::yield_now();
                 }
             }

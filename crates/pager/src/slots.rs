@@ -155,3 +155,43 @@ impl Slots {
         self.empty.insert(range);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn written(slots: &mut Slots, former: Option<Slot>, content: u8) -> Slot {
+        let Some(Stored::Write(slot)) = slots.store(former, Digest([content; 12])) else { panic!("no write") };
+        assert!(!slots.is_readable(slot));
+        slots.written(slot);
+        slot
+    }
+
+    #[test]
+    fn a_slot_is_overwritten_only_when_nothing_else_refers_to_it() {
+        let mut slots = Slots::default();
+        slots.grow_to(2);
+        let first = written(&mut slots, None, 1);
+        assert_eq!(slots.store(Some(first), Digest([1; 12])), Some(Stored::Unchanged(first)));
+        assert_eq!(written(&mut slots, Some(first), 2), first);
+
+        slots.share(first);
+        assert_ne!(written(&mut slots, Some(first), 3), first);
+        assert_eq!((slots.digest(first), slots.store(None, Digest([4; 12]))), (Digest([2; 12]), None));
+    }
+
+    #[test]
+    fn a_slot_is_not_reused_while_a_write_or_a_discard_is_in_flight() {
+        let mut slots = Slots::default();
+        slots.grow_to(1);
+        let Some(Stored::Write(slot)) = slots.store(None, Digest([1; 12])) else { panic!("no write") };
+        slots.release(slot);
+        assert_eq!(slots.store(None, Digest([2; 12])), None);
+        slots.written(slot);
+
+        let discarding = slots.take_stale(256).unwrap();
+        assert_eq!(slots.store(None, Digest([2; 12])), None);
+        slots.discarded(discarding);
+        assert_eq!((written(&mut slots, None, 2), slots.used(), slots.stale()), (slot, 1, 0));
+    }
+}

@@ -265,3 +265,46 @@ impl Table {
 fn index(page: u64) -> usize {
     (page % CHUNK_PAGES) as usize
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn table(pages: &[(u64, State)]) -> Table {
+        let mut table = Table::default();
+        table.map(0..2000);
+        for (page, state) in pages {
+            table.set(*page, *state).slot = Some(Slot::at(u32::try_from(*page).unwrap()));
+        }
+        table
+    }
+
+    #[test]
+    fn a_page_discarded_on_its_way_out_stays_claimed_and_loses_its_copy() {
+        let mut table = table(&[(1, State::Moving), (600, State::Resident)]);
+        table.unmap(0..1000);
+        table.map(0..1000);
+        assert_eq!((table.get(1).state(), table.get(1).slot), (State::Dropped, None));
+        assert_eq!(table.census(), Census { charged: 1, pinned: 0, moving: 1 });
+        assert_eq!((&table.released, table.next_chunk(1)), (&vec![Slot::at(1), Slot::at(600)], None));
+    }
+
+    #[test]
+    fn a_remap_carries_its_pages_past_events_for_either_address() {
+        let mut table =
+            table(&[(10, State::Absent), (11, State::Fetching), (12, State::Resident), (1001, State::Absent)]);
+        table.begin_remap(10..13);
+        assert!(table.is_remapping_remote_pages());
+        table.unmap(10..13);
+        table.finish_remap(1000..1002);
+        let moved = [1000, 1001, 1002].map(|page| (table.get(page).state(), table.get(page).slot.map(Slot::page)));
+        assert_eq!(moved, [(State::Absent, Some(10)), (State::Absent, Some(11)), (State::Absent, None)]);
+        assert_eq!((table.census(), &table.released), (Census::default(), &vec![Slot::at(1001), Slot::at(12)]));
+    }
+
+    #[test]
+    fn a_child_gets_every_copy_but_no_fetch_under_way() {
+        let child = table(&[(1, State::Fetching), (2, State::Resident), (3, State::Absent)]).fork();
+        assert_eq!((child.get(1).state(), child.slots().count(), child.census().charged), (State::Absent, 3, 1));
+    }
+}
