@@ -43,6 +43,7 @@ def run(tree: Path, *command: str) -> subprocess.CompletedProcess[str]:
 def simulate(tree: Path, seeds: int, jobs: int) -> tuple[str | None, list[str]]:
     """The lowest failing seed's line, and the scenarios that fail."""
     cargo = ["--profile", "sim", "--target-dir", "target", "-p", "fatewire-sim", f"-j{jobs}"]
+    cargo += ["--config", "profile.sim.incremental=true"]
     built = run(tree, "cargo", "build", *cargo, "--bins", "--test", "scenarios")
     if built.returncode != 0:
         raise UnusableError("it does not build: " + built.stderr[built.stderr.find("error") :][:400])

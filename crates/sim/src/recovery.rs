@@ -165,7 +165,7 @@ impl Rig {
     }
 
     /// The command that makes a broken region usable again.
-    pub(crate) fn remedy(&self, region: RegionIndex) -> Option<Command> {
+    pub fn remedy(&self, region: RegionIndex) -> Option<Command> {
         match self.view().regions[&self.witness.regions[&region]].state {
             RegionState::Sound => None,
             RegionState::Tainted(_) => Some(Command::Untaint(self.region_name(region))),

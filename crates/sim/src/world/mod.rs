@@ -54,7 +54,7 @@ enum Due {
 #[derive(Clone, Default)]
 pub struct Porter {
     now: Rc<Cell<Nanos>>,
-    letters: Shared<Vec<(ProcessId, Box<dyn Any>)>>,
+    letters: Shared<Vec<(Thread, Box<dyn Any>)>>,
 }
 
 impl Porter {
@@ -64,7 +64,11 @@ impl Porter {
 
     /// Posts to a process's control lane. Letters to one process keep their order.
     pub fn post(&self, to: ProcessId, mail: impl Any) {
-        self.letters.borrow_mut().push((to, Box::new(mail)));
+        self.post_to_lane(to, Lane::Control, mail);
+    }
+
+    pub fn post_to_lane(&self, process: ProcessId, lane: Lane, mail: impl Any) {
+        self.letters.borrow_mut().push((Thread { process, lane }, Box::new(mail)));
     }
 }
 
@@ -214,8 +218,7 @@ impl World {
 
     /// Does the next thing that is due by `until`.
     pub fn step(&mut self, until: Nanos) -> Step {
-        for (process, mail) in self.porter.letters.take() {
-            let thread = Thread { process, lane: Lane::Control };
+        for (thread, mail) in self.porter.letters.take() {
             self.net.post(thread, thread, mail);
         }
         let next = self.net.agenda.peek().map(|Reverse(next)| *next).filter(|(at, _)| *at <= until);

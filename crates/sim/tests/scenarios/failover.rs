@@ -1,6 +1,7 @@
 //! The switch changes: retries, levelling, leases and the old reign.
 
-use crate::scene::play;
+use crate::scene::{play, play_on};
+use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, SECOND};
 
@@ -144,5 +145,33 @@ fn a_rack_without_its_controller_serves_but_admits_nobody_and_fails_nothing_over
         it.begin(it.t1, Read, 0);
         it.rig.run_for(5 * SECOND);
         assert!(it.rig.active_switch() == it.s0 && !it.rig.task_idle(it.t1));
+    });
+}
+
+#[test]
+fn a_replica_passes_on_a_tail_that_it_was_itself_given() {
+    play_on(Class { name: "triple", taintable: true, ..Class::MIRRORED }, false, |it| {
+        let slow = it.fault(Fault::Cut(vec![it.s0], vec![it.b, it.c]));
+        it.write_and_lose_the_answer();
+        let crash = it.fault(Fault::Crash(it.s0));
+        it.until("Adopt");
+        it.delay(it.s1, it.c);
+        it.until("Done");
+        [slow, crash].iter().for_each(|fault| it.lift(fault));
+        it.fault(Fault::Crash(it.a));
+        it.fail_over();
+    });
+}
+
+#[test]
+fn a_switch_that_was_itself_paused_blames_nobody() {
+    play(|it| {
+        it.fault(Fault::Crash(it.s1));
+        let pause = it.fault(Fault::Pause(it.s0));
+        it.rig.run_for(3 * SECOND);
+        it.fault(Fault::Cut(vec![it.a], vec![it.s0]));
+        it.lift(&pause);
+        it.rig.run_for(500 * MILLISECOND);
+        assert!(!it.is_dead(it.a));
     });
 }

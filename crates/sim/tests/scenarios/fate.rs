@@ -83,3 +83,98 @@ fn processors_hear_of_a_takeover_after_the_controller_lost_power() {
         assert!(!it.is_dead(it.p0) && !it.is_dead(it.p1));
     });
 }
+
+/// Runs until a declaration has been proposed, and keeps it from the controller.
+fn hold_up_the_proposal(it: &mut Scene) {
+    it.until("Declare");
+    it.fault(Fault::Cut(vec![it.s0], it.controllers()));
+}
+
+#[test]
+fn a_first_touch_waits_while_the_region_s_fate_is_open() {
+    for taints in [false, true] {
+        play_on(Class::TAINTED, false, |it| {
+            let newcomer = it.rig.start_task(process(it));
+            it.complete(it.t0, Write, 0);
+            it.answered(newcomer);
+            if taints {
+                it.rig.crash_task(it.t0)
+            } else {
+                _ = it.fault(Fault::DeclareDead(it.a))
+            }
+            hold_up_the_proposal(it);
+            it.stuck(newcomer, Read, 0);
+        });
+    }
+}
+
+#[test]
+fn a_proposed_hold_stays_although_the_suspect_comes_back() {
+    play(|it| {
+        let victim = it.visitor(process(it), Read, 0);
+        let pause = it.fault(Fault::Pause(it.a));
+        hold_up_the_proposal(it);
+        it.lift(&pause);
+        it.rig.run_for(50 * MILLISECOND);
+        it.stuck(victim, Read, 0);
+    });
+}
+
+#[test]
+fn a_task_that_has_been_declared_dead_cannot_write_while_the_news_is_on_its_way() {
+    play(|it| {
+        let mate = |it: &Scene| TaskWish { group: Some("pair".into()), ..TaskWish::on(it.p1, &[it.region]) };
+        let [first, second] = [(); 2].map(|()| it.visitor(mate(it), Read, 0));
+        it.rig.crash_task(first);
+        it.until("Declare");
+        it.fault(Fault::Cut(it.controllers(), vec![it.s0, it.p1]));
+        it.rig.run_for(10 * MILLISECOND);
+        it.stuck(second, Write, 0);
+        it.complete(it.t0, Read, 0);
+    });
+}
+
+#[test]
+fn an_edge_that_untaint_dropped_does_not_come_back_with_a_failover() {
+    play_on(Class::TAINTED, false, |it| {
+        let writer = it.visitor(TaskWish { class: Class::INDEPENDENT, ..process(it) }, Write, 0);
+        it.complete(it.t0, Write, 0);
+        it.rig.crash_task(it.t0);
+        it.rig.run_for(100 * MILLISECOND);
+        it.rig.command(it.rig.remedy(it.region).unwrap()).unwrap();
+        it.fail_over();
+        it.rig.crash_task(writer);
+        it.rig.run_for(100 * MILLISECOND);
+        assert_eq!(it.rig.remedy(it.region), None);
+    });
+}
+
+#[test]
+fn a_new_switch_waits_out_the_lease_that_the_old_one_gave_a_program() {
+    play(|it| {
+        it.visitor(TaskWish { program: true, ..process(it) }, Read, 0);
+        it.rig.run_for(200 * MILLISECOND);
+        it.fault(Fault::Pause(it.p1));
+        it.fault(Fault::DeclareDead(it.p1));
+        it.fail_over();
+        it.await_death(it.p1);
+    });
+}
+
+#[test]
+fn an_answer_from_the_old_switch_is_not_handed_over_once_the_touches_have_been_reported() {
+    play(|it| {
+        let reader = it.rig.start_task(process(it));
+        it.answered(reader);
+        it.rig.request(reader, Read, it.region, 0);
+        it.until("Reply");
+        let pause = it.fault(Fault::PauseTask(reader));
+        it.rig.run_for(MILLISECOND);
+        it.fail_over();
+        it.lift(&pause);
+        it.answered(reader);
+        it.fault(Fault::Crash(it.a));
+        it.rig.run_for(SECOND);
+        assert!(it.has_failed(reader));
+    });
+}

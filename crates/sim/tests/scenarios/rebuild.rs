@@ -145,3 +145,35 @@ fn a_write_that_a_later_one_has_passed_is_still_applied() {
         it.complete(it.t1, Read, 0);
     });
 }
+
+#[test]
+fn a_newcomer_is_not_whole_while_a_member_is_short_of_its_mark() {
+    play(|it| {
+        it.delay(it.s0, it.b);
+        it.write_and_lose_the_answer();
+        it.fault(Fault::Drain(it.a));
+        it.rig.run_for(50 * MILLISECOND);
+        it.fail_over();
+    });
+}
+
+#[test]
+fn a_group_does_not_go_on_without_a_newcomer_that_may_already_be_a_member() {
+    play(|it| {
+        rebuild(it, STEPS.len());
+        it.fault(Fault::Cut(vec![it.s0], it.controllers()));
+        it.delay(it.s0, it.c);
+        it.fault(Fault::ResetPageLinks(it.s0, it.c));
+        it.rig.run_for(10 * MILLISECOND);
+        it.stuck(it.t0, Write, 0);
+    });
+}
+
+#[test]
+fn a_newcomer_is_no_member_until_it_has_confirmed_its_seal() {
+    play(|it| {
+        rebuild(it, STEPS.len() - 1);
+        it.delay(it.s0, it.c);
+        assert_eq!(it.rig.run_until_sent(100 * MILLISECOND, "Whole"), None);
+    });
+}

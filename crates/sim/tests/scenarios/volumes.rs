@@ -57,3 +57,37 @@ fn a_flush_on_one_copy_is_not_lost_when_the_other_returns_first() {
         it.rig.run_for(20 * SECOND);
     });
 }
+
+#[test]
+fn a_flush_covers_what_was_written_before_the_group_last_opened() {
+    play(|it| {
+        it.complete(it.t0, Write, 0);
+        it.fail_over();
+        it.complete(it.t0, Flush, 0);
+        it.fault(Fault::PowerLoss(vec![it.a, it.b]));
+    });
+}
+
+#[test]
+fn a_disk_copied_in_the_middle_of_a_rebuild_never_passes_for_a_whole_one() {
+    play(|it| {
+        it.fault(Fault::Drain(it.b));
+        ["Adopt", "Done"].into_iter().for_each(|step| it.until(step));
+        it.rig.back_up(it.c);
+        it.rig.run_for(SECOND);
+        it.fault(Fault::PowerLoss(vec![it.a, it.s0]));
+        it.fault(Fault::OldDisk(it.c));
+    });
+}
+
+#[test]
+fn a_write_that_no_disk_got_is_applied_when_it_comes_again() {
+    play(|it| {
+        it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]));
+        it.stuck(it.t0, Write, 0);
+        [it.a, it.b].into_iter().for_each(|blade| _ = it.fault(Fault::Crash(blade)));
+        it.heal();
+        it.answered(it.t0);
+        it.complete(it.t1, Read, 0);
+    });
+}
