@@ -66,7 +66,7 @@ impl Standing {
 
 /// The rank of a page about which nothing is known.
 pub fn usual_rank() -> u8 {
-    tune!("USUAL", 10) as u8
+    tune!("USUAL", 8) as u8
 }
 
 /// One word of `/proc/PID/pagemap`.

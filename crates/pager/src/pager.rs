@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use fatewire_sys::uffd::Uffd;
 use rustix::event::{EventfdFlags, epoll, eventfd};
 
+use crate::abi::PAGE;
 use crate::budget::Budget;
 use crate::crew::{self, Crew, lock};
 use crate::remote::{Remote, Usage};
@@ -146,7 +147,7 @@ impl Pager {
 
     /// Has a page brought in, as a fault on it would.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
-        lock(&self.requests).push_back(Fault { space: Arc::clone(space), page, write: false });
+        lock(&self.requests).push_back(Fault { space: Arc::clone(space), address: page * PAGE, write: false });
         ring(&self.request_bell);
     }
 

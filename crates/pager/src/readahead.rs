@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use crate::abi::PAGE;
 use crate::clock::{self, Moment};
 use crate::table::{CHUNK_PAGES, Entry, State, Table};
 use crate::{count, tune};
@@ -24,6 +25,30 @@ pub struct Trail {
     streak: i8,
 }
 
+/// Learns from which parts of a page an access tends to run on into the next, as it does through a large object.
+#[derive(Default)]
+pub struct Spills {
+    /// For each sixteenth of a page, the outcomes of the last eight trials, a bit for each.
+    outcomes: [u8; 16],
+    /// The last fault, if it is a trial: the next page was remote too, and was left there.
+    trial: Option<u64>,
+}
+
+impl Spills {
+    /// Takes note of a remote fault, and says whether to fetch the next page with it.
+    fn predict(&mut self, address: u64, can_spill: bool, faults: u16) -> bool {
+        let part = |address: u64| usize::from(address.to_le_bytes()[1] & 15);
+        if let Some(trial) = self.trial.take() {
+            let outcomes = &mut self.outcomes[part(trial)];
+            *outcomes = *outcomes << 1 | u8::from(address / PAGE == trial / PAGE + 1);
+        }
+        // A page that is fetched early shows nothing, so an occasional one is not.
+        let spills = can_spill && self.outcomes[part(address)].count_ones() >= 4 && !faults.is_multiple_of(16);
+        self.trial = (can_spill && !spills).then_some(address);
+        spills
+    }
+}
+
 /// The pages that one fault brings in, the most urgent first.
 pub struct Plan {
     pub pages: Vec<u64>,
@@ -35,13 +60,14 @@ pub struct Plan {
 /// page's contents can be had now.
 pub fn plan(
     table: &mut Table,
-    page: u64,
+    address: u64,
     write: bool,
     most: usize,
     now: Moment,
     is_ready: impl Fn(Entry) -> bool,
 ) -> Plan {
     table.faults = table.faults.wrapping_add(1);
+    let page = address / PAGE;
     let entry = table.get(page);
     let (is_remote, is_coming) = (entry.slot.is_some(), entry.state() == State::Fetching);
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
@@ -55,7 +81,11 @@ pub fn plan(
     let length = streak.unsigned_abs();
     let power =
         if is_remote { length.saturating_sub(tune!("LAG", 1) as u8) } else { (length * 2).min(tune!("ZMAX", 7) as u8) };
-    let window = (1 << power).min(most as u64);
+    let next = table.get(page + 1);
+    let can_spill = next.slot.is_some() && next.state() == State::Absent && power == 0 && streak >= 0;
+    let spills =
+        is_remote && !is_coming && table.spills.predict(address, can_spill, table.faults) && tune!("SPILL", 1) == 1;
+    let window = (1 << power.max(spills.into())).min(most as u64);
     let stream = if streak < 0 { (page + 1).saturating_sub(window)..page } else { page + 1..page + window };
     let crowd = if is_coming { page..page } else { crowded_block(table, page, is_remote) };
     let is_stream = window >= crowd.end - crowd.start;

@@ -225,8 +225,8 @@ impl Server<'_> {
     }
 
     /// Sets about a fault. Returns false if it has to wait.
-    fn serve(&mut self, &Fault { ref space, page, write }: &Fault) -> Result<bool, Failure> {
-        let pager = self.pager;
+    fn serve(&mut self, &Fault { ref space, address, write }: &Fault) -> Result<bool, Failure> {
+        let (pager, page) = (self.pager, address / PAGE);
         let events = space.steady();
         if events.closed {
             return Ok(true);
@@ -283,7 +283,7 @@ impl Server<'_> {
         let mut slots = lock(&pager.slots);
         let is_ready = |entry: Entry| entry.slot.is_none_or(|slot| link_room > 0 && slots.is_readable(slot));
         let mut runs: Vec<Run> = Vec::new();
-        let plan = readahead::plan(&mut table, page, write, most, pager.budget.now(), is_ready);
+        let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
         for other in plan.pages {
             let slot = table.get(other).slot;
             slot.inspect(|slot| slots.share(*slot));

@@ -60,7 +60,7 @@ pub struct Space {
 /// A page that a thread waits for.
 pub struct Fault {
     pub space: Arc<Space>,
-    pub page: u64,
+    pub address: u64,
     pub write: bool,
 }
 
@@ -144,7 +144,7 @@ impl Space {
         for message in messages {
             match message {
                 Message::Fault { address, write, thread } => {
-                    faults.push_back(Fault { space: Arc::clone(self), page: address / PAGE, write });
+                    faults.push_back(Fault { space: Arc::clone(self), address, write });
                     lock(&self.company).record_fault(thread);
                     self.pager.count_fault(thread);
                 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use crate::clock::Standing;
-use crate::readahead::Trail;
+use crate::readahead::{Spills, Trail};
 use crate::slots::Slot;
 
 /// Pages in a chunk, which is what one page table of the kernel's covers.
@@ -110,6 +110,7 @@ pub struct Table {
     pub released: Vec<Slot>,
     /// Counts faults, as the time in [`Trail`]s.
     pub faults: u16,
+    pub spills: Spills,
     /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
     pub eviction_paused: bool,
 }

@@ -16,6 +16,7 @@ const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_EVENT_REMOVE: u64 = 1 << 3;
 const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
+const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
 const FEATURE_WP_ASYNC: u64 = 1 << 15;
 const FEATURE_MOVE: u64 = 1 << 16;
 const EVENTS: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_EVENT_REMOVE | FEATURE_EVENT_UNMAP;
@@ -57,7 +58,7 @@ pub fn open_device() -> io::Result<OwnedFd> {
 pub enum Message {
     /// A thread waits for a page.
     Fault {
-        /// An address in the page.
+        /// The address that it wants.
         address: u64,
         /// Whether it means to write.
         write: bool,
@@ -108,7 +109,8 @@ impl Uffd {
         if target.as_os_str() != "anon_inode:[userfaultfd]" {
             return Err(Errno::BADF.into());
         }
-        Ok(self.call(request::API, &mut [API, EVENTS | FEATURE_THREAD_ID | FEATURE_WP_ASYNC, 0])?)
+        Ok(self
+            .call(request::API, &mut [API, EVENTS | FEATURE_THREAD_ID | FEATURE_EXACT_ADDRESS | FEATURE_WP_ASYNC, 0])?)
     }
 
     /// Whether [`Uffd::enable`] has been called, by any process.
