@@ -55,7 +55,7 @@ impl Folder {
     /// Checks that a new cluster here would take over no stored state, and no folder of the user's.
     pub fn check_unused(&self) -> Result<(), Error> {
         let filled = |path: &PathBuf| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        let taken = ["parts", "logs"].map(|name| self.0.join(name)).into_iter().find(filled);
+        let taken = ["parts", "logs", "sockets"].map(|name| self.0.join(name)).into_iter().find(filled);
         taken.map_or(Ok(()), |path| Err(Error::Taken(path)))
     }
 

@@ -11,6 +11,7 @@ use fatewire_wire::view::PartKind;
 use rustix::process::WaitOptions;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::collections::BTreeMap;
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::Child;
 use std::sync::Arc;
@@ -102,7 +103,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 /// A flag that is set, in place of ending the process, by Ctrl-C and its kin.
 pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     let flag = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
+    // `nohup` asks to outlive the terminal by ignoring SIGHUP, which a handler would undo. It also takes stdout away.
+    let hangup = std::io::stdout().is_terminal().then_some(SIGHUP);
+    for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
         signal_hook::flag::register(signal, flag.clone())?;
     }
     Ok(flag)

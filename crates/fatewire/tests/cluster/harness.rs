@@ -1,5 +1,4 @@
 //! A cluster of real processes in a temporary folder, driven through the `fatewire` command as a user would.
-#![allow(dead_code, reason = "until the tests land")]
 
 use fatewire_rack::status::{PartHealth, PartStatus, RegionHealth, RegionStatus, Role, Status, TaskStatus};
 use fatewire_wire::view::PartKind;

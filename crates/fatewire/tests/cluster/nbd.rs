@@ -1,7 +1,7 @@
 //! Exports, as real NBD clients use them.
 
 use crate::harness::{Background, Cluster, Output, output, signal, wait_until};
-use fatewire_rack::status::{Role, TaskHealth};
+use fatewire_rack::status::{PartHealth, Role, TaskHealth};
 use rand::prelude::*;
 use rustix::process::Signal;
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -103,15 +103,29 @@ fn fio_verifies_every_block_while_a_blade_and_the_switch_die() {
     let uri = format!("--uri={}", export(&cluster, "region", "64MiB", &[]));
     let mut fio = cluster.program("fio");
     fio.args(["--name=check", "--ioengine=nbd", &uri, "--rw=randwrite", "--bsrange=512-64k", "--iodepth=32"]);
-    fio.args(["--numjobs=4", "--size=16M", "--offset_increment=16M", "--verify=crc32c", "--verify_backlog=256"]);
-    let mut fio = Background::spawn(fio.args(["--verify_fatal=1", "--time_based", "--runtime=10"]));
+    fio.args([
+        "--thread",
+        "--numjobs=4",
+        "--size=16M",
+        "--offset_increment=16M",
+        "--verify=crc32c",
+        "--verify_backlog=256",
+    ]);
+    let mut fio = Background::spawn(fio.args(["--verify_fatal=1", "--time_based", "--runtime=1000"]));
 
     let blade = cluster.status().regions[0].blades[0].clone();
     wait_until("fio to write", || cluster.part(&blade).operations > 1000);
     cluster.kill(&blade);
-    cluster.kill(&cluster.with_role(Role::Active).name);
-    assert!(fio.is_running(), "fio ended before the faults: {}", fio.stdout());
-    assert_eq!(fio.finish().ok().matches("err= 0").count(), 4);
+    let switch = cluster.with_role(Role::Active).name;
+    cluster.kill(&switch);
+    cluster.wait_part(&switch, PartHealth::Dead);
+    // The new switch counts from zero. This many page operations write and verify the region several times over.
+    let operations = || cluster.status().parts.iter().map(|part| part.operations).sum::<u64>();
+    wait_until("fio to carry on", || !fio.is_running() || operations() > 200_000);
+    assert!(fio.is_running(), "fio gave up: {}{}", fio.stdout(), fio.stderr());
+    signal(fio.pid(), Signal::INT);
+    let ended = fio.finish();
+    assert!(ended.stdout.matches("err= 0").count() == 4 && ended.stdout.contains("READ:"), "{ended:?}");
 }
 
 #[test]
