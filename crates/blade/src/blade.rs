@@ -58,6 +58,11 @@ impl<S: Store> Blade<S> {
         }
     }
 
+    /// Whether an active switch has ever reached this life of the blade.
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.reign.load(SeqCst) != 0
+    }
+
     /// Refuses a standby, and any switch that a later one has replaced.
     pub(crate) fn obeys(&self, reign: SwitchEpoch) -> Result<(), Malformed> {
         if reign.0 != 0 && reign.0 >= self.reign.load(SeqCst) { Ok(()) } else { Err(Malformed) }

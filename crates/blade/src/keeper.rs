@@ -10,6 +10,11 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::{Event, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time, decode};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a blade stays away after a life in which no active switch reached it. Each such life is given copies,
+/// and stalls their writers until it has been found silent.
+const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 
 /// The machine on a blade's control lane.
 pub struct Keeper<S: Store> {
@@ -17,13 +22,15 @@ pub struct Keeper<S: Store> {
     uplink: Uplink,
     /// Links from switches, each with the reign that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
+    /// When to start afresh, once this life has been declared dead.
+    leave_at: Time,
     exit: Option<Exit>,
 }
 
 impl<S: Store> Keeper<S> {
     /// A keeper that joins through `uplink`, under the blade's boot.
     pub fn new(blade: Arc<Blade<S>>, uplink: Uplink) -> Self {
-        Self { blade, uplink, links: BTreeMap::new(), exit: None }
+        Self { blade, uplink, links: BTreeMap::new(), leave_at: Time::NEVER, exit: None }
     }
 
     fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Fault> {
@@ -84,12 +91,16 @@ impl<S: Store> Machine for Keeper<S> {
         while let Some(heard) = self.uplink.poll() {
             match heard {
                 Heard::Joined(me) => tracing::info!(epoch = %me.epoch, "joined"),
-                Heard::Fenced => self.exit = self.exit.take().or(Some(Exit::Fenced)),
+                Heard::Fenced if self.blade.is_claimed() => self.leave_at = now,
+                Heard::Fenced => self.leave_at = self.leave_at.min(now + UNREACHED_DELAY),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
                 Heard::Update(_) | Heard::Outcome(..) | Heard::Lease(..) | Heard::Notices(_) => {}
             }
         }
-        self.uplink.tick(now, io)
+        if self.leave_at <= now {
+            self.exit.get_or_insert(Exit::Fenced);
+        }
+        self.uplink.tick(now, io).min(self.leave_at)
     }
 
     fn exit(&self) -> Option<Exit> {
