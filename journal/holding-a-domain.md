@@ -37,24 +37,3 @@ overdrawn the budget.
 - A proposal that timed out may still be committed, so its hold can never be lifted by the switch. A rack cut off from its
   controller would so collect a death sentence for every blade that paused, and lose data when the partition healed. A
   verdict that rests on silence is now proposed only while a majority is answering.
-
-# Leases without the leader
-
-An election takes 0.4–0.8 s, and a leader's crash must stall nobody. So the active switch asks every replica directly, and
-each grants from its own applied rows. A successor waits one lease from the moment that a majority has applied its
-promotion, since any granting majority then meets one that refuses.
-
-The first design has the standby stop granting *before* it asks for promotion. That buys nothing, because the wait for the
-controller's leases starts later anyway, and it has a cost: a standby that suspects wrongly and cannot reach the controller
-starves a healthy switch. The standby now grants for as long as its rows name that reign.
-
-The active switch asks the controller only when the standby is slow. That keeps 24 idle racks quiet, and it gives the leader
-a free test: if it has been granting, the switch is alive and only the link between the two is cut, so it refuses the
-promotion. Without that, a one-way cut has the switches depose each other in turn.
-
-# When a storage blade stops being a member
-
-Dropping a storage blade at its declaration, as with memory, fails a plain case. Kill two mirrors a few milliseconds apart
-and wipe the second: the first holds every flush, but the controller has written it off. So a declaration leaves a storage
-member in place, and the group asks for its removal just before the first flush that it would miss, or before its disk is
-overwritten. An idle volume loses nothing, and a busy one pays one commit.
