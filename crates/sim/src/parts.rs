@@ -2,7 +2,7 @@
 
 use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
-use crate::world::{Launch, ProcessId, Program, Shared, SiteId, share};
+use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{RACK, Rig};
 use fatewire_blade::{Blade, Keeper, Mail, Server};
 use fatewire_controller::front::Front;
@@ -11,7 +11,7 @@ use fatewire_switch::{Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
 use fatewire_wire::view::{Detect, PartKind, TableSizes};
-use fatewire_wire::{Boot, Endpoint, Identity, Lane, PipelineId, Timing};
+use fatewire_wire::{Boot, Endpoint, Identity, Lane, Timing};
 use rand::Rng;
 use std::net::SocketAddr;
 
@@ -93,8 +93,6 @@ impl Part {
         SocketAddr::from(([127, 0, 0, u8::try_from(self.site + 1).expect("a small rack")], port))
     }
 }
-
-type Lanes = Option<Box<dyn Fn(PipelineId) -> Box<dyn Program>>>;
 
 impl Rig {
     /// Starts a new process for a part.

@@ -67,10 +67,10 @@ impl Rig {
                 region.healed.push(Span::at(now));
                 region.emptied.extend(matches!(command, Command::Reset(_)).then_some(Span::at(now)));
             }
-            (Command::Settle { group, floor, lost_writes, .. }, _) => {
-                if self.witness.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) {
-                    self.witness_restart(*group, !lost_writes.is_empty());
-                }
+            (Command::Settle { group, floor, lost_writes, .. }, _)
+                if self.witness.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
+            {
+                self.witness_restart(*group, !lost_writes.is_empty());
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
             (Command::Promote { replacing, .. }, _) if replacing.0 > 0 => self.cover("switch failovers"),

@@ -72,6 +72,9 @@ impl Porter {
     }
 }
 
+/// For a switch or a blade: makes the machine of a data lane when it is first needed.
+pub type Lanes = Option<Box<dyn Fn(PipelineId) -> Box<dyn Program>>>;
+
 /// What it takes to start a process.
 pub struct Launch {
     pub name: String,
@@ -80,7 +83,7 @@ pub struct Launch {
     pub identity: Shared<Identity>,
     pub address: Option<SocketAddr>,
     pub control: Box<dyn Program>,
-    pub lanes: Option<Box<dyn Fn(PipelineId) -> Box<dyn Program>>>,
+    pub lanes: Lanes,
 }
 
 struct Runner {
@@ -98,7 +101,7 @@ struct Process {
     site: SiteId,
     identity: Shared<Identity>,
     address: Option<SocketAddr>,
-    lanes: Option<Box<dyn Fn(PipelineId) -> Box<dyn Program>>>,
+    lanes: Lanes,
     /// The control lane, and then one for each pipeline. Empty once the process has ended.
     runners: Vec<Option<Runner>>,
     paused: bool,
