@@ -32,7 +32,7 @@ pub struct Scratch(Vec<u8>);
 
 impl Scratch {
     /// The most that is read from one link in one turn. It keeps a turn fair, and a batch in the core's cache.
-    const READ_BYTES: usize = 64 << 10;
+    const READ_BYTES: usize = 128 << 10;
     /// Room in front of a read for the start of a page's frame.
     const HELD_BYTES: usize = 2 * PAGE_SIZE;
 
