@@ -153,7 +153,7 @@ impl Task {
 
     /// If the task failed along with many others, waits for its turn to exit: at most a second.
     ///
-    /// Thousands of exits would otherwise take the cores that the last notices and the survivors need. Dropping a port or the task's last
+    /// Thousands of exits would otherwise take the cores that the last notices and the survivors need. Dropping a port, its events or the task's last
     /// handle does this too, so only a program that exits without dropping them needs to call it.
     pub fn make_way(&self) {
         self.0.make_way();

@@ -79,7 +79,7 @@ impl Folder {
         self.secrets().join("authority")
     }
 
-    /// A processor blade's socket. The path may be too long for anything but the functions of [`socket`].
+    /// A processor blade's socket. The path may be too long for anything but [`socket::shortened`].
     pub fn socket(&self, part: &str) -> PathBuf {
         self.0.join("sockets").join(part)
     }
@@ -109,26 +109,11 @@ pub mod socket {
     use super::*;
     use rustix::fs::{Mode, OFlags};
     use std::os::fd::AsRawFd;
-    use std::os::unix::net::{UnixListener, UnixStream};
 
     /// Calls `act` with a short path to the same place as `path`, valid for the length of the call.
     pub fn shortened<T>(path: &Path, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
         let parent = rustix::fs::open(parent, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         act(&Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name))
-    }
-
-    /// Listens at `path` for any local user, in place of a socket that an earlier life left there.
-    pub fn listen(path: &Path) -> io::Result<UnixListener> {
-        std::fs::remove_file(path)
-            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
-        let listener = shortened(path, |short| UnixListener::bind(short))?;
-        std::fs::set_permissions(path, Permissions::from_mode(0o666))?;
-        Ok(listener)
-    }
-
-    /// Connects to the socket at `path`.
-    pub fn connect(path: &Path) -> io::Result<UnixStream> {
-        shortened(path, |short| UnixStream::connect(short))
     }
 }

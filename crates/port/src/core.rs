@@ -188,14 +188,18 @@ impl Core {
     /// Sends what can now be sent, gives `done` what has failed, and returns when it must next be called.
     pub fn tick<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, mut done: impl FnMut(Completion<'_>)) -> Time {
         if let Err(error) = self.check_open() {
-            self.links.retarget(None, io);
+            // Closing links is teardown, which must not get ahead of other tasks' notices.
+            let teardown = Some(self.gate.teardown()).filter(|at| now < *at);
+            if teardown.is_none() {
+                self.links.retarget(None, io);
+            }
             for index in 0..self.slots.len() {
                 if self.slots[index].stage != Stage::Free {
                     done(self.complete(now, index, Err(error.clone())));
                 }
             }
             self.publish(None);
-            return Time::NEVER;
+            return teardown.unwrap_or(Time::NEVER);
         }
         self.follow_reign(io);
         if now >= self.next_review || self.waiting.is_some() && self.outstanding() == 0 {

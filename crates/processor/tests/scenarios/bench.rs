@@ -122,7 +122,7 @@ impl Bench {
             Change::Part(SWITCH.part, part("switch", PartKind::Switch, PartState::Live)),
             promotion(1),
         ]);
-        assert!(matches!(bench.to_switch()[..], [ToSwitch::Report { .. }, ToSwitch::Beat(_)]));
+        assert!(matches!(bench.reported()[..], [ToSwitch::Report { .. }, ToSwitch::Beat(_)]));
         bench
     }
 
@@ -174,7 +174,7 @@ impl Bench {
         self.wires.frames.extract_if(.., |(on, _)| *on == link).map(|(_, frame)| decode(&frame).unwrap()).collect()
     }
 
-    pub fn to_switch(&mut self) -> Vec<ToSwitch> {
+    pub fn reported(&mut self) -> Vec<ToSwitch> {
         self.take(self.switch_link())
     }
 

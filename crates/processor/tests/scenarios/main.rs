@@ -40,12 +40,12 @@ fn a_hold_is_confirmed_only_once_every_program_is_frozen_for_that_hold() {
     assert_eq!(bench.heard(), [(20, FromProcessor::Ring)], "a library task sleeps through a hold");
 
     bench.switch_says(&hold(2, &[10]));
-    assert_eq!((bench.to_switch(), program.state()), (vec![ToSwitch::Held(2)], State::Open));
+    assert_eq!((bench.reported(), program.state()), (vec![ToSwitch::Held(2)], State::Open));
     bench.switch_says(&hold(3, &[10, 20]));
     bench.say(20, FromTask::Frozen(1));
-    assert_eq!(bench.to_switch(), [], "it has thawed since that hold");
+    assert_eq!(bench.reported(), [], "it has thawed since that hold");
     bench.say(20, FromTask::Frozen(2));
-    assert_eq!(bench.to_switch(), [ToSwitch::Held(3)]);
+    assert_eq!(bench.reported(), [ToSwitch::Held(3)]);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_new_switch_hears_the_touches_of_a_crashed_task_and_the_old_one_is_shut_out(
 
     bench.update(vec![promotion(2)]);
     let touches = vec![Touch { mapping: MapId(11), generation: Generation(4), edge: Edge::WROTE }];
-    assert_eq!(bench.to_switch()[0], ToSwitch::Report { processor: ME, switch: SwitchEpoch(2), touches });
+    assert_eq!(bench.reported()[0], ToSwitch::Report { processor: ME, switch: SwitchEpoch(2), touches });
     let cell = alive.cell(MapId(21)).unwrap();
     assert_eq!(alive.pass(cell, Generation(0), Edge::READ, SwitchEpoch(1)), Pass::OtherReign);
     assert_eq!(bench.heard(), [(20, FromProcessor::Ring)]);
