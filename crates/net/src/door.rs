@@ -201,6 +201,8 @@ impl Keeper {
                     stream.seat = Some(self.seats.take(&peer).ok_or(LinkError::TooManyLinks)?);
                     Ok(Some((peer, lane)))
                 }
+                // A dialler waits for the answer, so a stranger gets no more than one small frame held for it.
+                Step::FirstByte | Step::Hello if !bytes.is_empty() => Err(LinkError::Malformed),
                 Step::FirstByte | Step::Hello => {
                     let (answer, verdict) = self.host.answer(frame, &stream.binding(stream.socket().local_addr()?)?);
                     stream.output.push(&answer, &[]);
