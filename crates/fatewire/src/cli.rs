@@ -12,8 +12,8 @@ use std::process::ExitCode;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Global options", about = None, long_about = None)]
 pub struct Global {
-    /// The cluster's folder
-    #[arg(long, global = true, env = "FATEWIRE_DIR", default_value_os_t = Folder::default_dir())]
+    /// The cluster's folder, which FATEWIRE_DIR also sets
+    #[arg(long, global = true, default_value_os_t = Folder::default_dir())]
     pub dir: PathBuf,
     /// Print only JSON on stdout
     #[arg(long, global = true)]

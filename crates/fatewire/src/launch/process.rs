@@ -10,7 +10,9 @@ use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Child, Stdio};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 /// How long a part has between SIGTERM and SIGKILL. A processor blade spends it on its tasks' own grace.
@@ -20,17 +22,20 @@ const KILL_WAIT: Duration = Duration::from_secs(120);
 /// A log that has grown past this is set aside when its part starts, in place of the one set aside before.
 const LOG_BYTES_MAX: u64 = 16 << 20;
 
-/// Starts a part, and returns once it holds its lock or has exited.
+/// Starts parts, and returns once each holds its lock or has exited.
 ///
-/// Its own process group keeps the terminal's signals from it. It stays in the caller's session, because the kernel
+/// A part's own process group keeps the terminal's signals from it. It stays in the caller's session, because the kernel
 /// schedules sessions as groups, and threads that share a lane's core yield to each other only within one.
 pub fn spawn_all<'a>(config: &Config, parts: &[&'a Part]) -> anyhow::Result<Vec<(&'a Part, Child)>> {
     fatewire_sys::inherit::withhold_descriptors()?;
-    let program = std::env::current_exe()?;
+    // Once an upgrade has replaced the file, the kernel no longer gives its path, which is where the new one is.
+    static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
+    let found = std::env::current_exe()?;
+    let program = PROGRAM.get_or_init(|| found);
     let mut children = Vec::new();
     for &part in parts {
         let log = open_log(&config.folder, &part.name)?;
-        let mut command = part::command(&program, config, &part.name);
+        let mut command = part::command(program, config, &part.name);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/").process_group(0);
         let child = command.spawn().with_context(|| format!("cannot start {}; see `fatewire doctor`", part.name))?;
         children.push((part, child));

@@ -93,7 +93,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         Summary { dir: config.folder.root().to_string_lossy(), serving: lack.is_none(), started, failed: exited, web };
     global.print(&summary, || {
         let state = lack.map_or("serving".to_owned(), |lack| format!("not serving yet: {lack}"));
-        let web = summary.web.as_ref().map(|url| format!("web page  {url}\n")).unwrap_or_default();
+        let web = summary
+            .web
+            .as_ref()
+            .map(|url| format!("web page  {url} (sign in with `fatewire page`)\n"))
+            .unwrap_or_default();
         let stop = if args.detach { "`fatewire down`" } else { "Ctrl-C" };
         format!("{}: {state}\nfolder    {}\n{web}stop with {stop}", shape(&config), summary.dir)
     })?;
@@ -230,21 +234,32 @@ fn watch(folder: &Folder, mut children: Children, respawn: bool, interrupted: &A
         }
         let due = respawn && respawned.elapsed() >= RESPAWN_INTERVAL;
         if due || children.is_empty() {
-            // Taking a turn waits out a `down` or a `restart`, so that neither is mistaken for crashes.
-            let _turn = super::take_turn(folder)?;
-            let config = Config::load(folder.root())?;
-            let idle = idle(&config)?;
-            if idle.len() == config.local().count() {
-                return Ok(());
-            }
-            if due {
-                children.extend(by_pid(process::spawn_all(&config, &super::local_parts(&config, &idle)?)?));
-                respawned = Instant::now();
+            respawned = if due { Instant::now() } else { respawned };
+            match tend(folder, due.then_some(&mut children)) {
+                Ok(true) => {}
+                Ok(false) => return Ok(()),
+                // A service manager would take the running parts down with this process.
+                Err(error) if due => cli::complain(&format!("{error:#}")),
+                Err(_) if respawn => {}
+                Err(error) => return Err(error),
             }
         }
         std::thread::sleep(WATCH_INTERVAL);
     }
     down::stop_everything(folder).map(drop)
+}
+
+/// Says whether any part runs. If so, and given `children`, it starts the parts that do not, and adds them.
+fn tend(folder: &Folder, children: Option<&mut Children>) -> anyhow::Result<bool> {
+    // Taking a turn waits out a `down` or a `restart`, so that neither is mistaken for crashes.
+    let _turn = super::take_turn(folder)?;
+    let config = Config::load(folder.root())?;
+    let idle = idle(&config)?;
+    let any_runs = idle.len() < config.local().count();
+    if let Some(children) = children.filter(|_| any_runs) {
+        children.extend(by_pid(process::spawn_all(&config, &super::local_parts(&config, &idle)?)?));
+    }
+    Ok(any_runs)
 }
 
 /// The names of this host's parts that are not running.

@@ -1,6 +1,6 @@
 //! Starting, growing and stopping clusters.
 
-use crate::harness::{Cluster, FATEWIRE, output, process_state, signal, wait_for, wait_until};
+use crate::harness::{Background, Cluster, FATEWIRE, output, process_state, signal, wait_for, wait_until};
 use fatewire_client::{Options, Task};
 use fatewire_config::Config;
 use fatewire_rack::status::{PartHealth, RegionHealth, TaskHealth};
@@ -149,9 +149,13 @@ fn a_damaged_description_is_never_replaced_and_does_not_block_down() {
 #[test]
 fn a_foreground_up_ends_with_its_cluster() {
     let cluster = Cluster::unstarted("cluster");
+    let install = || output(cluster.program("install").args([FATEWIRE, "fatewire"])).ok();
+    install();
     for interrupt in [true, false] {
-        let up = cluster.spawn(&["up", "--respawn"]);
+        let up = Background::spawn(cluster.program(cluster.scratch("fatewire")).args(["up", "--respawn"]));
         wait_until("the cluster to serve", || up.stdout().contains("serving"));
+        // An upgrade replaces the binary under it.
+        install();
         let first = cluster.pid("r0-mem0").unwrap();
         signal(first, Signal::KILL);
         wait_for("the blade to be started again", || cluster.pid("r0-mem0").filter(|&pid| pid != first));
