@@ -83,7 +83,7 @@ impl<S: Store> Machine for Keeper<S> {
             }
             Event::Closed { link, .. } => _ = self.links.remove(&link),
             Event::Mail(Mail::Failed(error)) => self.fail(error, io),
-            Event::Mail(Mail::Drop(..) | Mail::Synced(..)) => unreachable!("that is for a data lane"),
+            Event::Mail(Mail::Drop(..)) => unreachable!("only the control lane asks for a drop"),
         }
     }
 

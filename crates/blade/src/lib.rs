@@ -23,8 +23,6 @@ pub use store::{Content, Edit, Pages, Store, StoreError};
 pub enum Mail {
     /// To the control lane: the store has failed.
     Failed(StoreError),
-    /// To a data lane: how the sync that it handed off under this ticket ended. See [`Server::with_syncer`].
-    Synced(u64, Result<(), StoreError>),
     /// To a data lane: these copies had no place on the blade at this version.
     Drop(Vec<fatewire_wire::GroupId>, fatewire_wire::Version),
 }

@@ -6,8 +6,8 @@ use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
 use fatewire_wire::blade::{Fetch, Fetched, FromBlade, Inbound, Mark, Tag, ToBlade};
 use fatewire_wire::{Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time};
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use zerocopy::IntoBytes;
 
@@ -18,14 +18,6 @@ struct Visit<S: Store> {
     sync: bool,
 }
 
-/// What a pipeline is owed once a sync has ended.
-struct Syncing {
-    ticket: u64,
-    link: LinkId,
-    group: GroupId,
-    seq: u64,
-}
-
 /// The machine on one of a blade's data lanes.
 pub struct Server<S: Store> {
     blade: Arc<Blade<S>>,
@@ -33,24 +25,13 @@ pub struct Server<S: Store> {
     /// Links from switches, each with the reign that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
-    syncer: Option<Box<dyn Fn(u64)>>,
-    /// No more than the flushes in flight, which the ports' credits bound.
-    syncing: VecDeque<Syncing>,
-    tickets: u64,
     failed: bool,
 }
 
 impl<S: Store> Server<S> {
     /// The lane that serves `pipeline`.
     pub fn new(blade: Arc<Blade<S>>, pipeline: PipelineId) -> Self {
-        let (links, visits, syncing) = Default::default();
-        Self { blade, pipeline, links, visits, syncer: None, syncing, tickets: 0, failed: false }
-    }
-
-    /// Hands syncs off, so that reads and writes need not wait behind them. Given a ticket, `syncer` must make all that
-    /// the store has committed durable, and then post [`Mail::Synced`] to this lane.
-    pub fn with_syncer(self, syncer: impl Fn(u64) + 'static) -> Self {
-        Self { syncer: Some(Box::new(syncer)), ..self }
+        Self { blade, pipeline, links: BTreeMap::new(), visits: BTreeMap::new(), failed: false }
     }
 
     /// Runs `work` on a copy that `link` owns. Frames may trail behind a copy's removal, and those do nothing.
@@ -119,7 +100,6 @@ impl<S: Store> Server<S> {
                 self.blade.open(call.group, pages, (self.pipeline, link), (reign, version))?;
                 // What this turn owed for the group belongs to a sequence that the pipeline has abandoned.
                 self.visits.remove(&(link, call.group));
-                self.syncing.retain(|syncing| syncing.group != call.group);
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
                     say(FromBlade::Opened { call, position: copy.position(), ledger: copy.ledger.clone() })
@@ -155,46 +135,25 @@ impl<S: Store> Server<S> {
 
     /// One acknowledgement, and at most one sync, for all that a turn did to a group.
     fn acknowledge(&mut self, io: &mut impl Io<Mail>) -> Result<(), StoreError> {
-        let ticket = self.tickets + 1;
         while let Some(((link, group), visit)) = self.visits.pop_first() {
             let mut shelf = lock(&visit.shelf);
             let owned = shelf.owner == Some((self.pipeline, link));
-            let Some(copy) = shelf.replica.as_mut().filter(|_| owned) else { continue };
-            let seq = copy.position().seq;
-            if visit.applied {
-                io.send(link, Mark { tag: Tag::Applied, group: group.0.into(), seq: seq.into() }.as_bytes(), &[]);
-            }
+            let Some(copy) = shelf.replica.as_mut().filter(|_| owned && (visit.applied || visit.sync)) else {
+                continue;
+            };
             if visit.sync {
-                self.tickets = ticket;
-                self.syncing.push_back(Syncing { ticket, link, group, seq });
-                if self.syncer.is_none() {
-                    copy.sync()?;
-                }
+                copy.sync()?;
             }
-        }
-        if self.tickets == ticket {
-            match &self.syncer {
-                Some(syncer) => syncer(ticket),
-                None => self.synced(ticket, io),
-            }
+            let tag = if visit.sync { Tag::Synced } else { Tag::Applied };
+            io.send(link, Mark { tag, group: group.0.into(), seq: copy.position().seq.into() }.as_bytes(), &[]);
         }
         Ok(())
-    }
-
-    /// Reports the syncs up to `ticket`, since each covers all that came before it.
-    fn synced(&mut self, ticket: u64, io: &mut impl Io<Mail>) {
-        while let Some(Syncing { link, group, seq, .. }) = self.syncing.pop_front_if(|it| it.ticket <= ticket) {
-            if self.blade.shelf(group).is_some_and(|shelf| lock(&shelf).owner == Some((self.pipeline, link))) {
-                io.send(link, Mark { tag: Tag::Synced, group: group.0.into(), seq: seq.into() }.as_bytes(), &[]);
-            }
-        }
     }
 
     /// Answers nothing more, since the store may now hold anything.
     fn fail(&mut self, error: StoreError, io: &mut impl Io<Mail>) {
         self.failed = true;
         self.visits.clear();
-        self.syncing.clear();
         io.post(Lane::Control, Mail::Failed(error));
     }
 }
@@ -241,8 +200,6 @@ impl<S: Store> Machine for Server<S> {
                     self.fail(error, io);
                 }
             }
-            Event::Mail(Mail::Synced(ticket, Ok(()))) => self.synced(ticket, io),
-            Event::Mail(Mail::Synced(_, Err(error))) => self.fail(error, io),
             Event::Frame(..) | Event::Mail(_) => {}
         }
     }

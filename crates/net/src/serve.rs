@@ -45,13 +45,13 @@ pub fn run_urgently() {
 
 /// Runs a part until its control machine, on the calling thread, says why it must end.
 ///
-/// `make_lane` is called on a new thread, with its mailbox, when a data lane gets its first link or mail. Those threads
-/// end only with the process, so the caller must exit or exec once this returns.
+/// `make_lane` is called on a new thread when a data lane gets its first link or mail. Those threads end only with
+/// the process, so the caller must exit or exec once this returns.
 pub fn serve<Control, Data>(
     listener: Listener,
     credentials: &Credentials,
     mut control: Control,
-    make_lane: impl Fn(PipelineId, Mailbox<Control::Mail>) -> Data + Send + Sync + 'static,
+    make_lane: impl Fn(PipelineId) -> Data + Send + Sync + 'static,
     options: Options,
 ) -> Exit
 where
@@ -72,7 +72,7 @@ where
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }
-                let mut machine = make_lane(pipeline, driver.mailbox());
+                let mut machine = make_lane(pipeline);
                 loop {
                     driver.turn(&mut machine, Time::NEVER);
                 }

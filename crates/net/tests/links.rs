@@ -59,7 +59,7 @@ impl Part {
         let echo = move |lane| Echo { lane, closed: sender.clone() };
         let options = Options { lane_cores: vec![None; 2], spin: true };
         thread::spawn(move || {
-            serve(listener, &credentials, echo(Lane::Control), move |p, _| echo(Lane::Data(p)), options)
+            serve(listener, &credentials, echo(Lane::Control), move |p| echo(Lane::Data(p)), options)
         });
         Self { authority, address, closed }
     }
@@ -236,5 +236,5 @@ fn a_part_ends_when_its_control_machine_says_so() {
     }
     let alarm = || Alarm(now() + Duration::from_micros(300), false);
     let credentials = Authority::generate().part("a");
-    assert_eq!(serve(listener(), &credentials, alarm(), move |_, _| alarm(), Options::default()), Exit::Fenced);
+    assert_eq!(serve(listener(), &credentials, alarm(), move |_| alarm(), Options::default()), Exit::Fenced);
 }

@@ -1,11 +1,10 @@
 //! Switches and blades are plain state machines. This gives them sockets and threads.
 
-use super::syncer::Syncer;
 use anyhow::Context;
-use fatewire_blade::{Blade, Keeper, Mail, MemoryStore, Server, Store};
+use fatewire_blade::{Blade, Keeper, Server, Store};
 use fatewire_config::{Config, Part};
 use fatewire_disk::DiskStore;
-use fatewire_net::{Listener, Mailbox, Options};
+use fatewire_net::{Listener, Options};
 use fatewire_switch::{Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
@@ -32,42 +31,26 @@ pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let (listener, uplink, _, options) = prepare(config, part)?;
     let (rack, tables) = (part.rack, Tables::new(config.tables));
     let supervisor = Supervisor::new(uplink, config.timing, tables.clone());
-    let pipeline = move |id, _| Pipeline::new(rack, id, tables.clone());
+    let pipeline = move |id| Pipeline::new(rack, id, tables.clone());
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), supervisor, pipeline, options))
 }
 
-pub fn memory_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
-    blade(config, part, MemoryStore, |server, _| server)
+pub fn blade(config: &Config, part: &Part, store: impl Store) -> anyhow::Result<Exit> {
+    let (listener, uplink, boot, options) = prepare(config, part)?;
+    let blade = Blade::new(store, boot);
+    let keeper = Keeper::new(blade.clone(), uplink);
+    let server = move |id| Server::new(blade.clone(), id);
+    Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
 }
 
+/// A blade that is asked to stop syncs first, so that `down` keeps even the writes that nobody flushed.
 pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let store = DiskStore::open(&config.data_dir(part))?;
-    // A blade that is asked to stop syncs first, so that `down` keeps even the writes that nobody flushed.
     let (sync, mut signals) = (store.syncer(), Signals::new([SIGINT, SIGTERM])?);
     std::thread::spawn(move || {
         signals.forever().next();
         let synced = sync().inspect_err(|error| tracing::error!(%error, "stopping without a last sync"));
         std::process::exit(synced.is_err().into());
     });
-    let syncer = Syncer::start(store.syncer());
-    blade(config, part, store, move |server, mailbox| {
-        let syncer = syncer.clone();
-        if std::env::var("FATEWIRE_TRIAL_SYNC").is_ok_and(|mode| mode == "lane") {
-            return server;
-        }
-        server.with_syncer(move |ticket| syncer.request(&mailbox, ticket))
-    })
-}
-
-fn blade<S: Store>(
-    config: &Config,
-    part: &Part,
-    store: S,
-    equip: impl Fn(Server<S>, Mailbox<Mail>) -> Server<S> + Send + Sync + 'static,
-) -> anyhow::Result<Exit> {
-    let (listener, uplink, boot, options) = prepare(config, part)?;
-    let blade = Blade::new(store, boot);
-    let keeper = Keeper::new(blade.clone(), uplink);
-    let server = move |id, mailbox| equip(Server::new(blade.clone(), id), mailbox);
-    Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
+    blade(config, part, store)
 }
