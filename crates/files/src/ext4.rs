@@ -20,9 +20,7 @@ const MAGIC: [u8; 2] = 0xEF53_u16.to_le_bytes();
 /// A file system that lives on a device for as long as this process serves it.
 #[derive(Debug)]
 pub struct Mounted {
-    path: PathBuf,
-    /// Tells this file system from whatever is mounted on the path later.
-    device_number: u64,
+    place: Place,
     server: JoinHandle<io::Result<()>>,
 }
 
@@ -46,7 +44,7 @@ impl Mounted {
         unmount(&image, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
         mounted?;
         let device_number = fs::metadata(&path).map_err(|error| Error::Path(path.clone(), error))?.dev();
-        Ok(Self { path, device_number, server })
+        Ok(Self { place: Place { path, device_number }, server })
     }
 
     /// Whether somebody has unmounted it, and its last write has ended.
@@ -56,21 +54,38 @@ impl Mounted {
 
     /// Writes all that is cached, and unmounts it. Programs that still use it get I/O errors from then on.
     pub fn unmount(self) -> Result<(), Error> {
-        if self.root().is_none() {
+        let place = &self.place;
+        if place.root().is_none() {
             return Ok(());
         }
         // `umount` alone reports no write error, and writes nothing while another mount namespace has the file system.
-        let synced = run(Command::new("sync").arg("--file-system").arg(&self.path));
-        let closed = run(Command::new("mount").args(["-o", "remount,ro"]).arg(&self.path));
-        let unmounted = closed.and_then(|()| run(Command::new("umount").arg(&self.path))).or_else(|_busy| {
-            self.shut_down(Cached::Flush)?;
-            run(Command::new("umount").arg("--lazy").arg(&self.path))
+        let synced = run(Command::new("sync").arg("--file-system").arg(&place.path));
+        let closed = run(Command::new("mount").args(["-o", "remount,ro"]).arg(&place.path));
+        let unmounted = closed.and_then(|()| run(Command::new("umount").arg(&place.path))).or_else(|_busy| {
+            place.shut_down(Cached::Flush)?;
+            run(Command::new("umount").arg("--lazy").arg(&place.path))
         });
         synced.and(unmounted)
     }
 
+    /// Where it is.
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+}
+
+/// Names a mounted file system to any process.
+#[derive(Clone, Debug)]
+pub struct Place {
+    /// Its folder, as an absolute path.
+    pub path: PathBuf,
+    /// Tells it from whatever is mounted there later.
+    pub device_number: u64,
+}
+
+impl Place {
     /// Makes every call on it fail. It stays mounted, so that no program writes to the folder beneath by mistake.
-    pub fn fail(self) -> Result<(), Error> {
+    pub fn fail(&self) -> Result<(), Error> {
         self.shut_down(Cached::Drop)
     }
 

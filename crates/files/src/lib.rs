@@ -8,7 +8,7 @@ mod fuse;
 mod maps;
 mod remote;
 
-pub use ext4::{Mounted, VOLUME_BYTES_MIN};
+pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
 pub use fuse::show;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;

@@ -5,11 +5,12 @@ use crate::cli::{Global, TaskArgs};
 use anyhow::{Context, bail, ensure};
 use fatewire_client::{Event, Task, TaskKind};
 use fatewire_config::Config;
-use fatewire_files::{Mounted, Remote};
+use fatewire_files::{Mounted, Place, Remote};
 use fatewire_rack::status::TaskHealth;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Child, Command, ExitCode, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -58,15 +59,48 @@ fn serve(global: &Global, config: &Config, args: &Args, task: &Task, caller: Cal
     let mounted = Mounted::new(Remote::new(task, volume), &args.path)?;
     let report = serde_json::json!({ "task": task.name(), "volume": args.volume, "path": args.path.to_string_lossy() });
     let text = || format!("mounted {0} on {1:?}; `fatewire stop {2}` unmounts it", args.volume, args.path, task.name());
-    let announced = global.print(&report, text).and_then(|()| caller.release());
+    let guard = Guard::start(mounted.place());
+    let announced = guard.and_then(|guard| global.print(&report, text).and_then(|()| caller.release()).map(|()| guard));
     while announced.is_ok() && !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
         match events.next(Some(LOOK_INTERVAL)) {
             Some(Event::Stop) => break,
-            Some(Event::Failed(_) | Event::Ended) => return Ok(mounted.fail()?),
+            Some(Event::Failed(_) | Event::Ended) => return Ok(mounted.place().fail()?),
             _ => {}
         }
     }
-    announced.and(Ok(mounted.unmount()?))
+    let unmounted = mounted.unmount();
+    announced.and(unmounted.map_err(Into::into))
+}
+
+/// A process that fails the file system if this one is killed. Otherwise ext4 would go on answering from its cache.
+struct Guard(Child);
+
+impl Guard {
+    fn start(place: &Place) -> anyhow::Result<Self> {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("fatewire").args(["volume", "guard"]).arg(&place.path).arg(place.device_number.to_string());
+        command.current_dir("/").process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        Ok(Self(command.spawn()?))
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Fail a mounted volume's file system once stdin closes
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct GuardArgs {
+    path: PathBuf,
+    device_number: u64,
+}
+
+pub fn guard(GuardArgs { path, device_number }: GuardArgs) -> anyhow::Result<()> {
+    std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
+    Ok(Place { path, device_number }.fail()?)
 }
 
 /// Two writers would wreck the file system. Each asks only after it has mapped the volume, so one sees the other.

@@ -20,11 +20,13 @@ enum Action {
     #[command(flatten)]
     Common(Common),
     Mount(super::mount::Args),
+    Guard(super::mount::GuardArgs),
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Common(action) => Shelf::open(global, true)?.act(action).map(|()| ExitCode::SUCCESS),
+        Action::Guard(args) => super::mount::guard(args).map(|()| ExitCode::SUCCESS),
         Action::Mount(args) => super::mount::run(global, args),
     }
 }

@@ -1,7 +1,9 @@
 //! `volume mount` and `run --map`, under unmodified programs.
 
-use crate::harness::{Background, Cluster, FATEWIRE, Output, output, wait_until};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use crate::harness::{Background, Cluster, FATEWIRE, Output, output, signal, wait_until};
+use crate::launch::{NOBODY, as_nobody};
+use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth, TaskStatus};
+use rustix::process::Signal;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
@@ -123,14 +125,23 @@ fn ext4_holds_a_build_and_a_database_through_kills_and_pauses_of_blades_and_the_
 }
 
 #[test]
-fn a_failed_mount_gives_errors_and_keeps_every_committed_row() {
+fn a_mount_whose_processor_dies_gives_errors_and_keeps_every_committed_row() {
+    fail_a_mount(|cluster, task| cluster.kill(&task.processor));
+}
+
+#[test]
+fn a_mount_that_is_killed_gives_errors_and_keeps_every_committed_row() {
+    fail_a_mount(|_, task| signal(task.pid.unwrap(), Signal::KILL));
+}
+
+fn fail_a_mount(fail: impl FnOnce(&Cluster, TaskStatus)) {
     let cluster = with("volume", "64MiB");
     let mount = Mount::new(&cluster);
     fs::write(mount.0.join("cached"), "in the page cache").unwrap();
     let mut inserts = start_shell(&cluster, INSERT);
     await_lines(&mut inserts, 20);
 
-    cluster.kill(&cluster.wait_task("mount", |_| true).processor);
+    fail(&cluster, cluster.wait_task("mount", |task| task.pid.is_some()));
     let inserts = inserts.finish();
     assert!(!inserts.status.success());
     wait_until("even cached reads to fail", || {
@@ -202,6 +213,18 @@ fn a_mapped_file_has_a_fixed_size_and_is_seen_by_its_task_alone() {
         assert_eq!(refusal.status.code(), Some(125));
         refusal.refused(complaint);
     }
+}
+
+#[test]
+fn an_ordinary_user_can_map_a_file() {
+    let cluster = Cluster::up();
+    cluster.ok(&["credentials", "--tenant", "alice", "--out", "alice.key"]);
+    fs::write(cluster.scratch("file"), "").unwrap();
+    std::os::unix::fs::chown(cluster.scratch("alice.key"), Some(NOBODY), None).unwrap();
+    let alice = |args: &[&str]| output(as_nobody(&cluster, args).env("FATEWIRE_CREDENTIALS", "alice.key")).ok();
+    alice(&["region", "create", "data", "--size", "1MiB"]);
+    let script = "id -u > file; head -n 1 file";
+    assert_eq!(alice(&["run", "--local", "16MiB", "--map", "data:file", "--", "sh", "-ec", script]), "65534\n");
 }
 
 #[test]
