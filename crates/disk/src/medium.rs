@@ -1,5 +1,6 @@
 //! The file layer.
 
+use crate::writes::{Writes, bytes};
 use fatewire_wire::{PAGE_SIZE, Page};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use std::fs::File;
@@ -8,14 +9,6 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
-use zerocopy::{Immutable, IntoBytes};
-
-/// A run of neighbouring blocks is written when it reaches this length, if nothing ends it sooner.
-const RUN_BLOCKS_MAX: usize = 256;
-
-/// A run this long bypasses the page cache, which costs more than the disk does. Shorter ones go through it, so that
-/// the next sync sends them to the disk all at once.
-const DIRECT_BLOCKS_MIN: usize = 32;
 
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
@@ -25,7 +18,7 @@ pub trait Medium: Send + Sync + 'static {
     /// Reads a block. What was never written, or lies past the end, is zeros.
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()>;
 
-    /// Writes a block.
+    /// Writes a block. Its failure may be reported only by a later call, up to the next submit.
     fn write(&self, block: u32, image: &Page) -> io::Result<()>;
 
     /// Hands what was written to the kernel, so that it outlives the process.
@@ -41,74 +34,44 @@ pub trait Medium: Send + Sync + 'static {
     fn uncache(&self) -> io::Result<()>;
 }
 
-/// A real file, which one process uses at a time. It gathers writes to neighbouring blocks into one.
+/// A real file, which one process uses at a time.
 #[derive(Debug)]
 pub struct FileMedium {
-    cached: File,
-    direct: File,
-    run: Mutex<Run>,
-}
-
-/// Writes that the kernel has not seen yet.
-#[derive(Debug, Default)]
-struct Run {
-    first: u32,
-    images: Vec<Aligned>,
-}
-
-#[derive(Debug, IntoBytes, Immutable)]
-#[repr(C, align(4096))]
-struct Aligned(Page);
-
-impl Run {
-    fn index(&self, block: u32) -> Option<usize> {
-        block.checked_sub(self.first).map(|index| index as usize)
-    }
+    // Dropped first, while the file's lock is still held.
+    writes: Mutex<Writes>,
+    file: File,
 }
 
 impl FileMedium {
     /// Opens the file, creating it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let cached = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         // A process that has been killed keeps the lock until its last write or sync has ended.
-        if cached.try_lock().is_err() {
+        if file.try_lock().is_err() {
             tracing::warn!(?path, "waiting for another process to let go of the file");
-            cached.lock()?;
+            file.lock()?;
         }
         let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path)?;
-        Ok(Self { cached, direct, run: Mutex::default() })
+        Ok(Self { file, writes: Mutex::new(Writes::new(direct)?) })
     }
 
-    fn run(&self) -> MutexGuard<'_, Run> {
-        self.run.lock().expect("a panic ends the process")
+    fn writes(&self) -> MutexGuard<'_, Writes> {
+        self.writes.lock().expect("a panic ends the process")
     }
-
-    fn end_run(&self, run: &mut Run) -> io::Result<()> {
-        let file = if run.images.len() >= DIRECT_BLOCKS_MIN { &self.direct } else { &self.cached };
-        file.write_all_at(run.images.as_bytes(), bytes(run.first))?;
-        run.images.clear();
-        Ok(())
-    }
-}
-
-fn bytes(blocks: u32) -> u64 {
-    u64::from(blocks) * PAGE_SIZE as u64
 }
 
 impl Medium for FileMedium {
     fn blocks(&self) -> io::Result<u64> {
         self.submit()?;
-        Ok(self.cached.metadata()?.len() / PAGE_SIZE as u64)
+        Ok(self.file.metadata()?.len() / PAGE_SIZE as u64)
     }
 
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()> {
-        let run = self.run();
-        if let Some(image) = run.index(block).and_then(|index| run.images.get(index)) {
-            *into = image.0;
+        if let Some(image) = self.writes().find(block) {
+            *into = *image;
             return Ok(());
         }
-        drop(run);
-        match self.cached.read_exact_at(into, bytes(block)) {
+        match self.file.read_exact_at(into, bytes(block)) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 into.fill(0);
                 Ok(())
@@ -118,31 +81,25 @@ impl Medium for FileMedium {
     }
 
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {
-        let mut run = self.run();
-        if run.index(block) != Some(run.images.len()) || run.images.len() == RUN_BLOCKS_MAX {
-            self.end_run(&mut run)?;
-            run.first = block;
-        }
-        run.images.push(Aligned(*image));
-        Ok(())
+        self.writes().push(&self.file, block, image)
     }
 
     fn submit(&self) -> io::Result<()> {
-        self.end_run(&mut self.run())
+        self.writes().finish(&self.file)
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
         self.submit()?;
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(fallocate(&self.cached, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
+        Ok(fallocate(&self.file, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
     }
 
     fn sync(&self) -> io::Result<()> {
         self.submit()?;
-        self.cached.sync_data()
+        self.file.sync_data()
     }
 
     fn uncache(&self) -> io::Result<()> {
-        Ok(fadvise(&self.cached, 0, None, Advice::DontNeed)?)
+        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 }

@@ -139,3 +139,16 @@ fn room_is_reused_after_overwrites_and_given_back_after_a_removal() {
     store.remove(GroupId(1)).unwrap();
     assert!(room(dir.path()) < 20 * MIB, "an empty store takes {} bytes", room(dir.path()));
 }
+
+#[test]
+fn a_page_reads_back_at_every_stage_of_its_way_to_the_disk() {
+    let dir = tempdir().unwrap();
+    let mut copy = DiskStore::open(dir.path()).unwrap().open(GroupId(1), 4096).unwrap();
+    let image = |page: u32| [(page % 251) as u8; PAGE_SIZE];
+    for page in 0..4096 {
+        copy.commit(&[Edit::Write(page, &image(page))], at(page.into())).unwrap();
+        for earlier in [0, 1, 200, 300, 600].map(|back| page.saturating_sub(back)) {
+            assert!(copy.read(earlier) == Ok(Content::Data(&image(earlier))), "page {earlier}, after {page}");
+        }
+    }
+}
