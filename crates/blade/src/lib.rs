@@ -6,6 +6,7 @@
 //! A process is one [`Keeper`] on the control lane and one [`Server`] for each pipeline, around one [`Blade`].
 
 mod blade;
+mod habit;
 mod keeper;
 mod memory;
 mod replica;

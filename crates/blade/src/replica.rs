@@ -1,5 +1,6 @@
 //! One copy of one mirror group: a prefix of the group's sequence, with its tail and ledger.
 
+use crate::habit::Habit;
 use crate::store::{Content, Edit, Pages, StoreError};
 use fatewire_wire::blade::{Apply, CHUNK_PAGES, DIGEST_PAGES, Digest, Patch, Tag};
 use fatewire_wire::ledger::Ledger;
@@ -64,11 +65,12 @@ pub struct Replica<P> {
     /// What the writes past the last confirmed one changed, by sequence number.
     tail: VecDeque<(u64, Recent)>,
     pub ledger: Ledger,
+    pub habit: Habit,
 }
 
 impl<P: Pages> Replica<P> {
     pub fn new(pages: P, length: u32) -> Self {
-        Self { pages, length, tail: VecDeque::new(), ledger: Ledger::default() }
+        Self { pages, length, tail: VecDeque::new(), ledger: Ledger::default(), habit: Habit::default() }
     }
 
     pub fn position(&self) -> Position {

@@ -25,13 +25,15 @@ pub struct Server<S: Store> {
     /// Links from switches, each with the reign that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
+    /// Copies to sync unasked, once the acknowledgements of the last turn have left.
+    ahead: Vec<SharedShelf<S>>,
     failed: bool,
 }
 
 impl<S: Store> Server<S> {
     /// The lane that serves `pipeline`.
     pub fn new(blade: Arc<Blade<S>>, pipeline: PipelineId) -> Self {
-        Self { blade, pipeline, links: BTreeMap::new(), visits: BTreeMap::new(), failed: false }
+        Self { blade, pipeline, links: BTreeMap::new(), visits: BTreeMap::new(), ahead: Vec::new(), failed: false }
     }
 
     /// Runs `work` on a copy that `link` owns. Frames may trail behind a copy's removal, and those do nothing.
@@ -135,6 +137,9 @@ impl<S: Store> Server<S> {
 
     /// One acknowledgement, and at most one sync, for all that a turn did to a group.
     fn acknowledge(&mut self, io: &mut impl Io<Mail>) -> Result<(), StoreError> {
+        for shelf in self.ahead.drain(..) {
+            lock(&shelf).replica.as_mut().map(Replica::sync).transpose()?;
+        }
         while let Some(((link, group), visit)) = self.visits.pop_first() {
             let mut shelf = lock(&visit.shelf);
             let owned = shelf.owner == Some((self.pipeline, link));
@@ -142,7 +147,10 @@ impl<S: Store> Server<S> {
                 continue;
             };
             if visit.sync {
+                copy.habit.flushed();
                 copy.sync()?;
+            } else if copy.habit.wrote() {
+                self.ahead.push(visit.shelf.clone());
             }
             let tag = if visit.sync { Tag::Synced } else { Tag::Applied };
             io.send(link, Mark { tag, group: group.0.into(), seq: copy.position().seq.into() }.as_bytes(), &[]);
@@ -154,6 +162,7 @@ impl<S: Store> Server<S> {
     fn fail(&mut self, error: StoreError, io: &mut impl Io<Mail>) {
         self.failed = true;
         self.visits.clear();
+        self.ahead.clear();
         io.post(Lane::Control, Mail::Failed(error));
     }
 }
@@ -204,10 +213,10 @@ impl<S: Store> Machine for Server<S> {
         }
     }
 
-    fn tick(&mut self, _: Time, io: &mut impl Io<Mail>) -> Time {
+    fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         if let Err(error) = self.acknowledge(io) {
             self.fail(error, io);
         }
-        Time::NEVER
+        if self.ahead.is_empty() { Time::NEVER } else { now }
     }
 }
