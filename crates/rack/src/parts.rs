@@ -158,7 +158,14 @@ impl Rack {
     }
 
     pub(crate) fn declare_dead(&mut self, name: &str, epoch: Epoch) -> Step {
-        let (part, _) = self.part(name)?;
+        let (part, row) = self.part(name)?;
+        // Raft would go on counting its vote, whatever a row said.
+        if row.kind == PartKind::Controller {
+            return invalid(format!(
+                "{name} is a controller replica, which no verdict can fence; use `fatewire restart {name}`, or \
+                 `fatewire controller replace {name}` if it is lost"
+            ));
+        }
         self.condemn_part(Incarnation { part, epoch }, Verdict::Operator);
         Ok(())
     }

@@ -159,14 +159,13 @@ pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
 
 pub fn declare_dead(global: &Global, DeclareDead { part }: DeclareDead) -> anyhow::Result<()> {
     let mut session = Session::open(global)?;
-    for rack in racks_of(&mut session, &part)? {
-        let epoch = find_part(&session.current(rack, false)?, &part)?.epoch;
-        session.commit(rack, Command::DeclareDead { part: part.clone(), epoch })?;
-        wait_on(&mut session, rack, |status| {
-            let now = find_part(status, &part)?;
-            let pending = now.kind != PartKind::Controller && now.epoch == epoch && now.state != PartHealth::Dead;
-            Ok(pending.then(|| format!("the switch has yet to hold the domain of {part}")))
-        })?;
-    }
+    let rack = session.rack_of(&part)?;
+    let epoch = find_part(&session.current(rack, false)?, &part)?.epoch;
+    session.commit(rack, Command::DeclareDead { part: part.clone(), epoch })?;
+    wait_on(&mut session, rack, |status| {
+        let now = find_part(status, &part)?;
+        let pending = now.epoch == epoch && now.state != PartHealth::Dead;
+        Ok(pending.then(|| format!("the switch has yet to hold the domain of {part}")))
+    })?;
     done(global, &part, "was declared dead; if its process still runs, it rejoins afresh")
 }

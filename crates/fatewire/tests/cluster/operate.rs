@@ -237,6 +237,46 @@ fn data_and_roles_move_under_load_and_no_task_dies() {
 }
 
 #[test]
+fn blades_and_switches_that_are_declared_dead_rejoin() {
+    let cluster = Cluster::up();
+    let task = open(&cluster, "t", "mirrored", &[]);
+    let (active, standby) = (cluster.with_role(Role::Active).name, cluster.with_role(Role::Standby).name);
+    for name in [task.processor(), "r0-disk0", &standby, &active] {
+        let epoch = cluster.part(name).epoch;
+        ok(&cluster, &format!("declare-dead {name}"));
+        assert!(declared(&cluster).iter().any(|event| event["part"] == name && event["epoch"] == epoch.0), "{name}");
+        wait_until(&format!("{name} to rejoin"), || cluster.part(name).epoch > epoch);
+        cluster.wait_part(name, PartHealth::Live);
+    }
+    assert!(ok(&cluster, "why t").contains(&format!("task t ran on processor blade {}", task.processor())));
+    ok(&cluster, "region create r --size 1M");
+    write(&open(&cluster, "u", "mirrored", &["r"]), 0, 1);
+}
+
+#[test]
+fn dead_parts_processors_and_switches_can_be_removed() {
+    let cluster = Cluster::up();
+    ok(&cluster, "volume create v --size 1M --on r0-disk0,r0-disk1");
+    let task = open(&cluster, "t", "mirrored", &["v"]);
+    write(&task, 0, 5);
+    cluster.kill("r0-disk0");
+    cluster.wait_part("r0-disk0", PartHealth::Dead);
+    let active = cluster.with_role(Role::Active).name;
+    for name in ["r0-disk0", &active] {
+        ok(&cluster, &format!("remove {name}"));
+    }
+    assert_eq!((read(&task, 0).unwrap(), blades(&cluster, "v").join(",")), (5, "r0-disk1,r0-disk2".into()));
+    refused(&cluster, &format!("remove {}", cluster.with_role(Role::Active).name), "other switch");
+
+    let remove = format!("remove {}", task.processor());
+    refused(&cluster, &remove, "still runs tasks");
+    task.close(0).unwrap();
+    ok(&cluster, &remove);
+    open(&cluster, "u", "mirrored", &["v"]).close(0).unwrap();
+    assert!(ok(&cluster, "status").starts_with("rack 0: healthy"));
+}
+
+#[test]
 fn a_tasks_private_memory_moves_too() {
     let cluster = Cluster::up();
     let memory_on = vec!["r0-mem0".into(), "r0-mem1".into()];
@@ -360,6 +400,7 @@ fn each_mistake_gets_one_line() {
         ("region move r --pipeline 999", "pipelines are 0 to"),
         ("volume delete r", "is a region"),
         ("drain nope", "no part named"),
+        ("declare-dead ctl0", "fatewire restart ctl0"),
         ("remove ctl0", "controller replace"),
         ("what-if nope", "no part named"),
         ("why nope", "no task named"),
