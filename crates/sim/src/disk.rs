@@ -62,11 +62,6 @@ impl Disk {
         }
     }
 
-    /// Makes every copy durable, as a storage blade's syncing thread does.
-    pub fn sync(&self) -> Result<(), StoreError> {
-        self.groups().into_iter().try_for_each(|group| Handle { disk: self.clone(), group, last_read: None }.sync())
-    }
-
     pub fn back_up(&self) -> Contents {
         self.contents().clone()
     }

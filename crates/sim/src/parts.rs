@@ -4,7 +4,7 @@ use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{RACK, Rig};
-use fatewire_blade::{Blade, Keeper, Mail, Server};
+use fatewire_blade::{Blade, Keeper, Server};
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
 use fatewire_switch::{Pipeline, Supervisor, Tables};
@@ -141,13 +141,7 @@ impl Rig {
             PartKind::Memory | PartKind::Storage => {
                 let blade = Blade::new(part.disk.clone(), boot);
                 let keeper = Keeper::new(blade.clone(), Uplink::new(RACK, controllers, timing, join));
-                let (disk, porter, process) = (part.disk.clone(), self.world.porter(), part.process);
-                let server = move |id| {
-                    let (disk, porter) = (disk.clone(), porter.clone());
-                    let syncer =
-                        move |ticket| porter.post_to_lane(process, Lane::Data(id), Mail::Synced(ticket, disk.sync()));
-                    Box::new(share(Server::new(blade.clone(), id).with_syncer(syncer))) as Box<dyn Program>
-                };
+                let server = move |id| Box::new(share(Server::new(blade.clone(), id))) as Box<dyn Program>;
                 (Box::new(share(keeper)), Some(Box::new(server)))
             }
         };

@@ -54,7 +54,7 @@ enum Due {
 #[derive(Clone, Default)]
 pub struct Porter {
     now: Rc<Cell<Nanos>>,
-    letters: Shared<Vec<(Thread, Box<dyn Any>)>>,
+    letters: Shared<Vec<(ProcessId, Box<dyn Any>)>>,
 }
 
 impl Porter {
@@ -64,11 +64,7 @@ impl Porter {
 
     /// Posts to a process's control lane. Letters to one process keep their order.
     pub fn post(&self, to: ProcessId, mail: impl Any) {
-        self.post_to_lane(to, Lane::Control, mail);
-    }
-
-    pub fn post_to_lane(&self, process: ProcessId, lane: Lane, mail: impl Any) {
-        self.letters.borrow_mut().push((Thread { process, lane }, Box::new(mail)));
+        self.letters.borrow_mut().push((to, Box::new(mail)));
     }
 }
 
@@ -221,7 +217,8 @@ impl World {
 
     /// Does the next thing that is due by `until`.
     pub fn step(&mut self, until: Nanos) -> Step {
-        for (thread, mail) in self.porter.letters.take() {
+        for (process, mail) in self.porter.letters.take() {
+            let thread = Thread { process, lane: Lane::Control };
             self.net.post(thread, thread, mail);
         }
         let next = self.net.agenda.peek().map(|Reverse(next)| *next).filter(|(at, _)| *at <= until);
