@@ -105,12 +105,12 @@ impl Task {
 
     /// Grows the private region to at least this many pages, and returns it as it now is.
     pub fn grow(&self, pages: u64) -> Result<Attachment, Error> {
-        self.attach(Call::Grow { pages, widen: true })
+        self.grow_across(pages, 1)
     }
 
-    /// The same, but on the pipeline that the region last grew on. That is faster for one request at a time.
-    pub fn grow_in_place(&self, pages: u64) -> Result<Attachment, Error> {
-        self.attach(Call::Grow { pages, widen: false })
+    /// The same, with the new pages spread over this many pipelines, which can then serve them in parallel.
+    pub fn grow_across(&self, pages: u64, lanes: u16) -> Result<Attachment, Error> {
+        self.attach(Call::Grow { pages, lanes })
     }
 
     /// A new port, for one thread. Its requests give up after thirty seconds, except those of a `run` task.

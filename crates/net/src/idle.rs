@@ -14,7 +14,7 @@ use std::time::Duration;
 const EVENTS_PER_TURN: usize = 256;
 
 /// Work that comes less often than this is not worth polling for.
-const GAP_MAX: Duration = Duration::from_millis(1);
+const GAP_MAX: Duration = Duration::from_millis(2);
 
 /// A yield that takes longer than this gave the core to a thread that will not give it back soon. A sleeper would
 /// have been woken ahead of that thread, so polling does harm. A partner that works through a batch takes less.

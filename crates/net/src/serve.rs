@@ -13,8 +13,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
-/// How long a data lane polls before it sleeps. It covers a tenant's usual time from one fault to the next.
-const LANE_SPIN: Duration = Duration::from_micros(200);
+/// How long a data lane polls before it sleeps. It covers a tenant's usual time from one fault to the next on
+/// that lane, given that its memory is spread over several.
+const LANE_SPIN: Duration = Duration::from_millis(1);
 
 /// How a part runs its data lanes.
 #[derive(Clone, Debug, Default)]

@@ -136,10 +136,10 @@ impl<'a> Escort<'a> {
         sched_setaffinity(None, &only(core?)).is_ok().then_some(escort)
     }
 
-    /// Wakes the thread and sleeps until its next fault. Returns whether to go on escorting it.
+    /// May `wake` the thread, and sleeps until its next fault. Returns whether to go on escorting it.
     ///
     /// The thread may take the core at once, so the caller must hold no lock and have no fault in hand.
-    pub fn hand_over_core(&mut self) -> bool {
+    pub fn hand_over_core(&mut self, wake: bool) -> bool {
         let company = lock(&self.space.company);
         self.strangers =
             if company.last == self.thread { self.strangers.saturating_sub(1) } else { self.strangers + 4 };
@@ -147,7 +147,9 @@ impl<'a> Escort<'a> {
         drop(company);
         self.turns += 1;
         count!("escorted", 1);
-        self.space.uffd.wake(ADDRESSES);
+        if wake {
+            self.space.uffd.wake(ADDRESSES);
+        }
         let goes_on =
             is_pinned && self.strangers < 16 && self.began.elapsed() < Duration::from_millis(tune!("TENURE", 50));
         goes_on

@@ -8,7 +8,7 @@ use crate::abi::{action, outcome};
 use crate::clock::{self, Victim};
 use crate::crew::lock;
 use crate::pager::Pager;
-use crate::remote::{Link, NoRoom, Request};
+use crate::remote::{LANES_MAX, Link, NoRoom, Request};
 use crate::slots::{Digest, Slot, Stored};
 use crate::space::{Space, addresses};
 use crate::table::{CHUNK_PAGES, State};
@@ -285,8 +285,10 @@ impl Reclaimer<'_> {
                 answered(u32::try_from(token).expect("the token is a page of the region"));
             };
             self.link.poll(&mut count).map_err(Failure::Remote)?;
-            if expected > 0 && began.elapsed() > Duration::from_micros(tune!("WSPIN", 0)) {
+            if expected > 0 && began.elapsed() > Duration::from_micros(tune!("WSPIN", 1000)) {
                 self.link.wait(None, Duration::from_secs(1));
+            } else if expected > 0 {
+                std::thread::yield_now();
             }
         }
         Ok(())
@@ -321,11 +323,11 @@ impl Reclaimer<'_> {
         let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
         let Some(mut growth) = turn else { return Ok(()) };
         let (faults, turns) = (pager.heard.swap(0, Relaxed), pager.heard_from_another.swap(0, Relaxed));
-        let parallel = turns * 8 > faults || tune!("WIDEN", 0) == 1;
+        let lanes = if turns * 8 > faults { tune!("MANY", LANES_MAX.into()) as u16 } else { tune!("FEW", 4) as u16 };
         let (mut step, mut waited) = ((spare().1 / 2).max(GROWTH_PAGES_MIN), false);
         while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
-            match pager.remote.grow(spare().1.saturating_add(step.next_multiple_of(DISCARD_PAGES_MAX)), parallel) {
-                Ok(capacity) => lock(&pager.slots).grow_to(capacity),
+            match pager.remote.grow(spare().1.saturating_add(step.next_multiple_of(DISCARD_PAGES_MAX)), lanes) {
+                Ok(()) => lock(&pager.slots).extend(pager.remote.stripes()),
                 Err(NoRoom::Refused(_)) if step > DISCARD_PAGES_MAX => step /= 2,
                 Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),
                 Err(NoRoom::Later(reason)) if is_urgent() => {

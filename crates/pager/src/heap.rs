@@ -15,14 +15,14 @@ type Pages = Arc<[Mutex<HashMap<u32, Box<[u8]>>>; 64]>;
 /// Pages on the heap. Each request takes effect and is answered after a fixed delay.
 pub struct Heap {
     pages: Pages,
-    quota: u32,
+    stripes: Mutex<Vec<u32>>,
     delay: Duration,
 }
 
 impl Heap {
-    /// An empty one that grows to at most `quota` pages.
-    pub fn new(quota: u32, delay: Duration) -> Self {
-        Self { pages: Arc::new(std::array::from_fn(|_| Mutex::default())), quota, delay }
+    /// An empty one that grows without limit.
+    pub fn new(delay: Duration) -> Self {
+        Self { pages: Arc::new(std::array::from_fn(|_| Mutex::default())), stripes: Mutex::default(), delay }
     }
 }
 
@@ -31,8 +31,13 @@ impl Remote for Heap {
         Ok(Box::new(HeapLink { pages: Arc::clone(&self.pages), delay: self.delay, queue: VecDeque::new() }))
     }
 
-    fn grow(&self, pages: u32, _: bool) -> Result<u32, NoRoom> {
-        if pages <= self.quota { Ok(pages) } else { Err(NoRoom::Refused("over its quota".into())) }
+    fn stripes(&self) -> Vec<u32> {
+        lock(&self.stripes).clone()
+    }
+
+    fn grow(&self, pages: u32, _: u16) -> Result<(), NoRoom> {
+        lock(&self.stripes).push(pages);
+        Ok(())
     }
 
     fn report(&self, _: Usage) {}

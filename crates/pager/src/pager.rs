@@ -72,10 +72,12 @@ impl Pager {
         // Each thread has buffers of its own, so a small task gets few.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let afford = |pages_each: i64| 1 + usize::try_from(cap / pages_each).unwrap_or(0);
+        let mut slots = Slots::default();
+        slots.extend(remote.stripes());
         Ok(Arc::new(Self {
             remote,
             budget: Budget::new(cap),
-            slots: Mutex::default(),
+            slots: Mutex::new(slots),
             growth: Mutex::default(),
             key: DigestKey::random(),
             places,

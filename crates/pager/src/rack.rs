@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::abi::PAGE;
 use crate::crew::lock;
-use crate::remote::{Link, NoRoom, Remote, Request, Usage};
+use crate::remote::{LANES_MAX, Link, NoRoom, Remote, Request, Usage};
 
 pub struct PrivateRegion {
     task: Task,
@@ -27,26 +27,25 @@ impl PrivateRegion {
 
 impl Remote for PrivateRegion {
     fn link(&self) -> Result<Box<dyn Link>, String> {
-        let mut port = self.task.port().map_err(|error| error.to_string())?;
+        let options = pipelined::Options { links_max: LANES_MAX.into(), direct_after: 16, ..self.task.port_options() };
+        let mut port = self.task.port_with(options).map_err(|error| error.to_string())?;
         let attached = lock(&self.attachment).clone();
         port.pipelined().attach(&attached).map_err(|error| error.to_string())?;
         Ok(Box::new(RackLink { port, attached, latest: Arc::clone(&self.attachment) }))
     }
 
-    fn grow(&self, pages: u32, parallel: bool) -> Result<u32, NoRoom> {
-        let size = |attachment: &Attachment| u32::try_from(attachment.bytes / PAGE).unwrap_or(u32::MAX);
-        let known = size(&lock(&self.attachment));
-        if known >= pages {
-            return Ok(known);
-        }
-        let grow = if parallel { Task::grow } else { Task::grow_in_place };
-        let grown = grow(&self.task, pages.into()).map_err(|error| match error {
+    fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom> {
+        let grown = self.task.grow_across(pages.into(), lanes).map_err(|error| match error {
             Error::Refused(Refusal::Full(cause) | Refusal::Invalid(cause)) => NoRoom::Refused(cause),
             error => NoRoom::Later(error.to_string()),
         })?;
-        let pages = size(&grown);
         *lock(&self.attachment) = grown;
-        Ok(pages)
+        Ok(())
+    }
+
+    fn stripes(&self) -> Vec<u32> {
+        let end = |first: u64, pages: u32| u32::try_from(first + u64::from(pages)).unwrap_or(u32::MAX);
+        lock(&self.attachment).extents.iter().map(|extent| end(extent.first, extent.pages)).collect()
     }
 
     fn report(&self, Usage { local, pinned, remote }: Usage) {

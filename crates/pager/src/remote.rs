@@ -3,14 +3,19 @@
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
+/// The most lanes that the pager asks for.
+pub const LANES_MAX: u16 = 8;
+
 /// A private, growable array of pages.
 pub trait Remote: Send + Sync {
     /// Opens a link for the calling thread.
     fn link(&self) -> Result<Box<dyn Link>, String>;
 
-    /// Asks for at least `pages` pages in all, and returns how many there are now. It may block. `parallel` says
-    /// that several threads have been waiting for pages at once.
-    fn grow(&self, pages: u32, parallel: bool) -> Result<u32, NoRoom>;
+    /// Where each of its stripes ends.
+    fn stripes(&self) -> Vec<u32>;
+
+    /// Asks for at least `pages` pages in all, in stripes that `lanes` threads can serve in parallel. It may block.
+    fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom>;
 
     /// Publishes where the tenant's memory is.
     fn report(&self, usage: Usage);

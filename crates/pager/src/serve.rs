@@ -43,6 +43,7 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
         ready: VecDeque::new(),
         idle: false,
         wakes: true,
+        owes_wake: false,
         invitation: None,
     };
     let mut worked = Instant::now();
@@ -89,6 +90,7 @@ struct Server<'a> {
     idle: bool,
     /// Whether a fill wakes its waiters. An escort wakes them itself, last of all.
     wakes: bool,
+    owes_wake: bool,
     /// A space that this server is to escort, once it has nothing else in hand.
     invitation: Option<Arc<Space>>,
 }
@@ -141,7 +143,7 @@ impl Server<'_> {
                     std::thread::yield_now();
                 }
             }
-            if !self.is_free() || !escort.hand_over_core() {
+            if !self.is_free() || !escort.hand_over_core(std::mem::take(&mut self.owes_wake)) {
                 self.wakes = true;
                 return Ok(());
             }
@@ -161,6 +163,7 @@ impl Server<'_> {
         }
         worked |= self.collect()?;
         if let Some(run) = self.ready.pop_front() {
+            self.owes_wake = true;
             let unfinished = self.fill(run);
             worked |= unfinished.is_none();
             self.ready.extend(unfinished);
@@ -264,6 +267,7 @@ impl Server<'_> {
                 let result =
                     space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
                 space.table().set(page, state);
+                self.owes_wake = true;
                 if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));
                 }

@@ -1,10 +1,13 @@
 //! Which pages of the private region are in use, by how many address spaces, and with what contents.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use rangemap::RangeSet;
 use xxhash_rust::xxh3::xxh3_128_with_secret;
+
+const STRIPE_RUN_PAGES: u32 = 16;
 
 /// A page of the private region. Its contents do not change while more than one reference to it exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,8 +64,8 @@ pub struct Slots {
     /// Free slots that still take up a blade's memory. They are reused first.
     stale: RangeSet<u32>,
     stale_count: u32,
-    /// Free slots that take up none.
-    empty: RangeSet<u32>,
+    /// Free slots that take up none, as parts of stripes.
+    empty: VecDeque<Range<u32>>,
     writing: BTreeSet<Slot>,
     capacity: u32,
     used: u32,
@@ -81,11 +84,25 @@ impl Slots {
         self.stale_count
     }
 
-    pub fn grow_to(&mut self, capacity: u32) {
-        if capacity > self.capacity {
-            self.empty.insert(self.capacity..capacity);
-            self.capacity = capacity;
+    /// Takes in the stripes that end beyond the present capacity.
+    pub fn extend(&mut self, ends: impl IntoIterator<Item = u32>) {
+        for end in ends {
+            if end > self.capacity {
+                self.empty.push_back(std::mem::replace(&mut self.capacity, end)..end);
+            }
         }
+    }
+
+    /// Takes a few adjacent slots from each stripe in turn, so that a batch of writes holds up no lane for long.
+    fn take_empty(&mut self) -> Option<u32> {
+        let mut stripe = self.empty.pop_front()?;
+        let page = stripe.next()?;
+        match stripe {
+            _ if stripe.is_empty() => {}
+            _ if stripe.start.is_multiple_of(STRIPE_RUN_PAGES) => self.empty.push_back(stripe),
+            _ => self.empty.push_front(stripe),
+        }
+        Some(page)
     }
 
     /// Finds a home for an evicted page, and takes over its reference to `former`. `None` if the region is full.
@@ -98,10 +115,9 @@ impl Slots {
         }
         // Going back to the same slot keeps neighbouring pages in one extent.
         let own = former.map(Slot::page).filter(|page| self.stale.contains(page));
-        let page = own.or_else(|| self.stale.first().or(self.empty.first()).map(|free| free.start))?;
+        let page = own.or_else(|| Some(self.stale.first()?.start)).or_else(|| self.take_empty())?;
         self.stale_count -= u32::from(self.stale.contains(&page));
         self.stale.remove(page..page + 1);
-        self.empty.remove(page..page + 1);
         if self.records.len() <= page as usize {
             self.records.resize(page as usize + 1, Record::default());
         }
@@ -141,7 +157,7 @@ impl Slots {
     }
 
     /// Takes up to `most` adjacent stale slots out of use, until [`Slots::discarded`]. They never cross a multiple of `most`.
-    pub fn take_stale(&mut self, most: u32) -> Option<std::ops::Range<u32>> {
+    pub fn take_stale(&mut self, most: u32) -> Option<Range<u32>> {
         let last = self.stale.last()?;
         let range = last.start.max((last.end - 1) / most * most)..last.end;
         self.stale.remove(range.clone());
@@ -150,9 +166,9 @@ impl Slots {
         Some(range)
     }
 
-    pub fn discarded(&mut self, range: std::ops::Range<u32>) {
+    pub fn discarded(&mut self, range: Range<u32>) {
         self.used -= range.end - range.start;
-        self.empty.insert(range);
+        self.empty.push_back(range);
     }
 }
 
@@ -170,7 +186,7 @@ mod tests {
     #[test]
     fn a_slot_is_overwritten_only_when_nothing_else_refers_to_it() {
         let mut slots = Slots::default();
-        slots.grow_to(2);
+        slots.extend([1, 2]);
         let first = written(&mut slots, None, 1);
         assert_eq!(slots.store(Some(first), Digest([1; 12])), Some(Stored::Unchanged(first)));
         assert_eq!(written(&mut slots, Some(first), 2), first);
@@ -183,7 +199,7 @@ mod tests {
     #[test]
     fn a_slot_is_not_reused_while_a_write_or_a_discard_is_in_flight() {
         let mut slots = Slots::default();
-        slots.grow_to(1);
+        slots.extend([1]);
         let Some(Stored::Write(slot)) = slots.store(None, Digest([1; 12])) else { panic!("no write") };
         slots.release(slot);
         assert_eq!(slots.store(None, Digest([2; 12])), None);

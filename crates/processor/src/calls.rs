@@ -83,8 +83,8 @@ impl<H: Host> Processor<H> {
             }
             Call::Map(_) if !self.tasks[&id].has_free_cell() => return Err(too_many_mappings()),
             Call::Map(name) => self.propose(now, Command::Map { task: id, name }, Errand::Attach(id)),
-            Call::Grow { pages, widen } => {
-                self.propose(now, Command::Grow { task: id, pages, widen }, Errand::Attach(id))
+            Call::Grow { pages, lanes } => {
+                self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
             }
             Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
             Call::Close(status) => {

@@ -141,8 +141,8 @@ impl Rack {
                 return self.add_task(processor, task).map(Reply::Admitted).map(Some);
             }
             Command::Map { task, name } => return self.map(task, &name).map(Reply::Attached).map(Some),
-            Command::Grow { task, pages, widen } => {
-                return self.grow(task, pages, widen).map(Reply::Attached).map(Some);
+            Command::Grow { task, pages, lanes } => {
+                return self.grow(task, pages, lanes).map(Reply::Attached).map(Some);
             }
             Command::AddService { processor, caller, service } => {
                 return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);

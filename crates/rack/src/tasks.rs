@@ -154,7 +154,7 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn grow(&mut self, task: TaskId, pages: u64, widen: bool) -> Step<Attachment> {
+    pub(crate) fn grow(&mut self, task: TaskId, pages: u64, lanes: u16) -> Step<Attachment> {
         let info = self.running(task)?;
         let Some(mapping) = info.private else {
             self.check_mappings(info, 1)?;
@@ -165,10 +165,7 @@ impl Rack {
         let (row, region) = (&self.view().regions[&id], &self.state.regions[&id]);
         if let more @ 1.. = pages.saturating_sub(region.pages) {
             self.check_quota(region, more)?;
-            let mut plan = self.plan(region, &row.extents, more, &[])?;
-            if let Some(last) = row.extents.last().filter(|_| !widen) {
-                plan.iter_mut().for_each(|planned| planned.pipeline = last.pipeline);
-            }
+            let plan = self.stripe(region, &row.extents, self.plan(region, &row.extents, more, &[])?, lanes)?;
             self.build(id, row.clone(), region.clone(), plan);
         }
         Ok(self.attachment(mapping))

@@ -212,8 +212,8 @@ pub enum Command {
     /// Ends a mapping and its edges.
     Unmap { task: TaskId, mapping: MapId },
     /// Adds extents until the task's private region has at least `pages`. Answers [`Reply::Attached`].
-    /// They go to another pipeline if `widen`, which suits parallel traffic; a lone stream keeps one pipeline awake.
-    Grow { task: TaskId, pages: u64, widen: bool },
+    /// They are spread over `lanes` pipelines, or over as many as the region has already.
+    Grow { task: TaskId, pages: u64, lanes: u16 },
     /// Condemns tasks that failed by themselves.
     Condemn { tasks: Vec<(TaskId, Cause)> },
     /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.

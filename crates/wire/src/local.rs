@@ -46,7 +46,7 @@ pub enum Call {
     /// Ends a mapping and its edges. Answered by `Done`.
     Unmap(MapId),
     /// See [`crate::command::Command::Grow`]. Answered by `Attached`.
-    Grow { pages: u64, widen: bool },
+    Grow { pages: u64, lanes: u16 },
     /// Ends the task cleanly, with this exit status. Answered by `Done` once that is committed.
     Close(i32),
 }

@@ -33,7 +33,7 @@ fn each_pipeline_talks_to_one_pair_of_blades() {
 fn a_private_region_grows_on_the_same_blades_through_other_pipelines() {
     let mut rig = Rig::shaped(full_size());
     let task = rig.add(private("t", 100)).task;
-    let grown = [200, 300, 400].map(|pages| rig.ok(Command::Grow { task, pages, widen: true }));
+    let grown = [200, 300, 400].map(|pages| rig.ok(Command::Grow { task, pages, lanes: 4 }));
     let Reply::Attached(attachment) = &grown[2] else { panic!() };
     assert_eq!(attachment.extents.iter().map(|extent| extent.pipeline).collect::<BTreeSet<_>>().len(), 4);
     assert_eq!((attachment.bytes, rig.status().tasks[0].blades.len()), (400 * 4096, 2));
@@ -111,7 +111,7 @@ fn with_one_blade_left_nothing_new_is_mirrored_but_a_task_may_still_grow() {
     let task = rig.add(private("t", 10)).task;
     rig.kill(&["m0"]);
     rig.refused(rig.adding(private("u", 10)), "needs 2 memory blades, and the rack has 1");
-    rig.ok(Command::Grow { task, pages: 20, widen: true });
+    rig.ok(Command::Grow { task, pages: 20, lanes: 4 });
     rig.join("m0").unwrap();
     assert_eq!(rig.rebuilding().len(), 2);
 }

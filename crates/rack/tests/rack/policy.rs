@@ -57,7 +57,7 @@ fn a_quota_is_charged_when_an_extent_is_made_and_returned_when_it_goes() {
     rig.ok(Command::SetQuota { tenant: DEFAULT_TENANT.into(), quota });
     rig.create(NewRegion::new("r", MIB));
     let id = rig.add(NewTask { private_pages: 256, ..task("t", "mirrored", &[]) }).task;
-    rig.refused(Command::Grow { task: id, pages: 257, widen: true }, "memory quota of 2.0 MiB");
+    rig.refused(Command::Grow { task: id, pages: 257, lanes: 4 }, "memory quota of 2.0 MiB");
     rig.refused(Command::Create(NewRegion { durable: true, ..NewRegion::new("v", 1) }), "storage quota");
     rig.refused(rig.adding(task("u", "mirrored", &[])), "quota of 1 task");
     rig.add(NewTask { tenant: "other".into(), private_pages: 1 << 20, ..task("t", "mirrored", &[]) });

@@ -48,7 +48,7 @@ fn commands(spec: Spec) -> Vec<Command> {
         Command::AddTask { processor: life, task: task("t", "process", &["r"]) },
         Command::Map { task: id, name: name() },
         Command::Unmap { task: id, mapping },
-        Command::Grow { task: id, pages: 17, widen: true },
+        Command::Grow { task: id, pages: 17, lanes: 4 },
         Command::Condemn { tasks: vec![(id, Cause::Crashed(name()))] },
         Command::EndTasks { tasks: vec![(id, -1)] },
         Command::AddService { processor: life, caller: Account { uid: 18, gid: 19, groups: vec![20] }, service },

@@ -34,7 +34,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
             Command::AddTask { processor: rig.life(["p0", "p1"].choose(random)?), task }
         }
         7 | 8 => Command::Map { task: some_task?, name },
-        9 => Command::Grow { task: some_task?, pages: random.random_range(0..600), widen: true },
+        9 => Command::Grow { task: some_task?, pages: random.random_range(0..600), lanes: 4 },
         10 => Command::EndTasks { tasks: vec![(some_task?, 0)] },
         11 => {
             let (mapping, row) = view.mappings.iter().choose(random)?;
