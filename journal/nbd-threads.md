@@ -29,8 +29,8 @@ the blades. At 20 µs in all, 32 idle cores would give about 1.6 M a second; tha
 profile is flat, with socket calls at the top. The largest share is the client's, which a server can do little about.
 
 On a busy machine the comparison with the peer misleads. The kernel shares cores equally among sessions, the peer's
-script starts each of its 96 servers in a session of its own, and a rack is one session. Under load the peer held its
-480,000/s, while this ranged from 400,000 to 1,150,000/s.
+script starts each of its 96 servers in a session of its own, and a rack is one session. In one run under load the peer gave
+480,000/s, while this ranged from 400,000 to 1,280,000/s.
 
 ## Failure
 
