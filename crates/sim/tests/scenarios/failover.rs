@@ -175,3 +175,15 @@ fn a_switch_that_was_itself_paused_blames_nobody() {
         assert!(!it.is_dead(it.a));
     });
 }
+
+#[test]
+fn a_new_switch_does_not_serve_while_a_majority_may_still_be_granting_the_old_one() {
+    play(|it| {
+        let followers = it.controllers().into_iter().filter(|replica| *replica != it.rig.leader()).collect();
+        it.fault(Fault::Cut(followers, vec![it.s1]));
+        it.fault(Fault::Drain(it.s0));
+        it.await_takeover(it.s0);
+        it.rig.run_for(200 * MILLISECOND);
+        it.stuck(it.t0, Write, 0);
+    });
+}

@@ -178,3 +178,18 @@ fn an_answer_from_the_old_switch_is_not_handed_over_once_the_touches_have_been_r
         assert!(it.has_failed(reader));
     });
 }
+
+#[test]
+fn an_answer_that_was_on_its_way_when_the_hold_came_is_not_handed_over() {
+    play(|it| {
+        let victim = it.visitor(process(it), Read, 0);
+        it.rig.request(victim, Write, it.region, 0);
+        it.until("Reply");
+        let pause = it.fault(Fault::PauseTask(victim));
+        it.fault(Fault::Crash(it.a));
+        hold_up_the_proposal(it);
+        it.lift(&pause);
+        it.rig.run_for(10 * MILLISECOND);
+        assert!(!it.rig.task_idle(victim));
+    });
+}

@@ -2,7 +2,7 @@
 
 use crate::scene::{PAGES, Scene, play};
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex};
 
 /// The messages of a rebuild, after the one at which its newcomer joins. Some come once for each chunk.
 const STEPS: [&str; 10] =
@@ -24,6 +24,12 @@ fn at_each_step(script: impl Fn(&mut Scene)) {
             script(it);
         });
     }
+}
+
+/// One of the two members is the source of a rebuild.
+fn with_either_lagging(script: impl Fn(&mut Scene, PartIndex, PartIndex)) {
+    play(|it| script(it, it.a, it.b));
+    play(|it| script(it, it.b, it.a));
 }
 
 fn await_whole(it: &mut Scene) {
@@ -66,10 +72,10 @@ fn from_the_mark_on_a_write_waits_for_the_newcomer() {
 /// `NoCopyBarrier`
 #[test]
 fn a_write_from_before_the_mark_reaches_the_newcomer() {
-    play(|it| {
-        let slow = it.delay(it.s0, it.a);
+    with_either_lagging(|it, lagging, other| {
+        let slow = it.delay(it.s0, lagging);
         it.stuck(it.t0, Write, 0);
-        it.fault(Fault::Drain(it.b));
+        it.fault(Fault::Drain(other));
         it.rig.run_for(20 * MILLISECOND);
         it.lift(&slow);
         await_whole(it);
@@ -148,10 +154,10 @@ fn a_write_that_a_later_one_has_passed_is_still_applied() {
 
 #[test]
 fn a_newcomer_is_not_whole_while_a_member_is_short_of_its_mark() {
-    play(|it| {
-        it.delay(it.s0, it.b);
+    with_either_lagging(|it, lagging, other| {
+        it.delay(it.s0, lagging);
         it.write_and_lose_the_answer();
-        it.fault(Fault::Drain(it.a));
+        it.fault(Fault::Drain(other));
         it.rig.run_for(50 * MILLISECOND);
         it.fail_over();
     });
