@@ -1,12 +1,13 @@
 //! One file for every rack's log, and the thread that commits all waiting writes with one flush.
 
 use fatewire_wire::RackId;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,6 +16,9 @@ const FORMAT_VERSION: u64 = 1;
 
 /// The log is read once, at start, so the cache only has to hold the tree's upper pages.
 const CACHE_BYTES: usize = 8 << 20;
+
+const LOCK_PATIENCE: Duration = Duration::from_secs(60);
+const LOCK_POLL: Duration = Duration::from_millis(5);
 
 const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
 const RECORDS: TableDefinition<(u16, u8, u64), &[u8]> = TableDefinition::new("records");
@@ -77,7 +81,7 @@ pub struct Disk {
 impl Disk {
     /// Opens or makes the log of one replica among `replicas`.
     pub fn open(path: &Path, replicas: u64) -> Result<Self, DiskError> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(redb::Error::from)?;
+        let database = open_when_free(path).map_err(redb::Error::from)?;
         match stamp(&database, [("format", FORMAT_VERSION), ("replicas", replicas)])? {
             [format, _] if format != FORMAT_VERSION => return Err(DiskError::Format(format)),
             [_, stored] if stored != replicas => return Err(DiskError::Replicas(stored)),
@@ -108,6 +112,17 @@ impl Disk {
     /// Takes the steps as one, after every earlier write, and calls `done` once they are durable.
     pub fn write(&self, rack: RackId, steps: Vec<Step>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
         self.writes.send(Write { rack, steps, done: Box::new(done) }).expect("the writer outlives its handles");
+    }
+}
+
+/// A process that was killed keeps the file locked until its last flush returns, which is after it is seen to have gone.
+fn open_when_free(path: &Path) -> Result<Database, DatabaseError> {
+    let start = Instant::now();
+    loop {
+        match Database::builder().set_cache_size(CACHE_BYTES).create(path) {
+            Err(DatabaseError::DatabaseAlreadyOpen) if start.elapsed() < LOCK_PATIENCE => thread::sleep(LOCK_POLL),
+            opened => return opened,
+        }
     }
 }
 

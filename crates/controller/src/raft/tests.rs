@@ -79,3 +79,14 @@ fn a_flipped_bit_is_found() {
 fn a_log_from_a_cluster_of_another_size_is_refused() {
     assert!(matches!(reopen(&disk().0, 5), Err(DiskError::Replicas(3))));
 }
+
+#[test]
+fn a_new_life_waits_for_the_last_one_to_let_go_of_the_file() {
+    let (dir, last_life) = disk();
+    let path = dir.path().join("log");
+    let next_life = std::thread::spawn(move || Disk::open(&path, 3).map(drop));
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert!(!next_life.is_finished());
+    drop(last_life);
+    next_life.join().unwrap().unwrap();
+}
