@@ -121,9 +121,12 @@ fn the_old_switch_s_late_proposal_is_refused() {
     play(|it| {
         let late = it.fault(Fault::Cut(vec![it.s0], it.controllers()));
         it.delay(it.s0, it.b);
-        while it.rig.run_until_sent(5 * MILLISECOND, "Declare").is_none() {
+        // A reset spares some links, so it may take a few to hit the one that carries heartbeats.
+        let proposed = (0..20).any(|_| {
             it.fault(Fault::Reset(it.s0, it.b));
-        }
+            it.rig.run_until_sent(5 * MILLISECOND, "Declare").is_some()
+        });
+        assert!(proposed);
         it.fault(Fault::Cut(it.controllers(), vec![it.s0]));
         it.fault(Fault::Drain(it.s0));
         it.await_takeover(it.s0);

@@ -91,3 +91,53 @@ fn a_write_that_no_disk_got_is_applied_when_it_comes_again() {
         it.complete(it.t1, Read, 0);
     });
 }
+
+#[test]
+fn a_flush_waits_until_the_controller_has_stopped_counting_on_a_dead_copy() {
+    play(|it| {
+        it.complete(it.t0, Write, 0);
+        it.fault(Fault::Crash(it.b));
+        it.await_death(it.b);
+        it.fault(Fault::Cut(vec![it.s0], it.controllers()));
+        it.begin(it.t0, Flush, 0);
+        it.rig.run_for(SECOND / 10);
+        assert!(!it.rig.task_idle(it.t0));
+    });
+}
+
+/// Two writes reach B's disk alone. Then B and the switch die, and the next switch serves from A.
+fn leave_a_longer_history_on_b(it: &mut Scene) {
+    it.delay(it.s0, it.a);
+    it.stuck(it.t0, Write, 1);
+    it.write_and_lose_the_answer();
+    it.fault(Fault::Crash(it.s0));
+    it.fault(Fault::Crash(it.b));
+    it.complete(it.t1, Read, 0);
+}
+
+/// A dies too, and both disks come back.
+fn restart_both(it: &mut Scene) {
+    it.fault(Fault::Crash(it.a));
+    it.await_death(it.a);
+    [it.b, it.a].into_iter().for_each(|blade| it.lift(&Fault::Crash(blade)));
+    it.rig.run_for(SECOND);
+}
+
+#[test]
+fn a_longer_abandoned_history_never_hides_an_acknowledged_write() {
+    play(|it| {
+        leave_a_longer_history_on_b(it);
+        it.complete(it.t1, Write, 2);
+        restart_both(it);
+        it.begin(it.t1, Read, 2);
+    });
+}
+
+#[test]
+fn a_write_that_only_an_abandoned_history_has_is_not_applied_again() {
+    play(|it| {
+        leave_a_longer_history_on_b(it);
+        restart_both(it);
+        [Read, Write].into_iter().for_each(|verb| it.begin(it.t1, verb, 0));
+    });
+}
