@@ -39,7 +39,7 @@ when its target is just ahead of its source within a page. Size and place could 
 So it was mostly the place. Reads now go to the start of a page, 128 KiB at a time.
 
 The relay has the same flaw. With its buffers small enough to come from the heap, it went from 3.26 to 5.16 M/s on A.
-So on A we are at about 120% of the relay as published, and 75% of the relay as it should be. The relay checks 8 bytes
+So in those runs we were at about 120% of the relay as it was written, and 75% of the relay as it should be. The relay checks 8 bytes
 of each page and we check 4,096.
 
 ## Scattered traffic: direct links or crossing
@@ -103,6 +103,22 @@ Unix sockets took a lone request in that relay from 45 to 36 µs, in one run. Li
 A tenant's thread is wherever the scheduler put it, so polling stays. One poller keeps the lane's core awake, and the
 blades' threads only took turns with it. A poller yields between looks; if a yield takes over 200 µs, some other thread
 wants the core and a sleeper would be served sooner, so polling stops for a hundred times as long.
+
+## Lanes on a busy machine: an open trade
+
+A pinned lane cannot leave a core that another process has filled. On A, with a spinning process on every core, two runs
+each:
+
+| Lanes run with | A lone request's p99 | Peak ops/s, with no spinners | Scattered p99, 32 in flight, with no spinners |
+| --- | --- | --- | --- |
+| An ordinary share (kept) | 3.2–4.6 ms | 4.2–4.5 M | 3.2–8.6 ms |
+| Slices of 0.3 ms | 2.7–4.0 ms | 4.3 M | 1.8–4.1 ms |
+| Nice −10 | 0.14–0.16 ms | 4.2–4.6 M | 1.9–2.5 ms |
+
+Nice −10 wins every column, and we did not take it. The pager puts a tenant on its lane's core, and a polling pipeline
+with ten times the weight is slow to yield to it: with everything on one core of B, a lone request's median went from
+44–50 µs to 58–111 µs. That was at a load of 90, so it may be noise, but the tenant's slowdown is the figure that matters
+most. The next thing to try is raising a lane's weight only while it has stopped polling.
 
 ## One busy tenant
 
