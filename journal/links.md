@@ -42,8 +42,9 @@ listener may be a stranger on a dead switch's port, and the requests hold a tena
 
 The control lane renews a 30 ms lease. A failover with 3,000 ports is about half a second of handshake CPU over both
 ends, so it cannot run there, and it should not run on a pipeline that is already serving. Each part has one more thread, which
-hands a link to its lane only once the caller is known. That thread is also the limit: about 12,000 busy ports a second
-can redial, so a failover meets its 55 ms for a few hundred of them, and not for thousands.
+hands a link to its lane only once the caller is known. That thread is also a limit. One dialling thread got about 12,000
+handshakes a second out of it, and we did not measure more diallers. At that rate a failover meets its 55 ms for a few
+hundred busy ports, and not for thousands.
 
 ## Level-triggered epoll
 
