@@ -310,6 +310,42 @@ fn status_and_scrub_do_not_hide_a_missing_copy() {
     ok(&cluster, "scrub");
 }
 
+/// Changes one byte of the frame that holds `image`, behind a memory blade's back.
+fn damage_frame(pid: u32, image: &[u8]) {
+    use std::os::unix::fs::FileExt;
+    let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    let (mut mapping, mut page) = (0..0, [0; PAGE_SIZE]);
+    for line in std::fs::read_to_string(format!("/proc/{pid}/smaps")).unwrap().lines() {
+        let address = |text| u64::from_str_radix(text, 16).ok();
+        let bounds = line.split(' ').next().and_then(|range| range.split_once('-'));
+        if let Some((start, end)) = bounds.and_then(|(start, end)| address(start).zip(address(end))) {
+            mapping = start..end;
+        }
+        // Frames lie on page boundaries, in memory that is mapped without a reservation.
+        for at in mapping.clone().step_by(PAGE_SIZE).take_while(|_| line.starts_with("VmFlags") && line.contains(" nr"))
+        {
+            if memory.read_exact_at(&mut page, at).is_ok() && page == image {
+                return memory.write_all_at(&[!image[0]], at).unwrap();
+            }
+        }
+    }
+    panic!("the blade has no such frame");
+}
+
+#[test]
+fn scrub_finds_copies_that_differ() {
+    let cluster = Cluster::up();
+    ok(&cluster, "region create r --size 1M --on r0-mem0,r0-mem1");
+    let task = try_open(&cluster, "t", "mirrored", &["r"]).unwrap();
+    let image: Vec<_> = (0..=250).cycle().take(PAGE_SIZE).collect();
+    task.port().unwrap().write(&task.maps()[0], 0, &image).unwrap();
+    ok(&cluster, "scrub");
+
+    damage_frame(cluster.pid("r0-mem1").unwrap(), &image);
+    let scrub = cluster.run(&["scrub"]);
+    assert!(scrub.status.code() == Some(1) && scrub.stdout.contains("differing: 1"), "{scrub:?}");
+}
+
 #[test]
 fn without_a_majority_status_is_stale_but_still_sees_a_death() {
     let cluster = Cluster::up();
