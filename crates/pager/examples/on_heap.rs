@@ -22,7 +22,6 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         }
         tenant.thaw();
         if let Some(exit) = tenant.turn(None, Duration::MAX) {
-            fatewire_pager::lab::dump();
             return Ok(exit.status().into());
         }
     }

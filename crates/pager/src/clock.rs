@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use crate::table::{CHUNK_PAGES, State, Table};
-use crate::tune;
 
 /// Steps of a [`Moment`] in the time that it takes to evict as many pages as may be local.
 pub const MOMENTS_PER_CAP: u16 = 256;
@@ -20,7 +19,7 @@ pub type Moment = u16;
 pub struct Standing {
     /// When it was last evicted.
     pub evicted: Moment,
-    /// Two to this power is the life that it gets on arrival.
+    /// Its life on arrival doubles with every four of these.
     pub rank: u8,
     /// Turns left, in all but the top bit. That bit says that the page has been marked since it arrived.
     life: u8,
@@ -28,6 +27,12 @@ pub struct Standing {
 
 /// The rank of a page that a long sequential read brought in.
 pub const SCANNED: u8 = 0;
+/// The rank of a page about which nothing is known.
+pub const USUAL: u8 = 8;
+/// What a page that is wanted back at once would earn, but for the limit.
+const RANK_AT_ONCE: u8 = 24;
+/// The life of a page that is found to have been written.
+const WRITTEN_TURNS: u8 = 9;
 pub const RANK_MAX: u8 = 18;
 const MARKED: u8 = 0x80;
 
@@ -37,9 +42,8 @@ impl Standing {
     pub fn rank_on_fault(self, now: Moment) -> u8 {
         let away = now.wrapping_sub(self.evicted);
         let doublings = u8::try_from((u32::from(away) + 1).ilog2()).unwrap_or(u8::MAX);
-        let earned = (tune!("TOP", 24) as u8)
-            .saturating_sub(doublings * RANKS_PER_DOUBLING / 2)
-            .clamp(RANKS_PER_DOUBLING, RANK_MAX);
+        let earned =
+            RANK_AT_ONCE.saturating_sub(doublings * RANKS_PER_DOUBLING / 2).clamp(RANKS_PER_DOUBLING, RANK_MAX);
         if self.rank == SCANNED { earned } else { (earned + self.rank).div_ceil(2) }
     }
 
@@ -52,7 +56,7 @@ impl Standing {
 
     /// Whether the page was away so briefly that, scanned or not, it could have stayed.
     pub fn left_lately(self, now: Moment) -> bool {
-        u64::from(now.wrapping_sub(self.evicted)) < tune!("NEAR", 192)
+        now.wrapping_sub(self.evicted) < MOMENTS_PER_CAP / 4 * 3
     }
 
     pub fn set_marked(&mut self, marked: bool) {
@@ -62,11 +66,6 @@ impl Standing {
     fn turns(self) -> u8 {
         self.life & !MARKED
     }
-}
-
-/// The rank of a page about which nothing is known.
-pub fn usual_rank() -> u8 {
-    tune!("USUAL", 8) as u8
 }
 
 /// One word of `/proc/PID/pagemap`.
@@ -113,7 +112,7 @@ pub fn inspect_scanned(table: &mut Table, run: Range<u64>, seen: &[Observation],
         if entry.state() != State::Resident || entry.standing.rank != SCANNED {
             continue;
         } else if seen.is_unmarked() {
-            table.set(page, State::Resident).standing.arrive(usual_rank());
+            table.set(page, State::Resident).standing.arrive(USUAL);
         } else {
             victims.push(Victim { page, shared: seen.is_shared() });
         }
@@ -137,8 +136,8 @@ pub fn inspect(
         let is_taken_anyway = any_will_do && entry.state() == State::Resident;
         let standing = &mut entry.standing;
         if standing.life & MARKED != 0 && seen.is_unmarked() {
-            standing.life = standing.turns().max(tune!("WRITTEN", 9) as u8);
-            standing.rank = standing.rank.max(1);
+            standing.life = standing.turns().max(WRITTEN_TURNS);
+            standing.rank = standing.rank.max(SCANNED + 1);
         }
         if is_taken_anyway || (standing.turns() == 0 && standing.life & MARKED != 0) {
             victims.push(Victim { page, shared: seen.is_shared() });

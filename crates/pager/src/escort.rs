@@ -17,12 +17,15 @@ use crate::crew::lock;
 use crate::pager::Pager;
 use crate::space::Space;
 use crate::trace::proc;
-use crate::{count, tune};
 
 /// An escort whose fault takes longer than this goes back to being a server that can sleep.
 pub const WAIT_MAX: Duration = Duration::from_millis(5);
 /// How long an escort waits for a next fault. It is above a timer tick, so the wait does not reprogram the timer.
 const QUIET_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+/// How long a thread stays pinned at a stretch.
+const TENURE: Duration = Duration::from_millis(50);
+/// An escort leaves when more than about a fifth of the faults come from other threads.
+const STRANGERS_MAX: u32 = 16;
 /// Faults in a row from one thread that earn it an escort. It doubles after each escort that did not pay.
 const STREAK_MIN: u32 = 4;
 const DOUBLINGS_MAX: u32 = 6;
@@ -81,7 +84,7 @@ impl Company {
     }
 
     pub fn wants_escort(&self) -> bool {
-        !self.has_escort && self.streak >= STREAK_MIN << self.doublings && tune!("ESCORT", 1) == 1
+        !self.has_escort && self.streak >= STREAK_MIN << self.doublings
     }
 
     /// Pins the thread that faulted last to its core, unless that core is `taken`, and returns the core.
@@ -130,7 +133,6 @@ impl<'a> Escort<'a> {
         let (thread, core) = (company.last, company.pin(&mut lock(&pager.escorted_cores)));
         drop(company);
         let escort = Self { pager, space, thread, core, began: Instant::now(), turns: 0, strangers: 0 };
-        count!("escorts", 1);
         pager.listen_to(space, false);
         pager.recruit_server(1);
         sched_setaffinity(None, &only(core?)).is_ok().then_some(escort)
@@ -141,17 +143,18 @@ impl<'a> Escort<'a> {
     /// The thread may take the core at once, so the caller must hold no lock and have no fault in hand.
     pub fn hand_over_core(&mut self, wake: bool) -> bool {
         let company = lock(&self.space.company);
-        self.strangers =
-            if company.last == self.thread { self.strangers.saturating_sub(1) } else { self.strangers + 4 };
+        self.strangers = if company.last == self.thread {
+            self.strangers.saturating_sub(1)
+        } else {
+            self.strangers + STRANGERS_MAX / 4
+        };
         let is_pinned = company.pin.is_some();
         drop(company);
         self.turns += 1;
-        count!("escorted", 1);
         if wake {
             self.space.uffd.wake(ADDRESSES);
         }
-        let goes_on =
-            is_pinned && self.strangers < 16 && self.began.elapsed() < Duration::from_millis(tune!("TENURE", 50));
+        let goes_on = is_pinned && self.strangers < STRANGERS_MAX && self.began.elapsed() < TENURE;
         goes_on
             && poll(&mut [PollFd::new(&self.space.uffd, PollFlags::IN)], Some(&QUIET_MAX)).is_ok_and(|ready| ready > 0)
     }

@@ -8,11 +8,11 @@ use crate::abi::{action, outcome};
 use crate::clock::{self, Victim};
 use crate::crew::lock;
 use crate::pager::Pager;
-use crate::remote::{LANES_MAX, Link, NoRoom, Request};
+use crate::remote::{Link, Request};
 use crate::slots::{Digest, Slot, Stored};
 use crate::space::{Space, addresses};
 use crate::table::{CHUNK_PAGES, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, count, tune};
+use crate::{Failure, PAGE_BYTES, ZEROS, growth};
 
 /// One turn of a clock's hand.
 pub const TURN: u64 = 1 << 32;
@@ -22,19 +22,13 @@ const CHUNKS_PER_BATCH_MAX: usize = 32;
 const BARREN_TURNS_MAX: u64 = 8;
 /// Most forks are followed by an exec within this time, which ends the excess that they caused.
 const FORK_GRACE: Duration = Duration::from_millis(20);
-/// How long to pause when nothing can be evicted, or the region cannot grow yet.
+/// How long to pause when nothing can be evicted.
 const PAUSE: Duration = Duration::from_micros(200);
-/// The region's first size, and the least that it grows by.
-pub const GROWTH_PAGES_MIN: u32 = 4096;
-/// The region grows by multiples of this, and a discard stays within one, and so within one extent.
-const DISCARD_PAGES_MAX: u32 = 256;
-
-/// What is known of the region's limit.
-#[derive(Default)]
-pub struct Growth {
-    /// The last refusal, and when it came.
-    refusal: Option<(String, Instant)>,
-}
+/// How long to poll for the answers to writes. Waking a sleeper would take time from the lane that answers.
+const SPIN: Duration = Duration::from_millis(1);
+/// Scanned pages go first once they are more than the cap divided by this. The rest may not have been read yet.
+const SCANNED_SHARE: u64 = 16;
+const DISCARDS_AT_ONCE: usize = 8;
 
 pub fn run(pager: &Arc<Pager>) -> Failure {
     let link = match pager.remote.link() {
@@ -49,12 +43,6 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
     }
 }
 
-/// Whether so many freed slots still take up the blades' memory that they should be discarded.
-pub fn has_stale_slots(pager: &Pager) -> bool {
-    let slots = lock(&pager.slots);
-    slots.stale() > GROWTH_PAGES_MIN.max(slots.used())
-}
-
 struct Reclaimer<'a> {
     pager: &'a Arc<Pager>,
     link: Box<dyn Link>,
@@ -66,22 +54,20 @@ impl Reclaimer<'_> {
     fn step(&mut self) -> Result<(), Failure> {
         let (pager, budget) = (self.pager, &self.pager.budget);
         if budget.excess() <= 0 {
-            if has_stale_slots(pager) {
+            if growth::has_stale_slots(pager) {
                 return self.discard_stale_slots();
             }
             pager.report();
             pager.reclaimers.rest(0);
             return Ok(());
         }
-        let scanned =
-            lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / tune!("KEEP", 16));
+        let scanned = lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / SCANNED_SHARE);
         if let Some((space, runs)) = scanned {
             let mut victims = Vec::new();
             for run in runs {
                 let seen = space.observe(run.clone());
                 clock::inspect_scanned(&mut space.table(), run, &seen, &mut victims);
             }
-            count!("dropped", victims.len());
             return self.evict_all(&space, &victims);
         }
         let just_forked = lock(&pager.last_fork).is_some_and(|fork| fork.elapsed() < FORK_GRACE);
@@ -100,7 +86,7 @@ impl Reclaimer<'_> {
 
     fn evict_all(&mut self, space: &Space, victims: &[Victim]) -> Result<(), Failure> {
         for batch in victims.chunks(self.pager.budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
-            self.grow_ahead()?;
+            growth::grow_ahead(self.pager);
             self.evict(space, batch)?;
         }
         self.pager.report();
@@ -132,7 +118,6 @@ impl Reclaimer<'_> {
             if !(due || is_desperate) {
                 continue;
             }
-            count!("scanned", local);
             let seen = space.observe(chunk.clone());
             if clock::inspect(&mut space.table(), number, &seen, is_desperate, &mut victims) {
                 for mapping in mappings {
@@ -211,10 +196,7 @@ impl Reclaimer<'_> {
             return Ok(Left::default());
         }
         space.evictor_may_fault.store(action == action::REMAP, SeqCst);
-        let began = Instant::now();
         let outcomes = evictor.ask(action, &pages, &mut self.data);
-        count!("take_us", began.elapsed().as_micros());
-        count!("takes", 1);
         space.evictor_may_fault.store(false, SeqCst);
         // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
         let Ok(outcomes) = outcomes else {
@@ -249,7 +231,7 @@ impl Reclaimer<'_> {
                 (_, Some((data, Some(digest)))) => {
                     let Some(stored) = slots.store(table.set(page, State::Moving).slot.take(), digest) else {
                         drop((slots, table));
-                        return Err(self.out_of_room());
+                        return Err(growth::out_of_room(self.pager));
                     };
                     let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
                     let entry = table.set(page, State::Absent);
@@ -264,16 +246,12 @@ impl Reclaimer<'_> {
             }
         }
         drop((slots, table));
-        count!("evicted", taken);
-        count!("written", writes.len());
 
-        let began = Instant::now();
         for (slot, data) in &writes {
             self.link.submit(slot.page().into(), slot.page(), Request::Write(data)).map_err(Failure::Remote)?;
         }
         let pager = self.pager;
         self.await_answers(writes.len(), |page| lock(&pager.slots).written(Slot::at(page)))?;
-        count!("write_us", began.elapsed().as_micros());
         Ok(left)
     }
 
@@ -285,7 +263,7 @@ impl Reclaimer<'_> {
                 answered(u32::try_from(token).expect("the token is a page of the region"));
             };
             self.link.poll(&mut count).map_err(Failure::Remote)?;
-            if expected > 0 && began.elapsed() > Duration::from_micros(tune!("WSPIN", 1000)) {
+            if expected > 0 && began.elapsed() > SPIN {
                 self.link.wait(None, Duration::from_secs(1));
             } else if expected > 0 {
                 std::thread::yield_now();
@@ -296,7 +274,8 @@ impl Reclaimer<'_> {
 
     fn discard_stale_slots(&mut self) -> Result<(), Failure> {
         let mut slots = lock(&self.pager.slots);
-        let ranges: Vec<_> = std::iter::from_fn(|| slots.take_stale(DISCARD_PAGES_MAX)).take(8).collect();
+        let ranges: Vec<_> =
+            std::iter::from_fn(|| slots.take_stale(growth::GRAIN_PAGES)).take(DISCARDS_AT_ONCE).collect();
         drop(slots);
         for range in &ranges {
             self.link.submit(0, range.start, Request::Discard(range.end - range.start)).map_err(Failure::Remote)?;
@@ -304,49 +283,6 @@ impl Reclaimer<'_> {
         self.await_answers(ranges.len(), drop)?;
         ranges.into_iter().for_each(|range| lock(&self.pager.slots).discarded(range));
         Ok(())
-    }
-
-    /// Grows the region well before it is full. One thread asks, and the others wait only if they are out of room.
-    fn grow_ahead(&self) -> Result<(), Failure> {
-        const REFUSAL_STANDS: Duration = Duration::from_millis(100);
-        const RETRY: Duration = Duration::from_millis(50);
-        let pager = self.pager;
-        let spare = || {
-            let slots = lock(&pager.slots);
-            (slots.capacity() - slots.used(), slots.capacity())
-        };
-        let is_urgent = || spare().0 < GROWTH_PAGES_MIN / 4;
-        let is_due = || spare().0 < (spare().1 / 8).max(GROWTH_PAGES_MIN / 2);
-        if !is_due() {
-            return Ok(());
-        }
-        let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
-        let Some(mut growth) = turn else { return Ok(()) };
-        let (faults, turns) = (pager.heard.swap(0, Relaxed), pager.heard_from_another.swap(0, Relaxed));
-        let lanes = if turns * 8 > faults { tune!("MANY", LANES_MAX.into()) as u16 } else { tune!("FEW", 4) as u16 };
-        let (mut step, mut waited) = ((spare().1 / 2).max(GROWTH_PAGES_MIN), false);
-        while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
-            match pager.remote.grow(spare().1.saturating_add(step.next_multiple_of(DISCARD_PAGES_MAX)), lanes) {
-                Ok(()) => lock(&pager.slots).extend(pager.remote.stripes()),
-                Err(NoRoom::Refused(_)) if step > DISCARD_PAGES_MAX => step /= 2,
-                Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),
-                Err(NoRoom::Later(reason)) if is_urgent() => {
-                    pager.remote.set_waiting(&format!("its private region cannot grow: {reason}"));
-                    std::thread::sleep(RETRY);
-                    waited = true;
-                }
-                Err(NoRoom::Later(_)) => break,
-            }
-        }
-        if waited {
-            pager.remote.set_waiting("");
-        }
-        Ok(())
-    }
-
-    fn out_of_room(&self) -> Failure {
-        let refusal = lock(&self.pager.growth).refusal.take();
-        Failure::Quota(refusal.map_or_else(|| "its private region is full".into(), |(cause, _)| cause))
     }
 }
 

@@ -9,7 +9,6 @@
 //!
 //! When the last reference to a userfaultfd goes, the kernel fills missing pages with zeros. So each is *anchored* in
 //! the memory that it governs, and outlives the pager. The program then waits at its next fault, and is killed.
-#![allow(clippy::cast_possible_truncation, reason = "until the knobs in lab.rs go")]
 
 #[allow(dead_code, reason = "some of it is for the stub")]
 #[path = "../stub/abi.rs"]
@@ -20,8 +19,9 @@ mod crew;
 mod escort;
 mod evict;
 mod evictor;
+mod fill;
+mod growth;
 pub mod heap;
-pub mod lab;
 mod pager;
 mod privilege;
 mod rack;
@@ -43,7 +43,7 @@ pub use supervise::{Ending, Job};
 pub use tenant::{Exit, LOCAL_BYTES_MIN, Tenant};
 
 const PAGE_BYTES: usize = 4096;
-static ZEROS: [u8; serve::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
+static ZEROS: [u8; fill::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
 
 /// Why a tenant cannot start or go on.
 #[derive(Debug, thiserror::Error)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
 use fatewire_sys::uffd::Uffd;
@@ -12,17 +12,20 @@ use rustix::event::{EventfdFlags, epoll, eventfd};
 use crate::abi::PAGE;
 use crate::budget::Budget;
 use crate::crew::{self, Crew, lock};
+use crate::growth::{Growth, Parallelism};
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
 use crate::space::{Fault, Origin, Space};
 use crate::streams::Streams;
 use crate::table::Table;
-use crate::{Failure, evict, serve, tune};
+use crate::{Failure, evict, serve};
 
 /// The most address spaces in one task, and so the most processes.
 const SPACES_MAX: u32 = 8192;
 /// Each address space takes a userfaultfd, an anchor, a channel and a page map.
 const DESCRIPTORS_PER_SPACE: u64 = 4;
+const SERVERS_MAX: usize = 16;
+const RECLAIMERS_MAX: usize = 6;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
@@ -31,7 +34,7 @@ pub struct Pager {
     pub budget: Budget,
     pub slots: Mutex<Slots>,
     /// Held by the thread that is growing the region.
-    pub growth: Mutex<evict::Growth>,
+    pub growth: Mutex<Growth>,
     pub key: DigestKey,
     pub places: u32,
     /// By their places in their anchors.
@@ -47,10 +50,7 @@ pub struct Pager {
     pub servers: Crew,
     /// Servers that are polling with nothing else to do.
     pub idle_servers: AtomicUsize,
-    /// Since the region last grew: the faults, and those that came from another thread than the one before.
-    pub heard: AtomicU64,
-    pub heard_from_another: AtomicU64,
-    pub last_thread: AtomicI32,
+    pub parallelism: Parallelism,
     pub escorted_cores: Mutex<BTreeSet<usize>>,
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
@@ -86,13 +86,11 @@ impl Pager {
             listening: Mutex::default(),
             requests: Mutex::default(),
             request_bell,
-            servers: Crew::new((1 + afford(8 << 10)).min(cores).min(tune!("SERVERS", 16) as usize)),
+            servers: Crew::new((1 + afford(8 << 10)).min(cores).min(SERVERS_MAX)),
             idle_servers: 0.into(),
-            heard: 0.into(),
-            heard_from_another: 0.into(),
-            last_thread: 0.into(),
+            parallelism: Parallelism::default(),
             escorted_cores: Mutex::default(),
-            reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(tune!("RECLAIMERS", 6) as usize)),
+            reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(RECLAIMERS_MAX)),
             clock: 0.into(),
             streams: Mutex::default(),
             last_fork: Mutex::default(),
@@ -199,11 +197,6 @@ impl Pager {
         let pages = |count: i64| u64::try_from(count).unwrap_or(0);
         let remote = lock(&self.slots).used().into();
         self.remote.report(Usage { local: pages(self.budget.charged()), pinned: pages(self.budget.pinned()), remote });
-    }
-
-    pub fn count_fault(&self, thread: i32) {
-        self.heard.fetch_add(1, Relaxed);
-        self.heard_from_another.fetch_add((self.last_thread.swap(thread, Relaxed) != thread).into(), Relaxed);
     }
 
     pub fn clock(&self) -> u64 {

@@ -7,11 +7,22 @@ use std::ops::Range;
 
 use crate::abi::PAGE;
 use crate::clock::{self, Moment};
-use crate::table::{CHUNK_PAGES, Entry, State, Table};
-use crate::{count, tune};
+use crate::table::{CHUNK_PAGES, Entry, State, Table, index};
 
-/// A window doubles with each fault in a stream, up to two to this power.
-const STREAK_MAX: i8 = 8;
+/// A window doubles with each fault of a stream after the second, until the streak is this long.
+const STREAK_MAX: i8 = 9;
+/// A window of untouched pages quadruples, up to two to this power.
+const ZERO_POWER_MAX: u8 = 7;
+/// A stream with this streak is long. If it only reads, it is a scan.
+const LONG_STREAK: u8 = 4;
+/// The most streak with which a stream begins where a scan has been before.
+const RESUMED_STREAK_MAX: i8 = 6;
+/// A page was brought in lately if that was within this many faults.
+const RECENT_FAULTS: u16 = 256;
+/// The largest block around a fault has two to this power pages.
+const BLOCK_POWER_MAX: u32 = 7;
+/// How much lower than the page that was wanted a guess ranks. A wrong one should not stay.
+const GUESS_PENALTY: u8 = 6;
 /// How many pages a stream may skip.
 const GAP_MAX: u64 = 2;
 
@@ -70,88 +81,140 @@ pub fn plan(
     let page = address / PAGE;
     let entry = table.get(page);
     let (is_remote, is_coming) = (entry.slot.is_some(), entry.state() == State::Fetching);
-    let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
-    let mut streak =
-        if is_coming { entry.trail.streak + entry.trail.streak.signum() } else { streak_of_neighbours(table, page) };
-    // A stream that was here before goes on as it did then.
-    if is_remote && entry.standing.rank == clock::SCANNED && streak >= tune!("AGAINAT", 1) as i8 {
-        streak = streak.max(entry.trail.streak.min(tune!("AGAIN", 6) as i8));
-    }
-    let streak = streak.clamp(-STREAK_MAX, STREAK_MAX);
-    let length = streak.unsigned_abs();
-    let power =
-        if is_remote { length.saturating_sub(tune!("LAG", 1) as u8) } else { (length * 2).min(tune!("ZMAX", 7) as u8) };
-    let next = table.get(page + 1);
-    let can_spill = next.slot.is_some() && next.state() == State::Absent && power == 0 && streak >= 0;
-    let spills =
-        is_remote && !is_coming && table.spills.predict(address, can_spill, table.faults) && tune!("SPILL", 1) == 1;
-    let window = (1 << power.max(spills.into())).min(most as u64);
-    let stream = if streak < 0 { (page + 1).saturating_sub(window)..page } else { page + 1..page + window };
+    let streak = streak(table, page, entry);
+    let is_long = streak.unsigned_abs() >= LONG_STREAK;
+    let stream = stream(table, address, entry, streak, most as u64);
     let crowd = if is_coming { page..page } else { crowded_block(table, page, is_remote) };
-    let is_stream = window >= crowd.end - crowd.start;
+    let is_stream = stream.end - stream.start >= crowd.end - crowd.start;
+    let wanted = if is_stream { stream } else { crowd };
+    let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
+    let (above, below) = (page + 1..wanted.end.min(mapping.end), wanted.start.max(mapping.start)..page);
 
-    let is_long = u64::from(length) >= tune!("STREAMAT", 4);
     let is_scan = is_remote && is_long && !write && !entry.standing.left_lately(now);
-    let rank = match () {
-        () if is_scan => clock::SCANNED,
-        () if is_remote && !is_long => entry.standing.rank_on_fault(now),
-        () => clock::usual_rank(),
+    let (rank, guess_rank) = if is_scan {
+        (clock::SCANNED, clock::SCANNED)
+    } else if is_remote && !is_long {
+        let rank = entry.standing.rank_on_fault(now);
+        (rank, rank.saturating_sub(GUESS_PENALTY).max(clock::SCANNED + 1))
+    } else {
+        (clock::USUAL, clock::USUAL)
     };
-    let others = if is_stream { stream } else { crowd };
-    let others = (others.start.max(mapping.start)..others.end.min(mapping.end)).filter(|other| *other != page);
-    let (before, after): (Vec<u64>, Vec<u64>) = others.partition(|other| *other < page);
-    let mut pages = Vec::new();
-    for other in std::iter::once(page).chain(after).chain(before) {
+    let (trail, mut pages) = (Trail { fault: table.faults, streak }, Vec::new());
+    for other in std::iter::once(page).chain(above).chain(below) {
         let entry = table.get(other);
-        let is_wanted = entry.slot.is_some() == is_remote || (is_stream && is_long);
-        if entry.state() != State::Absent || !is_wanted || !is_ready(entry) || pages.len() == most {
-            continue;
+        let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
+        if entry.state() == State::Absent && is_alike && is_ready(entry) && pages.len() < most {
+            let entry = table.set(other, State::Fetching);
+            entry.trail = trail;
+            entry.standing.arrive(if other == page { rank } else { guess_rank });
+            pages.push(other);
         }
-        if other != page && entry.slot.is_some() {
-            if is_stream { count!("ahead", 1) } else { count!("around", 1) }
-        }
-        let trail = Trail { fault: table.faults, streak };
-        let entry = table.set(other, State::Fetching);
-        entry.trail = trail;
-        entry.standing.arrive(if other == page || is_long || !is_remote {
-            rank
-        } else {
-            rank.saturating_sub(tune!("GUESSDOWN", 6) as u8).max(1)
-        });
-        pages.push(other);
     }
     Plan { pages, is_scan }
 }
 
-fn is_recent(table: &Table, entry: &Entry, faults: u64) -> bool {
-    entry.state() != State::Absent && u64::from(table.faults.wrapping_sub(entry.trail.fault)) < faults
+/// How many faults of a stream came before this one.
+fn streak(table: &Table, page: u64, entry: Entry) -> i8 {
+    let former = entry.trail.streak;
+    let streak = match streak_of_neighbours(table, page) {
+        // The thread has caught up with its read-ahead.
+        _ if entry.state() == State::Fetching => former + former.signum(),
+        streak @ 1.. if entry.slot.is_some() && entry.standing.rank == clock::SCANNED => {
+            streak.max(former.min(RESUMED_STREAK_MAX))
+        }
+        streak => streak,
+    };
+    streak.clamp(-STREAK_MAX, STREAK_MAX)
+}
+
+/// The window of at most `most` pages that begins or ends with the one at `address`.
+fn stream(table: &mut Table, address: u64, entry: Entry, streak: i8, most: u64) -> Range<u64> {
+    let (page, length) = (address / PAGE, streak.unsigned_abs());
+    let mut power = if entry.slot.is_some() { length.saturating_sub(1) } else { (length * 2).min(ZERO_POWER_MAX) };
+    if entry.slot.is_some() && entry.state() == State::Absent {
+        let next = table.get(page + 1);
+        let can_spill = next.slot.is_some() && next.state() == State::Absent && power == 0 && streak >= 0;
+        power += u8::from(table.spills.predict(address, can_spill, table.faults));
+    }
+    let window = most.min(1 << power);
+    if streak < 0 { (page + 1).saturating_sub(window)..page + 1 } else { page..page + window }
+}
+
+fn is_recent(table: &Table, entry: &Entry) -> bool {
+    entry.state() != State::Absent && table.faults.wrapping_sub(entry.trail.fault) < RECENT_FAULTS
 }
 
 /// The streak that a fault continues, upwards or downwards, or zero.
 fn streak_of_neighbours(table: &Table, page: u64) -> i8 {
     let recent = |neighbour: u64| {
         let entry = table.get(neighbour);
-        is_recent(table, &entry, tune!("RECENT", 256)).then_some(entry.trail.streak)
+        is_recent(table, &entry).then_some(entry.trail.streak)
     };
     let up = (1..=GAP_MAX).find_map(|gap| recent(page.saturating_sub(gap))).map_or(0, |streak| streak.max(0) + 1);
     let down = (1..=GAP_MAX).find_map(|gap| recent(page + gap)).map_or(0, |streak| streak.min(0) - 1);
     if up >= -down { up } else { down }
 }
 
-/// The largest aligned block around a page in which much has been brought in lately.
+/// The largest aligned block around a page of which half has been brought in lately or, for a page that has never
+/// been touched, a quarter is in use.
 fn crowded_block(table: &Table, page: u64, is_remote: bool) -> Range<u64> {
     let Some(chunk) = table.chunk(page / CHUNK_PAGES) else { return page..page };
     let is_crowded = |block: &Range<u64>| {
-        let size = block.end - block.start;
-        let entries = &chunk.entries[(block.start % CHUNK_PAGES) as usize..][..size as usize];
-        if !is_remote {
-            let used =
-                entries.iter().filter(|entry| entry.state() != State::Absent || entry.slot.is_some()).count() as u64;
-            return used >= 2 && used * 100 >= size * tune!("ZCROWD", 25);
+        let entries = &chunk.entries[index(block.start)..=index(block.end - 1)];
+        if is_remote {
+            entries.iter().filter(|entry| is_recent(table, entry)).count() >= (entries.len() / 2).max(8)
+        } else {
+            entries.iter().filter(|entry| !entry.is_blank()).count() >= (entries.len() / 4).max(2)
         }
-        let recent = entries.iter().filter(|entry| is_recent(table, entry, tune!("CROWDAGE", 256))).count() as u64;
-        recent >= tune!("CROWDMIN", 8) && recent * 100 >= size * tune!("CROWD", 50)
     };
-    let blocks = (1..=tune!("CROWDMAX", 7)).rev().map(|power| page >> power << power..((page >> power) + 1) << power);
+    let blocks = (1..=BLOCK_POWER_MAX).rev().map(|power| page >> power << power..((page >> power) + 1) << power);
     blocks.into_iter().find(is_crowded).unwrap_or(page..page)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::slots::Slot;
+
+    const PAGES: u64 = 1 << 17;
+
+    /// Touches addresses in memory that is all remote, and returns the faults and the pages fetched.
+    fn replay(addresses: impl Iterator<Item = u64>) -> (usize, usize) {
+        let mut table = Table::default();
+        table.map(0..PAGES);
+        (0..PAGES).for_each(|page| table.set(page, State::Absent).slot = Some(Slot::at(0)));
+        let (mut faults, mut fetched) = (0, 0);
+        for address in addresses {
+            if table.get(address / PAGE).state() == State::Absent {
+                let pages = plan(&mut table, address, false, 256, 1000, |_| true).pages;
+                assert_eq!(pages[0], address / PAGE);
+                (faults, fetched) = (faults + 1, fetched + pages.len());
+                pages.into_iter().for_each(|page| _ = table.set(page, State::Resident));
+            }
+        }
+        (faults, fetched)
+    }
+
+    fn scattered() -> impl Iterator<Item = u64> {
+        (1..=2000_u64).map(|index| index.wrapping_mul(0x9E37_79B9_7F4A_7C15) % (PAGES - 1) * PAGE)
+    }
+
+    #[test]
+    fn interleaved_streams_are_followed_in_both_directions() {
+        let (faults, fetched) =
+            replay((0..5000).flat_map(|step| [step, 40_000 + step, 90_000 - step]).map(|page| page * PAGE));
+        assert!(faults < 120 && fetched < 16_000, "{faults} faults fetched {fetched} pages");
+    }
+
+    #[test]
+    fn scattered_faults_fetch_next_to_nothing_more() {
+        let (faults, fetched) = replay(scattered());
+        assert!(fetched < faults + faults / 50, "{faults} faults fetched {fetched} pages");
+    }
+
+    #[test]
+    fn an_object_that_runs_into_the_next_page_comes_whole() {
+        let (faults, _) = replay(scattered().flat_map(|page| [page + 3900, page + PAGE]));
+        assert!(faults < 2300, "{faults} faults");
+    }
 }

@@ -10,25 +10,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use fatewire_sys::uffd::{FillError, FillStyle};
+use fatewire_sys::uffd::FillStyle;
 use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::escort::{self, Escort};
+use crate::fill::{RUN_PAGES_MAX, Run};
 use crate::pager::{Pager, REQUESTS, silence};
 use crate::readahead;
 use crate::remote::{Link, Request};
-use crate::slots::Slot;
 use crate::space::{Fault, Space, addresses};
 use crate::table::{Entry, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, count, evict, tune};
+use crate::{Failure, PAGE_BYTES, ZEROS, growth};
 
-/// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
-pub const RUN_PAGES_MAX: usize = 32;
 /// The most reads that one server has in flight, which bounds its buffers.
 const READS_MAX: usize = 256;
+/// How long a server polls after its last work. Waking it would cost about as much as a whole fault.
+const SPIN: Duration = Duration::from_millis(1);
 /// How often a sleeping server looks again at faults that had to wait.
 const RETRY: Duration = Duration::from_micros(500);
 
@@ -51,7 +51,7 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
         match server.step() {
             Err(failure) => return failure,
             Ok(true) => worked = Instant::now(),
-            Ok(false) if worked.elapsed() < Duration::from_micros(tune!("SPIN", 1000)) => std::thread::yield_now(),
+            Ok(false) if worked.elapsed() < SPIN => std::thread::yield_now(),
             Ok(false) => {
                 if server.sleep() {
                     worked = Instant::now();
@@ -59,21 +59,6 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
             }
         }
     }
-}
-
-/// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
-struct Run {
-    space: Arc<Space>,
-    first: u64,
-    /// Each page's slot, of which the run holds a reference.
-    slots: Vec<Option<Slot>>,
-    /// Empty for zeros.
-    data: Vec<u8>,
-    unanswered: usize,
-    /// Whether it is part of a long sequential read.
-    scanned: bool,
-    /// Whether the fault was a write, so that marking the pages would only cost another.
-    written: bool,
 }
 
 struct Server<'a> {
@@ -164,7 +149,7 @@ impl Server<'_> {
         worked |= self.collect()?;
         if let Some(run) = self.ready.pop_front() {
             self.owes_wake = true;
-            let unfinished = self.fill(run);
+            let unfinished = run.fill(self.pager, self.wakes);
             worked |= unfinished.is_none();
             self.ready.extend(unfinished);
         }
@@ -193,7 +178,7 @@ impl Server<'_> {
                     return true;
                 }
                 pager.report();
-                if evict::has_stale_slots(pager) {
+                if growth::has_stale_slots(pager) {
                     pager.recruit_reclaimer(1);
                 }
                 let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
@@ -247,21 +232,15 @@ impl Server<'_> {
                 let is_unreadable = |slot| link_room == 0 || !lock(&pager.slots).is_readable(slot);
                 if (free == 0 && !must_not_wait) || entry.slot.is_some_and(is_unreadable) {
                     drop((table, events));
-                    if free == 0 {
-                        count!("waits_room", 1)
-                    } else {
-                        count!("waits_write", 1)
-                    }
                     pager.make_room();
                     return Ok(false);
                 }
             }
-            State::Fetching => count!("faults_fetching", 1),
+            State::Fetching => {}
             // That fill may have come before the fault, and then it wakes nobody.
             State::Filling => return Ok(false),
             // Either this is an old fault, or the kernel has since dropped the page as the tenant asked.
             state @ (State::Resident | State::Pinned) => {
-                count!("faults_resident", 1);
                 table.set(page, State::Filling);
                 drop(table);
                 let result =
@@ -274,12 +253,6 @@ impl Server<'_> {
                 return Ok(true);
             }
         }
-        if entry.state() == State::Fetching {
-        } else if entry.slot.is_some() {
-            count!("faults_remote", 1)
-        } else {
-            count!("faults_zero", 1)
-        }
 
         // Until a forked child has been seen to, its table may name pages that the fork wiped.
         let is_born = space.page_map.get().is_some();
@@ -291,9 +264,6 @@ impl Server<'_> {
         for other in plan.pages {
             let slot = table.get(other).slot;
             slot.inspect(|slot| slots.share(*slot));
-            if slot.is_none() {
-                count!("zeroed", 1)
-            }
             let continues = |run: &&mut Run| {
                 let alike = run.slots[0].is_some() == slot.is_some();
                 alike && run.first + run.slots.len() as u64 == other && run.slots.len() < RUN_PAGES_MAX
@@ -347,7 +317,7 @@ impl Server<'_> {
         let Some(link) = self.link.as_mut().filter(|_| self.reads > 0) else { return Ok(false) };
         let (pager, expected, mut wrong) = (self.pager, self.reads, None);
         let mut answer = |token: u64, data: &[u8]| {
-            let (number, index) = (token / RUN_PAGES_MAX as u64, (token % RUN_PAGES_MAX as u64) as usize);
+            let (number, index) = (token / RUN_PAGES_MAX as u64, usize::from(token.to_le_bytes()[0]) % RUN_PAGES_MAX);
             let run = self.fetching.get_mut(&number).expect("each read is answered once");
             let slot = run.slots[index].expect("only remote pages are read");
             if data.len() != PAGE_BYTES || pager.key.digest(data) != lock(&pager.slots).digest(slot) {
@@ -363,71 +333,5 @@ impl Server<'_> {
         };
         link.poll(&mut answer).map_err(Failure::Remote)?;
         wrong.map_or(Ok(self.reads < expected), |slot| Err(Failure::WrongPage(slot.page())))
-    }
-
-    /// Fills those pages of a run that still want its contents. Returns the run if some of that has to wait.
-    fn fill(&self, run: Run) -> Option<Run> {
-        let space = &run.space;
-        let events = space.steady();
-        let mut table = space.table();
-        let mut claimed = Vec::with_capacity(run.slots.len());
-        for (page, slot) in (run.first..).zip(&run.slots) {
-            let entry = table.get(page);
-            if entry.state() == State::Fetching && entry.slot == *slot {
-                table.set(page, State::Filling);
-                claimed.push(page);
-            }
-        }
-        drop(table);
-
-        let data = if run.data.is_empty() { &ZEROS[..] } else { &run.data };
-        let style = FillStyle { wake: self.wakes, mark: !run.written && !run.data.is_empty() };
-        let mut states = Vec::with_capacity(claimed.len());
-        for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
-            let offset = usize::try_from(pages[0] - run.first).unwrap_or(0) * PAGE_BYTES;
-            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], style, &mut states);
-        }
-        let pages = run.first..run.first + run.slots.len() as u64;
-
-        let mut table = space.table();
-        for (page, state) in claimed.iter().zip(&states) {
-            table.set(*page, *state).standing.set_marked(style.mark);
-        }
-        let unfinished = states.contains(&State::Fetching);
-        if !unfinished {
-            table.released.extend(run.slots.iter().flatten());
-        }
-        drop((table, events));
-        if run.scanned && !unfinished {
-            lock(&self.pager.streams).push(space, pages.clone(), self.pager.budget.cap().cast_unsigned());
-        }
-        if states.iter().filter(|state| **state == State::Resident).count() < run.slots.len()
-            && !unfinished
-            && self.wakes
-        {
-            space.uffd.wake(addresses(pages));
-        }
-        unfinished.then_some(run)
-    }
-}
-
-/// Fills adjacent pages, and appends each one's new state.
-fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], style: FillStyle, states: &mut Vec<State>) {
-    let mut span = data.len();
-    while !data.is_empty() {
-        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span], style) {
-            Ok(bytes) => (bytes, State::Resident),
-            Err(FillError::Later) => (data.len(), State::Fetching),
-            // The table does not know where `mprotect` and the like have split a mapping.
-            Err(FillError::Unmapped) if span > PAGE_BYTES => {
-                span = span / PAGE_BYTES / 2 * PAGE_BYTES;
-                continue;
-            }
-            // A page that is present is about to be discarded, and evicting it first would keep it alive.
-            Err(FillError::Present | FillError::Unmapped | FillError::Gone) => (PAGE_BYTES, State::Absent),
-        };
-        states.extend(std::iter::repeat_n(state, bytes / PAGE_BYTES));
-        (page, data) = (page + (bytes / PAGE_BYTES) as u64, &data[bytes..]);
-        span = if state == State::Absent { PAGE_BYTES.min(data.len()) } else { data.len() };
     }
 }

@@ -146,7 +146,7 @@ impl Space {
                 Message::Fault { address, write, thread } => {
                     faults.push_back(Fault { space: Arc::clone(self), address, write });
                     lock(&self.company).record_fault(thread);
-                    self.pager.count_fault(thread);
+                    self.pager.parallelism.record_fault(thread);
                 }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
                 Message::Unmap(addresses) => self.table().unmap(pages(addresses)),

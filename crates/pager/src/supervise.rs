@@ -11,7 +11,7 @@ use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_port::gate::{Gauge, State};
 
 use crate::abi::PAGE;
-use crate::evict::GROWTH_PAGES_MIN;
+use crate::growth::GROWTH_PAGES_MIN;
 use crate::rack::PrivateRegion;
 use crate::{Exit, Failure, Tenant, privilege};
 
@@ -104,7 +104,6 @@ impl Supervisor<'_> {
                 break exit;
             }
         };
-        crate::lab::dump();
         if let (None, Some(failure)) = (&self.fate, self.tenant.failure()) {
             if !self.tenant.has_started() {
                 return Err(Failure::Remote(failure.to_string()));

@@ -10,7 +10,8 @@ use crate::readahead::{Spills, Trail};
 use crate::slots::Slot;
 
 /// Pages in a chunk, which is what one page table of the kernel's covers.
-pub const CHUNK_PAGES: u64 = 512;
+pub const CHUNK_PAGES: u64 = 1 << CHUNK_BITS;
+const CHUNK_BITS: u32 = 9;
 
 /// A page's place in its life. Only the thread that moved it to `Filling` or `Moving` may fill it or take it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +50,7 @@ impl Entry {
         matches!(self.state, State::Resident | State::Pinned)
     }
 
-    fn is_blank(&self) -> bool {
+    pub fn is_blank(&self) -> bool {
         self.state == State::Absent && self.slot.is_none()
     }
 
@@ -64,7 +65,7 @@ impl Entry {
 
 #[derive(Clone)]
 pub struct Chunk {
-    pub entries: [Entry; CHUNK_PAGES as usize],
+    pub entries: [Entry; 1 << CHUNK_BITS],
 }
 
 /// How many pages are in each state.
@@ -263,7 +264,8 @@ impl Table {
     }
 }
 
-fn index(page: u64) -> usize {
+/// A page's place in its chunk.
+pub fn index(page: u64) -> usize {
     (page % CHUNK_PAGES) as usize
 }
 

@@ -90,14 +90,6 @@ impl Tenant {
         let descriptors = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
             .map_err(Failure::step("raise the limit on open files"))?;
-        if crate::tune!("EVERY", 0) > 0 {
-            std::thread::spawn(|| {
-                loop {
-                    std::thread::sleep(Duration::from_secs(crate::tune!("EVERY", 0)));
-                    crate::lab::dump()
-                }
-            });
-        }
         let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
         let pager = Pager::new(remote, cap, descriptors.unwrap_or(u64::MAX)).map_err(Failure::step("start"))?;
         let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread);

@@ -9,7 +9,6 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use super::filter::MADV_GUARD_INSTALL;
 use super::{Handled, Hitch, Phase, Thread, Tracer, proc, to};
 use crate::abi::PAGE;
-use crate::count;
 use crate::crew::lock;
 use crate::space::{Space, addresses, pages};
 use crate::table::State;
@@ -91,7 +90,6 @@ impl Tracer {
             libc::SYS_exit => self.prepare_exit(id, &space).map(|()| None)?,
             _ => None,
         };
-        count!("calls", 1);
         if (registers.rdi, registers.rdx, registers.r10) != given {
             id.set_registers(&registers)?;
         }

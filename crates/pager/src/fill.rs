@@ -1,0 +1,96 @@
+//! Putting fetched pages into an address space.
+
+use std::sync::Arc;
+
+use fatewire_sys::uffd::{FillError, FillStyle};
+
+use crate::abi::PAGE;
+use crate::crew::lock;
+use crate::pager::Pager;
+use crate::slots::Slot;
+use crate::space::{Space, addresses};
+use crate::table::State;
+use crate::{PAGE_BYTES, ZEROS};
+
+/// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
+pub const RUN_PAGES_MAX: usize = 32;
+
+/// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
+pub struct Run {
+    pub space: Arc<Space>,
+    pub first: u64,
+    /// Each page's slot, of which the run holds a reference.
+    pub slots: Vec<Option<Slot>>,
+    /// Empty for zeros.
+    pub data: Vec<u8>,
+    pub unanswered: usize,
+    /// Whether it is part of a long sequential read.
+    pub scanned: bool,
+    /// Whether the fault was a write, so that marking the pages would only cost another.
+    pub written: bool,
+}
+
+impl Run {
+    /// Fills those pages that still want its contents. Returns the run if some of that has to wait.
+    pub fn fill(self, pager: &Pager, wake: bool) -> Option<Self> {
+        let space = &self.space;
+        let events = space.steady();
+        let mut table = space.table();
+        let mut claimed = Vec::with_capacity(self.slots.len());
+        for (page, slot) in (self.first..).zip(&self.slots) {
+            let entry = table.get(page);
+            if entry.state() == State::Fetching && entry.slot == *slot {
+                table.set(page, State::Filling);
+                claimed.push(page);
+            }
+        }
+        drop(table);
+
+        let data = if self.data.is_empty() { &ZEROS[..] } else { &self.data };
+        let style = FillStyle { wake, mark: !self.written && !self.data.is_empty() };
+        let mut states = Vec::with_capacity(claimed.len());
+        for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
+            let offset = usize::try_from(pages[0] - self.first).unwrap_or(0) * PAGE_BYTES;
+            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], style, &mut states);
+        }
+        let pages = self.first..self.first + self.slots.len() as u64;
+
+        let mut table = space.table();
+        for (page, state) in claimed.iter().zip(&states) {
+            table.set(*page, *state).standing.set_marked(style.mark);
+        }
+        let unfinished = states.contains(&State::Fetching);
+        if !unfinished {
+            table.released.extend(self.slots.iter().flatten());
+        }
+        drop((table, events));
+        if self.scanned && !unfinished {
+            lock(&pager.streams).push(space, pages.clone(), pager.budget.cap().cast_unsigned());
+        }
+        if states.iter().filter(|state| **state == State::Resident).count() < self.slots.len() && !unfinished && wake {
+            space.uffd.wake(addresses(pages));
+        }
+        unfinished.then_some(self)
+    }
+}
+
+/// Fills adjacent pages, and appends each one's new state.
+fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], style: FillStyle, states: &mut Vec<State>) {
+    let mut span = data.len();
+    while !data.is_empty() {
+        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span], style) {
+            Ok(bytes) => (bytes, State::Resident),
+            Err(FillError::Later) => (data.len(), State::Fetching),
+            // The table does not know where `mprotect` and the like have split a mapping.
+            Err(FillError::Unmapped) if span > PAGE_BYTES => {
+                span = span / PAGE_BYTES / 2 * PAGE_BYTES;
+                continue;
+            }
+            // A page that is present is about to be discarded, and evicting it first would keep it alive.
+            Err(FillError::Present | FillError::Unmapped | FillError::Gone) => (PAGE_BYTES, State::Absent),
+        };
+        states.extend(std::iter::repeat_n(state, bytes / PAGE_BYTES));
+        (page, data) = (page + (bytes / PAGE_BYTES) as u64, &data[bytes..]);
+        span = if state == State::Absent { PAGE_BYTES.min(data.len()) } else { data.len() };
+    }
+}

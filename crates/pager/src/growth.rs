@@ -1,0 +1,90 @@
+//! Growing the private region ahead of need.
+
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crate::Failure;
+use crate::crew::lock;
+use crate::pager::Pager;
+use crate::remote::{LANES_MAX, NoRoom};
+
+/// The region's first size, and the least that it grows by while it may.
+pub const GROWTH_PAGES_MIN: u32 = 4096;
+/// The region grows by multiples of this, so a discard that stays within one stays within one extent.
+pub const GRAIN_PAGES: u32 = 256;
+/// The lanes for a lone thread's faults: enough that writes seldom hold one up, and few enough that all keep polling.
+const LANES_MIN: u16 = 4;
+/// How long a refusal is believed. The tenant's other tasks may give room back.
+const REFUSAL_STANDS: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(50);
+
+/// What is known of the region's limit.
+#[derive(Default)]
+pub struct Growth {
+    /// The last refusal, and when it came.
+    refusal: Option<(String, Instant)>,
+}
+
+/// How much the faults of different threads have been mixed since the region last grew.
+#[derive(Default)]
+pub struct Parallelism {
+    faults: AtomicU64,
+    changes: AtomicU64,
+    last_thread: AtomicI32,
+}
+
+impl Parallelism {
+    pub fn record_fault(&self, thread: i32) {
+        self.faults.fetch_add(1, Relaxed);
+        self.changes.fetch_add((self.last_thread.swap(thread, Relaxed) != thread).into(), Relaxed);
+    }
+
+    fn take_lanes(&self) -> u16 {
+        if self.changes.swap(0, Relaxed) * 8 > self.faults.swap(0, Relaxed) { LANES_MAX } else { LANES_MIN }
+    }
+}
+
+/// Grows the region well before it is full. One thread asks, and the others wait only if they are nearly out of room.
+pub fn grow_ahead(pager: &Pager) {
+    let capacity = || lock(&pager.slots).capacity();
+    let spare = || {
+        let slots = lock(&pager.slots);
+        slots.capacity() - slots.used()
+    };
+    let is_urgent = || spare() < GROWTH_PAGES_MIN / 4;
+    let is_due = || spare() < (capacity() / 8).max(GROWTH_PAGES_MIN / 2);
+    if !is_due() {
+        return;
+    }
+    let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
+    let Some(mut growth) = turn else { return };
+    let (mut step, lanes, mut waited) = ((capacity() / 2).max(GROWTH_PAGES_MIN), pager.parallelism.take_lanes(), false);
+    while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
+        match pager.remote.grow(capacity().saturating_add(step.next_multiple_of(GRAIN_PAGES)), lanes) {
+            Ok(()) => lock(&pager.slots).extend(pager.remote.stripes()),
+            Err(NoRoom::Refused(_)) if step > GRAIN_PAGES => step /= 2,
+            Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),
+            Err(NoRoom::Later(reason)) if is_urgent() => {
+                pager.remote.set_waiting(&format!("its private region cannot grow: {reason}"));
+                std::thread::sleep(RETRY);
+                waited = true;
+            }
+            Err(NoRoom::Later(_)) => break,
+        }
+    }
+    if waited {
+        pager.remote.set_waiting("");
+    }
+}
+
+/// The failure of a task that has found no slot for a page.
+pub fn out_of_room(pager: &Pager) -> Failure {
+    let refusal = lock(&pager.growth).refusal.clone();
+    Failure::Quota(refusal.map_or_else(|| "its private region is full".into(), |(cause, _)| cause))
+}
+
+/// Whether so many freed slots still take up the blades' memory that they should be discarded.
+pub fn has_stale_slots(pager: &Pager) -> bool {
+    let slots = lock(&pager.slots);
+    slots.stale() > GROWTH_PAGES_MIN.max(slots.used())
+}
