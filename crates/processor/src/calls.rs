@@ -83,6 +83,9 @@ impl<H: Host> Processor<H> {
             }
             Call::Map(_) if !self.tasks[&id].has_free_cell() => return Err(too_many_mappings()),
             Call::Map(name) => self.propose(now, Command::Map { task: id, name }, Errand::Attach(id)),
+            Call::Grow { .. } if !self.tasks[&id].has_private && !self.tasks[&id].has_free_cell() => {
+                return Err(too_many_mappings());
+            }
             Call::Grow { pages, lanes } => {
                 self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
             }
@@ -175,6 +178,7 @@ impl<H: Host> Processor<H> {
             grace: admission.mitigation.grace,
             gate,
             cells: Vec::new(),
+            has_private: admission.private.is_some(),
             stage: Stage::Running,
             holds: 0,
             forgotten: false,

@@ -31,6 +31,8 @@ pub(crate) struct Task {
     pub gate: Gate,
     /// The mapping in each cell of the gate.
     pub cells: Vec<Option<MapId>>,
+    /// It was admitted with a private region, so growing takes no further cell.
+    pub has_private: bool,
     pub stage: Stage,
     /// How many times it has been held, which numbers its holds.
     pub holds: u32,

@@ -3,10 +3,10 @@
 mod bench;
 
 use bench::*;
-use fatewire_port::gate::{Pass, State};
+use fatewire_port::gate::{MAPPINGS_PER_TASK_MAX, Pass, State};
 use fatewire_processor::{ClientId, Signal};
 use fatewire_wire::command::TaskKind::{Library, Run};
-use fatewire_wire::command::{Command, Refusal, Reply};
+use fatewire_wire::command::{Admission, Attachment, Command, Refusal, Reply};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask};
 use fatewire_wire::machine::Exit;
@@ -222,4 +222,25 @@ fn a_tenant_neither_opens_nor_sees_nor_stops_another_tenants_task() {
     bench.settle(request, Ok(Reply::Done(Version(1))));
     bench.say(10, FromTask::Call(Call::Close(0)));
     assert_eq!(bench.heard().pop(), Some((10, FromProcessor::Answer(Ok(Answer::Done)))));
+}
+
+#[test]
+fn a_first_private_region_needs_a_cell_of_the_gate_like_any_mapping() {
+    let mut bench = Bench::new();
+    let Ok(Reply::Admitted(admission)) = admitted(10) else { unreachable!() };
+    let attachment = |id| Attachment { mapping: MapId(id), ..admission.private.clone().unwrap() };
+    let maps: Vec<_> = (100..).map(attachment).take(MAPPINGS_PER_TASK_MAX).collect();
+    let grow = || FromTask::Call(Call::Grow { pages: 1, lanes: 1 });
+    for (client, private) in [(10, None), (20, Some(maps[0].clone()))] {
+        bench.ask_to_open(client, Library, "ann");
+        let (request, _) = bench.proposal();
+        let full = Admission { task: TaskId(client), private, maps: maps.clone(), ..admission.clone() };
+        bench.settle(request, Ok(Reply::Admitted(full)));
+    }
+    bench.heard();
+
+    bench.say(10, grow());
+    assert!(matches!(bench.heard()[..], [(10, FromProcessor::Answer(Err(Refusal::Full(_))))]));
+    bench.say(20, grow());
+    assert!(matches!(bench.proposal().1, Command::Grow { task: TaskId(20), .. }));
 }
