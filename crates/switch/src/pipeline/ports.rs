@@ -3,7 +3,7 @@
 use crate::Map;
 use crate::mail::{Batch, Letter, Mail, Origin};
 use crate::tables::TaskKey;
-use fatewire_wire::page::{Greeting, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::page::{Greeting, PORTS_PER_TASK_MAX, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::{
     Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch,
 };
@@ -48,9 +48,10 @@ impl Ports {
         Self { rack, pipeline, links, requests, replies, crossed_to: BTreeSet::new() }
     }
 
+    /// Greets a port. Its ticket vouches only for its task, and each index takes room in the ledgers, so that is checked.
     pub fn accept(&mut self, link: LinkId, who: &Identity, reign: Option<SwitchEpoch>, io: &mut impl Io<Mail>) {
         match (who, reign) {
-            (&Identity::Port(rack, port), Some(switch)) if rack == self.rack => {
+            (&Identity::Port(rack, port), Some(switch)) if rack == self.rack && port.index < PORTS_PER_TASK_MAX => {
                 self.links.insert(link, Link { port, unanswered: 0 });
                 io.say(link, &Greeting { switch });
             }
@@ -115,5 +116,38 @@ impl Ports {
         for (to, batch) in self.replies.drain() {
             io.post(Lane::Data(to), Mail(Letter::Replies(batch)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::{Endpoint, TaskId};
+
+    /// The links that have been closed.
+    struct Closed(Vec<LinkId>);
+
+    impl Io<Mail> for Closed {
+        fn dial(&mut self, _: &Endpoint) -> LinkId {
+            unreachable!("ports are never dialled")
+        }
+
+        fn send(&mut self, _: LinkId, _: &[u8], _: &[u8]) {}
+
+        fn close(&mut self, link: LinkId) {
+            self.0.push(link);
+        }
+
+        fn post(&mut self, _: Lane, _: Mail) {}
+    }
+
+    #[test]
+    fn a_port_beyond_a_tasks_last_is_turned_away() {
+        let (mut ports, mut closed) = (Ports::new(RackId(0), PipelineId(0)), Closed(Vec::new()));
+        for index in [PORTS_PER_TASK_MAX - 1, PORTS_PER_TASK_MAX] {
+            let port = Identity::Port(RackId(0), PortId { task: TaskId(1), index });
+            ports.accept(LinkId(index.into()), &port, Some(SwitchEpoch(1)), &mut closed);
+        }
+        assert_eq!(closed.0, [LinkId(PORTS_PER_TASK_MAX.into())]);
     }
 }
