@@ -53,8 +53,9 @@ struct Note {
     unix_ns: u64,
     text: String,
     part: Option<(String, Epoch)>,
-    /// Its tenant and name.
-    region: Option<(String, String)>,
+    /// The only tenant that may see it, if it names one's things.
+    tenant: Option<String>,
+    region: Option<String>,
     follows: Option<u64>,
 }
 
@@ -84,7 +85,7 @@ impl History {
             self.notes.pop_first();
         }
         self.last_seq += 1;
-        let note = Note { kind, unix_ns: self.unix_ns, text, part: None, region: None, follows: None };
+        let note = Note { kind, unix_ns: self.unix_ns, text, part: None, tenant: None, region: None, follows: None };
         self.notes.entry(self.last_seq).or_insert(note)
     }
 
@@ -170,7 +171,12 @@ impl Rack {
     pub(crate) fn log_region(&mut self, region: RegionId, predicate: &str) {
         let info = &self.state.regions[&region];
         let note = self.state.history.note(EventKind::Changed, format!("{} {predicate}", info.title()));
-        note.region = Some((info.tenant.clone(), info.name.clone()));
+        (note.tenant, note.region) = (Some(info.tenant.clone()), Some(info.name.clone()));
+    }
+
+    pub(crate) fn log_service(&mut self, tenant: &str, name: &str, predicate: &str) {
+        let note = self.state.history.note(EventKind::Changed, format!("detached task {name} {predicate}"));
+        note.tenant = Some(tenant.to_owned());
     }
 
     /// The events that are still kept and that `asker` may see, with a sequence number above `after`, oldest first.
@@ -194,11 +200,11 @@ impl Rack {
         for (seq, incident) in incidents.range(later.clone()) {
             events.extend(incident.events(asker, blank(EventKind::Declared, seq, incident.unix_ns)));
         }
-        let visible = |note: &Note| note.region.as_ref().is_none_or(|(tenant, _)| may_see(asker, tenant));
+        let visible = |note: &Note| note.tenant.as_ref().is_none_or(|tenant| may_see(asker, tenant));
         for (seq, note) in notes.range(later).filter(|(_, note)| visible(note)) {
-            let Note { kind, unix_ns, text: cause, part, region, follows } = note.clone();
+            let Note { kind, unix_ns, text: cause, part, region, follows, .. } = note.clone();
             let (part, epoch) = part.unzip();
-            let regions = region.into_iter().map(|(_, name)| name).collect();
+            let regions = region.into_iter().collect();
             events.push(Event { cause, part, epoch, regions, follows, ..blank(kind, seq, unix_ns) });
         }
         events.sort_by_key(|event| event.seq);

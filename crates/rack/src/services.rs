@@ -14,6 +14,10 @@ use std::time::Duration;
 const SERVICES_MAX: usize = 1024;
 const SERVICES_PER_TENANT_MAX: usize = 512;
 
+/// Their arguments and environments together. A snapshot holds each twice, and must fit in one frame.
+const LAUNCHES_BYTES_MAX: usize = 8 << 20;
+const LAUNCHES_PER_TENANT_BYTES_MAX: usize = LAUNCHES_BYTES_MAX / 2;
+
 /// Tenants that have a user.
 const USERS_MAX: usize = 4096;
 
@@ -38,6 +42,7 @@ struct Service {
     name: String,
     tenant: String,
     launch: Arc<Launch>,
+    launch_bytes: usize,
     /// The host on which it was detached, and by whom.
     origin: (String, Account),
     /// What its class said when it was detached.
@@ -59,11 +64,21 @@ impl Rack {
             return invalid(format!("a detached task is named {name}; pick another name, or `fatewire stop {name}`"));
         }
         self.check_task_quota(&tenant)?;
-        self.check_room_for_service(&tenant, &launch)?;
+        let launch_bytes = fatewire_wire::encode(&launch).len();
+        self.check_room_for_service(&tenant, launch_bytes)?;
         let restart = self.state.class(&self.class_named(class)?).mitigation.restart;
         let (launch, origin) = (Arc::new(launch), (self.state.parts[&via.part].host.clone(), caller));
-        let service =
-            Service { name: name.clone(), tenant, launch, origin, restart, attempt: 0, streak: 0, last: None };
+        let service = Service {
+            name: name.clone(),
+            tenant,
+            launch,
+            launch_bytes,
+            origin,
+            restart,
+            attempt: 0,
+            streak: 0,
+            last: None,
+        };
         let part = match on {
             Some(on) => self.named_processor(&service, &on)?,
             None => self.pick_processor(&service).unwrap_or(via.part),
@@ -74,17 +89,26 @@ impl Rack {
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
     }
 
-    fn check_room_for_service(&self, tenant: &str, launch: &Launch) -> Step {
+    fn check_room_for_service(&self, tenant: &str, launch_bytes: usize) -> Step {
         let all = &self.state.services.all;
-        if fatewire_wire::encode(launch).len() > LAUNCH_BYTES_MAX {
+        if launch_bytes > LAUNCH_BYTES_MAX {
             return invalid(format!(
                 "a detached task's arguments and environment hold at most {LAUNCH_BYTES_MAX} bytes"
             ));
         }
-        if all.len() >= SERVICES_MAX || all.values().filter(|it| it.tenant == tenant).count() >= SERVICES_PER_TENANT_MAX
-        {
+        let own = all.values().filter(|it| it.tenant == tenant);
+        if all.len() >= SERVICES_MAX || own.clone().count() >= SERVICES_PER_TENANT_MAX {
             return Err(Refusal::Full(format!(
                 "a rack has at most {SERVICES_MAX} detached tasks, and a tenant {SERVICES_PER_TENANT_MAX}; stop one"
+            )));
+        }
+        let add = |total, service: &Service| total + service.launch_bytes;
+        if all.values().fold(launch_bytes, add) > LAUNCHES_BYTES_MAX
+            || own.fold(launch_bytes, add) > LAUNCHES_PER_TENANT_BYTES_MAX
+        {
+            return Err(Refusal::Full(format!(
+                "detached tasks' arguments and environments hold at most {LAUNCHES_BYTES_MAX} bytes in a rack, and \
+                 {LAUNCHES_PER_TENANT_BYTES_MAX} for a tenant; stop one, or trim the environment with `env -i`"
             )));
         }
         Ok(())
@@ -138,8 +162,8 @@ impl Rack {
             backoff: service.streak.checked_sub(1).map_or(Duration::ZERO, doubled),
         };
         if row.attempt > 0 {
-            let (name, processor, backoff) = (&row.name, self.state.part_name(part), row.backoff);
-            self.log_change(format!("detached task {name} starts again on {processor} in {backoff:?}"));
+            let predicate = format!("starts again on {} in {:?}", self.state.part_name(part), row.backoff);
+            self.log_service(&row.tenant, &row.name, &predicate);
         }
         self.record(Change::Service(id, Some(row)));
     }
@@ -152,7 +176,8 @@ impl Rack {
         let service = services.all.remove(&id).expect("a row has its service");
         let streak = if ending == Ending::FailedEarly { service.streak + 1 } else { 1 };
         if streak > STREAK_MAX {
-            self.log_change(format!("detached task {} failed {STREAK_MAX} restarts, and was given up", service.name));
+            let predicate = format!("failed {STREAK_MAX} restarts, and was given up");
+            self.log_service(&service.tenant, &service.name, &predicate);
         } else if service.restart && ending != Ending::Finished {
             services.all.insert(id, Service { attempt: attempt + 1, streak, last, ..service });
             services.unsettled = true;

@@ -17,6 +17,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// client gives up after three.
 const OUTCOMES_MAX: usize = 32_768;
 
+/// An outcome may list thousands of extents or quote a long name, and a snapshot must fit in one frame.
+const OUTCOMES_BYTES_MAX: usize = 12 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub settings: Settings,
@@ -110,7 +113,9 @@ impl RegionInfo {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Answered {
     outcomes: BTreeMap<RequestId, Outcome>,
-    order: VecDeque<RequestId>,
+    /// Oldest first, each with the size of its outcome.
+    order: VecDeque<(RequestId, usize)>,
+    bytes: usize,
 }
 
 impl Answered {
@@ -119,10 +124,15 @@ impl Answered {
     }
 
     pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
+        let bytes = fatewire_wire::encode(&outcome).len();
         self.outcomes.insert(id, outcome);
-        self.order.push_back(id);
-        if self.order.len() > OUTCOMES_MAX {
-            self.order.pop_front().and_then(|oldest| self.outcomes.remove(&oldest));
+        self.order.push_back((id, bytes));
+        self.bytes += bytes;
+        while (self.order.len() > OUTCOMES_MAX || self.bytes > OUTCOMES_BYTES_MAX)
+            && let Some((oldest, bytes)) = self.order.pop_front()
+        {
+            self.outcomes.remove(&oldest);
+            self.bytes -= bytes;
         }
     }
 }

@@ -6,5 +6,6 @@ mod placement;
 mod policy;
 mod rebuilds;
 mod rig;
+mod services;
 mod stored;
 mod walk;

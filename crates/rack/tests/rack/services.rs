@@ -1,0 +1,47 @@
+//! Detached tasks: who hears of them, and how much of the rack's state they can take.
+
+use crate::rig::*;
+use fatewire_wire::command::*;
+use fatewire_wire::service::{Account, Ending, Launch, NewService};
+use fatewire_wire::*;
+
+fn detach(rig: &mut Rig, service: NewService) -> Outcome {
+    let caller = Account { uid: 1000, gid: 1000, groups: Vec::new() };
+    rig.send(Command::AddService { processor: rig.life("p0"), caller, service: Box::new(service) })
+}
+
+fn service(tenant: &str) -> NewService {
+    NewService { tenant: tenant.into(), ..NewService::default() }
+}
+
+#[test]
+fn only_its_own_tenant_hears_of_a_restart() {
+    let mut rig = Rig::new();
+    let spec = fatewire_spec::parse("[class.daemon]\nrestart = true").unwrap();
+    rig.ok(Command::ApplySpec { spec, dry_run: false });
+    let secret = NewService { name: Some("secret".into()), class: Some("daemon".into()), ..service("ann") };
+    let Ok(Reply::Placed(placed)) = detach(&mut rig, secret) else { panic!("it was not placed") };
+    for attempt in 0..=30 {
+        rig.ok(Command::EndAttempts(vec![(placed.service, attempt, Ending::FailedEarly)]));
+    }
+
+    let heard = |asker| rig.rack.events(&asker, 0).iter().filter(|event| event.cause.contains("secret")).count();
+    assert_eq!([Identity::Operator, Identity::Tenant("ann".into())].map(heard), [31, 31]);
+    assert_eq!(heard(Identity::Tenant("bob".into())), 0);
+}
+
+#[test]
+fn large_environments_and_refusals_leave_a_snapshot_that_a_link_can_carry() {
+    let mut rig = Rig::new();
+    let launch = Launch { arguments: vec!["x".repeat(63 << 10).into()], ..Launch::default() };
+    let fill = |tenant| {
+        let bulky = || NewService { launch: launch.clone(), ..service(tenant) };
+        std::iter::repeat_with(|| detach(&mut rig, bulky())).take_while(Result::is_ok).count()
+    };
+    assert_eq!(["ann", "bob", "cy"].map(fill), [65, 65, 0]);
+
+    for _ in 0..400 {
+        rig.send(Command::RemoveService { tenant: "ann".into(), name: "x".repeat(100_000) }).unwrap_err();
+    }
+    assert!(encode(&rig.rack).len() < 32 << 20);
+}
