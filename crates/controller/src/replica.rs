@@ -135,6 +135,7 @@ impl Replica {
         }
         for serial in 2.. {
             sleep(fatewire_rack::TICK).await;
+            group.compact().await;
             group.step_aside().await;
             if group.wants_tick() {
                 drop(group.propose(Identity::Operator, id(serial), Command::Tick, None).await);

@@ -45,6 +45,11 @@ impl Step {
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         Self::Put(slot, index, bytes)
     }
+
+    /// How much it adds to the log's entries.
+    pub fn entry_bytes(&self) -> usize {
+        if let Self::Put(Slot::Entry, _, bytes) = self { bytes.len() } else { 0 }
+    }
 }
 
 /// Why the log cannot be used.

@@ -37,6 +37,9 @@ const HURRIED_CAMPAIGNS_MAX: usize = 20;
 const SNAPSHOT_ENTRIES: u64 = 4000;
 /// Entries kept behind a snapshot, for a follower that lags a little.
 const KEPT_ENTRIES: u64 = 1000;
+
+/// Bytes of entries after which the log is compacted, however few they are. A recovery copies it in one frame.
+const COMPACTION_BYTES: usize = 16 << 20;
 /// Commands that wait for their commit. More are refused as busy.
 const PROPOSALS_MAX: usize = 16_384;
 
@@ -250,6 +253,18 @@ impl Group {
             return Err(self.recovery.reason(&self.peers));
         }
         Ok(self.reader.read(look).await)
+    }
+
+    /// Drops every applied entry in favour of a snapshot, if the log has grown by many bytes.
+    pub async fn compact(&self) {
+        let Some(raft) = self.raft.get() else { return };
+        let applied = raft.metrics().borrow_watched().last_applied;
+        let Some(applied) = applied.filter(|_| self.log.take_growth(COMPACTION_BYTES)) else { return };
+        // The request is ignored while an older snapshot is being built, so it is repeated.
+        while raft.metrics().borrow_watched().snapshot < Some(applied) && raft.trigger().snapshot().await.is_ok() {
+            sleep(HEARTBEAT).await;
+        }
+        drop(raft.trigger().purge_log(applied.index).await);
     }
 
     /// Whether the rack waits for time to pass.

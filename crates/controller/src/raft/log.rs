@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::sync::oneshot;
 
 /// All that a replica stores about one rack. A replica that recovers adopts another's.
@@ -48,6 +49,8 @@ pub struct Log {
     rack: RackId,
     disk: Disk,
     image: Arc<Mutex<Image>>,
+    /// Bytes of entries written since [`Log::take_growth`] last said so.
+    growth: Arc<AtomicUsize>,
 }
 
 impl Log {
@@ -60,12 +63,21 @@ impl Log {
             purged: disk.read(rack, Slot::Purged)?.pop().flatten(),
             entries: entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect(),
         };
-        Ok(Self { rack, disk: disk.clone(), image: Arc::new(Mutex::new(image)) })
+        Ok(Self { rack, disk: disk.clone(), image: Arc::new(Mutex::new(image)), growth: Arc::default() })
     }
 
     /// The log as it is now, writes in flight included.
     pub fn image(&self) -> MutexGuard<'_, Image> {
         self.image.lock()
+    }
+
+    /// Whether this many bytes of entries have been written. If so, the count starts again.
+    pub fn take_growth(&self, bytes: usize) -> bool {
+        self.growth.try_update(Relaxed, Relaxed, |growth| (growth >= bytes).then_some(0)).is_ok()
+    }
+
+    fn count(&self, steps: &[Step]) {
+        self.growth.fetch_add(steps.iter().map(Step::entry_bytes).sum(), Relaxed);
     }
 
     /// Replaces everything, in one step.
@@ -77,6 +89,7 @@ impl Log {
             Step::Clear(Slot::Entry, 0..=u64::MAX),
         ];
         steps.extend(image.entries.iter().map(|(index, entry)| Step::put(Slot::Entry, *index, entry)));
+        self.count(&steps);
         self.write(steps).await?;
         *self.image() = image;
         Ok(())
@@ -151,6 +164,7 @@ impl RaftLogStorage<Types> for Log {
             steps.push(Step::put(Slot::Entry, entry.log_id.index, &entry));
             image.entries.insert(entry.log_id.index, entry);
         }
+        self.count(&steps);
         self.disk.write(self.rack, steps, |result| flushed.io_completed(result));
         Ok(())
     }

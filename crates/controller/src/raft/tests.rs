@@ -1,15 +1,20 @@
 //! The log and the state machine, against the library's own suite and against damage.
 
 use super::disk::{Disk, DiskError, Slot, Step};
+use super::group::Group;
 use super::log::{Image, Log};
 use super::machine::{Reader, StateMachine};
+use super::peers::{PeerCall, Peers};
 use super::{Entry, LogId, Types, Vote};
 use fatewire_rack::{Rack, Settings};
-use fatewire_wire::RackId;
+use fatewire_wire::command::Command;
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::{Identity, RackId, Timing};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::vote::RaftLeaderId;
 use openraft::{EntryPayload, StorageError};
 use std::sync::Arc;
+use std::time::Duration;
 use tempfile::TempDir;
 
 const RACK: RackId = RackId(7);
@@ -85,8 +90,36 @@ fn a_new_life_waits_for_the_last_one_to_let_go_of_the_file() {
     let (dir, last_life) = disk();
     let path = dir.path().join("log");
     let next_life = std::thread::spawn(move || Disk::open(&path, 3).map(drop));
-    std::thread::sleep(std::time::Duration::from_millis(100));
+    std::thread::sleep(Duration::from_millis(100));
     assert!(!next_life.is_finished());
     drop(last_life);
     next_life.join().unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
+    let (_dir, disk) = disk();
+    let peers = Arc::new(Peers::new(0, vec!["c0".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+    let group = Group::start(RACK, rack, peers, &disk, Arc::new(drop)).unwrap();
+    let pause = || tokio::time::sleep(Duration::from_millis(10));
+    let scene = async {
+        for serial in 0..20 {
+            let command = Command::SetUser { tenant: "x".repeat(1 << 20), user: None };
+            while group
+                .propose(Identity::Operator, RequestId { client: 1, serial }, command.clone(), None)
+                .await
+                .is_err()
+            {
+                pause().await;
+            }
+        }
+        let copied = async || group.answer(0, PeerCall::Image).await.len();
+        assert!(copied().await > 20 << 20);
+        group.compact().await;
+        while copied().await > 4 << 20 {
+            pause().await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), scene).await.expect("the log stays large");
 }
