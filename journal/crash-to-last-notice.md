@@ -12,7 +12,7 @@ counted "declaration" from the leader's stamp on the proposal, and so do the fig
 Nothing was missed, nothing extra died and no acknowledgement was late. But the last notice came 446 to 504 ms after the
 kill (commit 7af0cad), and with 3,000 `fatewire run` programs 4.0 to 5.0 s after it.
 
-My guess was the fan-out, since the design warns of it. That was wrong: a processor blade writes its hundred gates and
+My guess was the fan-out. That was wrong: a processor blade writes its hundred gates and
 rings its hundred sockets in about 2 ms. To tell the stages apart I gave the benchmark a time for the *first* notice,
 and an option that made each process linger before it exited.
 

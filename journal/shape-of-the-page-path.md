@@ -50,7 +50,7 @@ write and stay a plain prefix of the sequence.
 **A group reads from one replica.** Alternating by page halves each batch and doubles the wake-ups on a shared core.
 Groups pick different members, so the load still spreads over the blades.
 
-**One way to recover.** The model needs a blade that reconnects to get the unconfirmed writes again, which would have the
+**One way to recover.** A blade that reconnects must get the unconfirmed writes again, which would have the
 switch keep every write's data until it is confirmed: one more copy of each page. Instead a broken link, a lost member
 and a takeover all stop the group, send its requests back to the ports, and level the replicas from each other. The path
 that runs once a year is then the one that runs at every blade failure. It costs a failover one more round trip, and
