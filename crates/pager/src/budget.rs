@@ -9,6 +9,8 @@ use crate::table::Census;
 /// The most that is kept free, so that faults need not wait for evictions.
 const RESERVE_MAX: i64 = 4096;
 
+const BATCH_PAGES_MIN: usize = 32;
+
 pub struct Budget {
     cap: i64,
     charged: AtomicI64,
@@ -32,9 +34,9 @@ impl Budget {
         (self.cap / 32).clamp((self.cap / 4).min(256), RESERVE_MAX)
     }
 
-    /// How many pages to evict at a time.
+    /// How many pages to evict at a time. A reclaimer and its port hold about four copies of a batch.
     pub fn batch(&self) -> usize {
-        usize::try_from(self.reserve() / 2).unwrap_or(0).clamp(1, BATCH_PAGES)
+        usize::try_from(self.cap / 1024).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
     }
 
     pub fn charged(&self) -> i64 {

@@ -90,7 +90,7 @@ impl Pager {
             idle_servers: 0.into(),
             parallelism: Parallelism::default(),
             escorted_cores: Mutex::default(),
-            reclaimers: Crew::new(afford(16 << 10).min(cores.div_ceil(4)).min(RECLAIMERS_MAX)),
+            reclaimers: Crew::new(afford(24 << 10).min(cores.div_ceil(4)).min(RECLAIMERS_MAX)),
             clock: 0.into(),
             streams: Mutex::default(),
             last_fork: Mutex::default(),

@@ -7,6 +7,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use xxhash_rust::xxh3::xxh3_128_with_secret;
 
+const RECORDS_PER_BLOCK: usize = 256;
 const STRIPE_RUN_PAGES: u32 = 16;
 
 /// A page of the private region. Its contents do not change while more than one reference to it exists.
@@ -59,8 +60,8 @@ pub enum Stored {
 /// The allocator of slots.
 #[derive(Default)]
 pub struct Slots {
-    /// One for each slot that has ever been used.
-    records: Vec<Record>,
+    /// In blocks, since the stripes fill up side by side and their ends may never be used.
+    records: Vec<Option<Box<[Record; RECORDS_PER_BLOCK]>>>,
     /// Free slots that still take up a blade's memory. They are reused first.
     stale: RangeSet<u32>,
     stale_count: u32,
@@ -118,11 +119,8 @@ impl Slots {
         let page = own.or_else(|| Some(self.stale.first()?.start)).or_else(|| self.take_empty())?;
         self.stale_count -= u32::from(self.stale.contains(&page));
         self.stale.remove(page..page + 1);
-        if self.records.len() <= page as usize {
-            self.records.resize(page as usize + 1, Record::default());
-        }
         // The write has a reference of its own, so that no later write to this slot can overtake it.
-        self.records[page as usize] = Record { digest, references: 2 };
+        *self.record(Slot::at(page)) = Record { digest, references: 2 };
         self.used += 1;
         self.writing.insert(Slot::at(page));
         Some(Stored::Write(Slot::at(page)))
@@ -139,15 +137,22 @@ impl Slots {
     }
 
     pub fn digest(&self, slot: Slot) -> Digest {
-        self.records[slot.page() as usize].digest
+        let page = slot.page() as usize;
+        self.records[page / RECORDS_PER_BLOCK].as_ref().expect("the slot is in use")[page % RECORDS_PER_BLOCK].digest
+    }
+
+    fn record(&mut self, slot: Slot) -> &mut Record {
+        let (block, index) = (slot.page() as usize / RECORDS_PER_BLOCK, slot.page() as usize % RECORDS_PER_BLOCK);
+        self.records.resize_with(self.records.len().max(block + 1), || None);
+        &mut self.records[block].get_or_insert_with(|| Box::new([Record::default(); _]))[index]
     }
 
     pub fn share(&mut self, slot: Slot) {
-        self.records[slot.page() as usize].references += 1;
+        self.record(slot).references += 1;
     }
 
     pub fn release(&mut self, slot: Slot) {
-        let record = &mut self.records[slot.page() as usize];
+        let record = self.record(slot);
         record.references = record.references.checked_sub(1).expect("a slot is released once for each reference");
         if record.references == 0 {
             self.stale.insert(slot.page()..slot.page() + 1);
