@@ -67,3 +67,17 @@ shares. Replicas now send the notices straight to the processors as soon as they
 Ten thousand library tasks that crashed at once kept the switch computing a domain for every batch of condemnations,
 until its standby replaced it. Now the switch computes once a turn, and a processor has one batch with the controller at a
 time. When 7,000 processes were then killed together, the last was declared within 0.7 s, with no failover (*busy*).
+
+## Where it stands
+
+A profile of the time between the first and the last notice showed a fifth of it going on failed tasks' closing of TCP
+links and epoll descriptors. Those now wait for the teardown too (2848875), though the gain was lost in the noise.
+
+At that commit, over 100 runs (*busy*), the last notice came 16 ms after the first replica's ruling at the median and 31 ms
+at worst. From the kill it was 36 ms, and over 50 ms in six runs. The median of 10 ms is not met. What is left is flat:
+about 20 ms of walking cold rows in the switch and the controller, with a commit between them, and then about 100 µs of
+a core for each process that must wake. Programs take 83 ms from the kill, because 3,000 pagers and their programs must each
+wake and freeze before anything can be declared.
+
+The bystanders with a copy on the dead blade still wait for the whole update, some 60 ms, since their group's new row
+travels with the 3,000 tasks' rows. Sending group rows ahead, as the notices are, is the next thing to try.
