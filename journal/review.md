@@ -1,8 +1,9 @@
 # A review by reading
 
-The switch, the blades, the uplink, the controller's Raft glue and recovery, and every path from a tenant's port, socket,
-command or browser were read line by line by someone who had written none of them. The questions were whether an
-acknowledged write can be lost, whether a tenant can see or harm another, and whether a tenant's input can stop a part.
+The switch, the blades, the uplink, the rack's state machine, the processor, and the controller's Raft glue, recovery and
+web server were read by someone who had written none of them. The questions were whether an acknowledged write can be
+lost, whether a tenant can see or harm another, and whether a tenant's input can stop a part. The pager, the disk store,
+the NBD server and the links' handshake were not read.
 
 Nothing turned up in sequencing, opening, rebuilds, leases or holds, which the simulator drives. Every finding lay where
 it does not go: in what a hostile or merely heavy tenant can send. All were found by reading, none on a running cluster.
@@ -17,6 +18,9 @@ it does not go: in what a hostile or merely heavy tenant can send. All were foun
 | A recovering replica copies a log and a snapshot in one frame of at most 64 MiB, but the log was bounded in entries. A tenant's own commands were held to 4 KiB for that reason; those that come through a processor blade may have 128 KiB. | The log is also compacted after every 16 MiB. |
 | A snapshot holds each detached task's environment twice, so one tenant's 512 could reach 64 MiB alone. | 8 MiB for a rack, and half of that for a tenant. |
 | The 32,768 remembered outcomes had no bound in bytes, and one may list every extent of a region or quote a long name. | They hold at most 12 MiB. |
+
+Each has a test. Those of the first three and the last fail with the fix taken out; the others show the size reached, or
+the refusal, directly.
 
 For the log, a smaller limit at the processor would not do: 5,000 honest detached tasks with 13 KiB of environment each
 reach the same size. Copying the log in pieces would remove the limit, but changes the recovery protocol.
@@ -34,6 +38,7 @@ reach the same size. Copying the log in pieces would remove the limit, but chang
   processor's other programs until the declaration.
 - **The processor opens a client's pidfd from the pid that the socket reports.** If the client exits and the pid is
   reused before the accept, signals go to the wrong process. `SO_PEERPIDFD` closes that gap, and needs Linux 6.5.
+- **A ticket outlives a controller that loses every log.** Task ids then start again under the same secret.
 - **`status` shows a tenant each part's totals** of tasks and bytes, which count other tenants' too. It shows no names.
 
 Two likenesses stay on purpose. The NBD clients in `chaos` and in the tests are written from the protocol's text, so that
