@@ -105,10 +105,10 @@ fn a_flush_waits_until_the_controller_has_stopped_counting_on_a_dead_copy() {
     });
 }
 
-/// Two writes reach B's disk alone. Then B and the switch die, and the next switch serves from A.
-fn leave_a_longer_history_on_b(it: &mut Scene) {
+/// Some writes reach B's disk alone. Then B and the switch die, and the next switch serves from A.
+fn leave_a_longer_history_on_b(it: &mut Scene, writes: u64) {
     it.delay(it.s0, it.a);
-    it.stuck(it.t0, Write, 1);
+    (1..writes).for_each(|page| it.stuck(it.t0, Write, page));
     it.write_and_lose_the_answer();
     it.fault(Fault::Crash(it.s0));
     it.fault(Fault::Crash(it.b));
@@ -124,19 +124,21 @@ fn restart_both(it: &mut Scene) {
 }
 
 #[test]
-fn a_longer_abandoned_history_never_hides_an_acknowledged_write() {
-    play(|it| {
-        leave_a_longer_history_on_b(it);
-        it.complete(it.t1, Write, 2);
-        restart_both(it);
-        it.begin(it.t1, Read, 2);
-    });
+fn an_abandoned_history_as_long_or_longer_never_hides_an_acknowledged_write() {
+    for writes in [1, 2] {
+        play(|it| {
+            leave_a_longer_history_on_b(it, writes);
+            it.complete(it.t1, Write, 2);
+            restart_both(it);
+            it.begin(it.t1, Read, 2);
+        });
+    }
 }
 
 #[test]
 fn a_write_that_only_an_abandoned_history_has_is_not_applied_again() {
     play(|it| {
-        leave_a_longer_history_on_b(it);
+        leave_a_longer_history_on_b(it, 2);
         restart_both(it);
         [Read, Write].into_iter().for_each(|verb| it.begin(it.t1, verb, 0));
     });
