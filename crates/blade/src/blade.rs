@@ -5,7 +5,7 @@ use crate::store::{Store, StoreError};
 use fatewire_wire::blade::ToBlade;
 use fatewire_wire::{Boot, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The one link that a copy listens to.
@@ -31,6 +31,7 @@ pub struct Blade<S: Store> {
     store: S,
     boot: Boot,
     reign: AtomicU32,
+    last_flushed: AtomicU64,
     shelves: Mutex<BTreeMap<GroupId, SharedShelf<S>>>,
     /// Held to open or remove a copy, so that the store never sees the two at once. Pages never wait for it.
     housekeeping: Mutex<()>,
@@ -40,7 +41,14 @@ impl<S: Store> Blade<S> {
     /// A blade over `store`, in the process that joins as `boot`.
     pub fn new(store: S, boot: Boot) -> Arc<Self> {
         let shelves = Mutex::new(store.groups().into_iter().map(|group| (group, Self::empty_shelf())).collect());
-        Arc::new(Self { store, boot, reign: AtomicU32::new(0), shelves, housekeeping: Mutex::new(()) })
+        Arc::new(Self {
+            store,
+            boot,
+            reign: AtomicU32::new(0),
+            last_flushed: AtomicU64::new(0),
+            shelves,
+            housekeeping: Mutex::new(()),
+        })
     }
 
     fn empty_shelf() -> SharedShelf<S> {
@@ -66,6 +74,11 @@ impl<S: Store> Blade<S> {
     /// Refuses a standby, and any switch that a later one has replaced.
     pub(crate) fn obeys(&self, reign: SwitchEpoch) -> Result<(), Malformed> {
         if reign.0 != 0 && reign.0 >= self.reign.load(SeqCst) { Ok(()) } else { Err(Malformed) }
+    }
+
+    /// Notes a flush, and says whether the last one was of the same group.
+    pub(crate) fn flushed_again(&self, group: GroupId) -> bool {
+        self.last_flushed.swap(group.0, SeqCst) == group.0
     }
 
     pub(crate) fn shelf(&self, group: GroupId) -> Option<SharedShelf<S>> {

@@ -2,6 +2,8 @@
 //!
 //! A database's log flushes after every write, but only once the write is acknowledged. A copy that sees this pattern
 //! starts its sync during that round trip. A wrong guess costs one sync, and ends the guessing.
+//!
+//! That only pays on an idle disk. While other copies are being flushed, early syncs just make the batches smaller.
 
 /// How many writes in a row must each have had their own flush.
 const STREAK_MIN: u8 = 4;
@@ -21,8 +23,10 @@ impl Habit {
         self.streak >= STREAK_MIN
     }
 
-    pub fn flushed(&mut self) {
-        self.streak = self.streak.saturating_add(std::mem::take(&mut self.unflushed).into());
+    /// Notes a flush. It is `alone` if the blade's previous one was of the same copy.
+    pub fn flushed(&mut self, alone: bool) {
+        let followed_a_write = std::mem::take(&mut self.unflushed);
+        self.streak = if alone { self.streak.saturating_add(followed_a_write.into()) } else { 0 };
     }
 }
 
@@ -30,13 +34,13 @@ impl Habit {
 mod tests {
     use super::*;
 
-    /// The guess after each `w` of a history of writes and flushes.
+    /// The guess after each `w` of a history of writes and flushes. An `F` is a flush that was not alone.
     fn guesses(history: &str) -> String {
         let (mut habit, mut guesses) = (Habit::default(), String::new());
         for step in history.chars() {
             match step {
                 'w' => guesses.push(if habit.wrote() { 'y' } else { 'n' }),
-                _ => habit.flushed(),
+                _ => habit.flushed(step == 'f'),
             }
         }
         guesses
@@ -47,5 +51,6 @@ mod tests {
         assert_eq!(guesses("wfwfwfwfwfwwfw"), "nnnnyynn");
         assert_eq!(guesses("wwfwfwwfwfwwfwf"), "nnnnnnnnn");
         assert_eq!(guesses("fffffw"), "n");
+        assert_eq!(guesses("wfwfwfwfwFw"), "nnnnyn");
     }
 }

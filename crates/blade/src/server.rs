@@ -147,7 +147,7 @@ impl<S: Store> Server<S> {
                 continue;
             };
             if visit.sync {
-                copy.habit.flushed();
+                copy.habit.flushed(self.blade.flushed_again(group));
                 copy.sync()?;
             } else if copy.habit.wrote() {
                 self.ahead.push(visit.shelf.clone());
