@@ -21,7 +21,6 @@ mod medium;
 mod recover;
 mod space;
 mod store;
-mod writes;
 
 pub use medium::{FileMedium, Medium};
 pub use store::{DiskPages, DiskStore, Limits};

@@ -1,6 +1,5 @@
 //! The file layer.
 
-use crate::writes::{Writes, bytes};
 use fatewire_wire::{PAGE_SIZE, Page};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use std::fs::File;
@@ -9,6 +8,14 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
+use zerocopy::{Immutable, IntoBytes};
+
+/// A run of neighbouring blocks is written when it reaches this length, if nothing ends it sooner.
+const RUN_BLOCKS_MAX: usize = 256;
+
+/// A run this long bypasses the page cache, which costs more than the disk does. Shorter ones go through it, so that
+/// the next sync sends them to the disk all at once.
+const DIRECT_BLOCKS_MIN: usize = 32;
 
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
@@ -18,7 +25,7 @@ pub trait Medium: Send + Sync + 'static {
     /// Reads a block. What was never written, or lies past the end, is zeros.
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()>;
 
-    /// Writes a block. Its failure may be reported only by a later call, up to the next submit.
+    /// Writes a block.
     fn write(&self, block: u32, image: &Page) -> io::Result<()>;
 
     /// Hands what was written to the kernel, so that it outlives the process.
@@ -34,44 +41,74 @@ pub trait Medium: Send + Sync + 'static {
     fn uncache(&self) -> io::Result<()>;
 }
 
-/// A real file, which one process uses at a time.
+/// A real file, which one process uses at a time. It gathers writes to neighbouring blocks into one.
 #[derive(Debug)]
 pub struct FileMedium {
-    // Dropped first, while the file's lock is still held.
-    writes: Mutex<Writes>,
-    file: File,
+    cached: File,
+    direct: File,
+    run: Mutex<Run>,
+}
+
+/// Writes that the kernel has not seen yet.
+#[derive(Debug, Default)]
+struct Run {
+    first: u32,
+    images: Vec<Aligned>,
+}
+
+#[derive(Debug, IntoBytes, Immutable)]
+#[repr(C, align(4096))]
+struct Aligned(Page);
+
+impl Run {
+    fn index(&self, block: u32) -> Option<usize> {
+        block.checked_sub(self.first).map(|index| index as usize)
+    }
 }
 
 impl FileMedium {
     /// Opens the file, creating it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let cached = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         // A process that has been killed keeps the lock until its last write or sync has ended.
-        if file.try_lock().is_err() {
+        if cached.try_lock().is_err() {
             tracing::warn!(?path, "waiting for another process to let go of the file");
-            file.lock()?;
+            cached.lock()?;
         }
         let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path)?;
-        Ok(Self { file, writes: Mutex::new(Writes::new(direct)?) })
+        Ok(Self { cached, direct, run: Mutex::default() })
     }
 
-    fn writes(&self) -> MutexGuard<'_, Writes> {
-        self.writes.lock().expect("a panic ends the process")
+    fn run(&self) -> MutexGuard<'_, Run> {
+        self.run.lock().expect("a panic ends the process")
     }
+
+    fn end_run(&self, run: &mut Run) -> io::Result<()> {
+        let file = if run.images.len() >= DIRECT_BLOCKS_MIN { &self.direct } else { &self.cached };
+        file.write_all_at(run.images.as_bytes(), bytes(run.first))?;
+        run.images.clear();
+        Ok(())
+    }
+}
+
+fn bytes(blocks: u32) -> u64 {
+    u64::from(blocks) * PAGE_SIZE as u64
 }
 
 impl Medium for FileMedium {
     fn blocks(&self) -> io::Result<u64> {
         self.submit()?;
-        Ok(self.file.metadata()?.len() / PAGE_SIZE as u64)
+        Ok(self.cached.metadata()?.len() / PAGE_SIZE as u64)
     }
 
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()> {
-        if let Some(image) = self.writes().find(block) {
-            *into = *image;
+        let run = self.run();
+        if let Some(image) = run.index(block).and_then(|index| run.images.get(index)) {
+            *into = image.0;
             return Ok(());
         }
-        match self.file.read_exact_at(into, bytes(block)) {
+        drop(run);
+        match self.cached.read_exact_at(into, bytes(block)) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 into.fill(0);
                 Ok(())
@@ -81,25 +118,31 @@ impl Medium for FileMedium {
     }
 
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {
-        self.writes().push(&self.file, block, image)
+        let mut run = self.run();
+        if run.index(block) != Some(run.images.len()) || run.images.len() == RUN_BLOCKS_MAX {
+            self.end_run(&mut run)?;
+            run.first = block;
+        }
+        run.images.push(Aligned(*image));
+        Ok(())
     }
 
     fn submit(&self) -> io::Result<()> {
-        self.writes().finish(&self.file)
+        self.end_run(&mut self.run())
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
         self.submit()?;
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(fallocate(&self.file, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
+        Ok(fallocate(&self.cached, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
     }
 
     fn sync(&self) -> io::Result<()> {
         self.submit()?;
-        self.file.sync_data()
+        self.cached.sync_data()
     }
 
     fn uncache(&self) -> io::Result<()> {
-        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+        Ok(fadvise(&self.cached, 0, None, Advice::DontNeed)?)
     }
 }

@@ -205,9 +205,7 @@ impl<M: Medium> Shared<M> {
         }
         self.attempt(&mut state, |state| {
             state.journal.write_batch(&self.medium)?;
-            state.index.space.prime(&self.medium, state.unsynced_pages)?;
-            // Under the lock, so that no other lane can be the one to hear that a write of this batch failed.
-            Ok(self.medium.submit()?)
+            Ok(state.index.space.prime(&self.medium, state.unsynced_pages)?)
         })?;
         let (covers, end) = (state.committed, state.journal.next());
         (state.syncing, state.unsynced_pages) = (true, 0);
