@@ -1,0 +1,71 @@
+# The simulator, chaos, and what they found
+
+## The problem
+
+The model that the design came with checked a protocol, and the code that ships differs from it: a group has one way to
+recover (stop, ask, level, serve), ports talk to the switch directly, and there are clocks, domains and disks. We needed
+evidence about the code. The checkers were written from the promises and the rules of fate, before their author had read
+the code that computes a domain.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Raft | Run the library under a simulated runtime, or stand a log in for it | A stand-in. The library is asynchronous and has its own timers and threads. The shipped front and rack state machine run on either side of it, so leases and feeds are real. The cost is that Raft's recovery is tested only on real processes. |
+| Stores | The shipped stores, or one map that follows the `Store` contract | The map. It can be looked into after every answer, which catches a missing read gate at seed 5, with no need for the crash that would show it to a client. The disk store has its own crash tests against the same contract. |
+| When faults strike | Random times, or at chosen messages | Both, and a third: stall one link for a few milliseconds first, so that the fault finds requests half done. A step of a takeover lasts microseconds in a run of seconds. |
+| Showing that it can fail | Switches in the product, or patches to a copy | Patches. They cost a build each and go stale when the code moves: four edits had to be rewritten in the first hour. `--fit` finds that in a second. |
+| Where chaos runs | Always the user's cluster, or always a scratch rack | The user's only if it is empty. It wipes folders and kills both copies of regions, and no flag makes that safe beside real data. |
+
+## Bugs found
+
+The switch had never run when the simulator first did. We expected stale reads within a hundred seeds. There were none in
+60,000, and what turned up was at the edges, where two mechanisms meet.
+
+| Found by | What happened | Cause |
+| --- | --- | --- |
+| 79 of the first 40,000 seeds | Healthy processors were declared dead, with all their tasks. | A controller's host lost power, so idle links to it stayed half open until their next ping, a second later. A switch failed over meanwhile, and the processors never heard of it. A processor that has lost its switch now tries its controller links at once. |
+| 2 of those 40,000 | `close` returned success, and the task was then declared failed and tainted a region. | Ending a task that was already condemned did nothing, and answered "done". |
+| 1 of 60,000 | A region was tainted by a task that had never written it. | After a takeover with one mirror dead, the refused dial abandoned each opening before the live mirror's answer came, and its list of writers was thrown away. The switch waited a second, and then assumed the worst. |
+| 2 of 60,000 | A copy stayed on a blade for ever. | A delayed `Open` landed after both sweeps for a group that had gone. |
+| Chaos, once in 45 minutes | A storage blade that was started just after a kill exited at once. | The dead process kept its lock on the store until its last write had ended, which was after it had let go of the part's lock. |
+
+## A bug that it missed
+
+A volume went on sequencing writes while a dead copy was still a member, so an abandoned history on that disk could
+later win. That was found while working on storage, after 90,000 clean or explained seeds. It needs a stalled link and
+three crashes in the right order. We added the stalls and gave a quarter of the seeds to storage alone, which took the
+volumes restarted from their disks from 7,040 to 19,000 in 40,000 seeds. It is a scenario now. We have not seen a storm
+find it.
+
+## Knock-outs
+
+We took out 52 rules, one at a time, with 100 to 8,000 seeds for each.
+
+| Caught by | Rules |
+| --- | --- |
+| Storms and scenarios | 31 |
+| Storms alone | 4 |
+| Scenarios alone | 17 |
+
+Where a storm caught it, the median first failing seed was 143 and the latest was 4,297. A third of the rules guard
+orders of events that so few seeds did not reach, so a clean run of seeds says less than it seems to, and the scenarios
+are not a formality. Seven rules slipped past everything at first, and each got a scenario. Some of those assert the rule
+itself (this request must still be waiting) and not a wrong answer, because a second rule stands behind the first.
+
+Two scenarios that we believed in tested nothing until a knock-out showed it. One always delayed the replica that was
+not the rebuild's source. The other made an abandoned history *longer*, which a different rule catches; only one of
+*equal* length needs the rule in question.
+
+We dropped two more knock-outs as harmless. A read that shares a fetch from before a write is still linearizable, since
+that write cannot be acknowledged before the fetch returns. A replica that grants an ended reign sends the grant behind
+the update that ends it, on the same link.
+
+## Chaos found less than the simulator
+
+Its first run passed. An hour of it injects a few thousand faults, which the simulator does in seconds. It earns its
+place by what the simulator leaves out: the pager, NBD, FUSE, Raft, locks and files.
+
+In one ten-minute run a notice took 54.8 ms, and chaos reported promise 4 broken. The machine had a load average near 60
+on 32 cores, and that run's own one-millisecond sleep overran by 20 ms 116 times. We left the limit alone. The other five
+runs of that hour had worst notices of 7 to 19 ms.
