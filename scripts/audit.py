@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Holds a Fatewire binary to its promises, from outside: through the command line, NBD and `fatewire run`.
+
+It shares no code with the rack or with `fatewire chaos`. Each scenario has a scratch rack of its own. Needs root
+and redis-server. Exits with 1 if any check failed, and then keeps that scenario's folder.
+"""
+
+import argparse
+import random
+import shutil
+import sys
+import tempfile
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from auditor import disks, domains, outages, selftest, storm, surface
+from auditor.ledger import Ledger
+from auditor.rack import Rack
+
+Scenario = Callable[[Rack, Ledger, random.Random, float], None]
+SCENARIOS: dict[str, Scenario] = {
+    "storm": storm.play,
+    "domains": domains.play,
+    "disks": disks.play,
+    "outages": outages.play,
+    "surface": surface.play,
+}
+
+
+def play(name: str, binary: str, seed: int, seconds: float) -> Ledger:
+    """Runs one scenario on a new rack. One that cannot go on has found a rack that did not resume."""
+    ledger = Ledger(name)
+    rack = Rack(binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
+    try:
+        rack.up()
+        SCENARIOS[name](rack, ledger, random.Random(f"{seed} {name}"), seconds)
+    except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive
+        ledger.check("10", False, f"the scenario could not go on: {traceback.format_exc(limit=-4)}")
+    finally:
+        rack.close()
+    if ledger.failures:
+        print(f"{name}: logs and records are in {rack.folder}", file=sys.stderr)
+    else:
+        shutil.rmtree(rack.folder)
+    return ledger
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="target/release/fatewire")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the faults and graphs, but not their timing")
+    parser.add_argument("--seconds", type=float, default=90, help="how long to keep drawing faults")
+    parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--self-test", action="store_true", help="only show that the checkers reject wrong records")
+    args = parser.parse_args()
+
+    print(f"the checkers rejected all {selftest.run()} wrong records")
+    if args.self_test:
+        return 0
+    binary = shutil.which(args.binary)
+    if binary is None or shutil.which("redis-server") is None:
+        parser.error(f"needs redis-server and {args.binary}; name another build with --binary")
+    total = Ledger("all")
+    with ProcessPoolExecutor(len(args.only)) as pool:
+        runs = [pool.submit(play, name, str(Path(binary).resolve()), args.seed, args.seconds) for name in args.only]
+        for run in runs:
+            total.absorb(run.result())
+    print(total.report())
+    return 1 if total.failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""The recorder, checkers and scenarios behind `scripts/audit.py`."""

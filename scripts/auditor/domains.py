@@ -1,0 +1,209 @@
+"""Random graphs of exports and regions of every class, held to the oracle over several deaths each.
+
+Between deaths, regions are untainted or reset under the exports that live on, and the switch may fail over, so
+edges that were dropped have a chance to come back.
+"""
+
+import itertools
+import math
+import random
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .history import Op, late_acks, stamp, value_of
+from .ledger import Ledger
+from .nbd import Disk, Refused
+from .oracle import TASK_CLASSES, Region, Task, domain
+from .rack import EDGES, MEMORY, PROCESSORS, SIZE, Rack, send, wait_for
+
+REGION_CLASSES = ["tainted", "tainted", "tainted", "mirrored", "unmirrored", "triple"]
+TASKS, REGIONS, ROUNDS = 8, 5, 4
+BUSY_PAGE = 7  # The page that is in flight at a death, whose contents may fall either way.
+
+
+class Graph:
+    def __init__(self, rack: Rack, ledger: Ledger, draw: random.Random, label: str) -> None:
+        self.rack, self.ledger, self.draw, self.label = rack, ledger, draw, label
+        self.serial = itertools.count(1)
+        self.fates = {f"{label}r{i}": draw.choice(REGION_CLASSES) for i in range(REGIONS)}
+        self.contents = {name: dict.fromkeys(EDGES, 0) for name in self.fates}
+        self.tasks: dict[str, Task] = {}
+        self.uris: dict[str, dict[str, str]] = {}
+        for name, fate in self.fates.items():
+            where = draw.choice([[], ["--spread"], ["--on", draw.choice(MEMORY)]])
+            rack.must("region", "create", name, "--size", SIZE, "--fate", fate, *where)
+
+    def populate(self) -> None:
+        draw = self.draw
+        while len(self.tasks) < TASKS:
+            name, mapped = f"{self.label}t{next(self.serial)}", draw.sample(list(self.fates), draw.randint(1, 3))
+            group = draw.choice([None, None, None, None, f"{self.label}a", f"{self.label}b"])
+            task = Task(draw.choice(list(TASK_CLASSES)), draw.choice(PROCESSORS), group, set(mapped))
+            options = ["--fate", task.fate, "--on", task.processor, *(["--group", group] if group else [])]
+            self.uris[name] = self.rack.export(name, mapped, *options)
+            self.tasks[name] = task
+        for name, task in self.tasks.items():
+            for region, uri in self.uris[name].items():
+                page, action = draw.choice(EDGES), draw.choice(["", "", "", "read", "read", "write", "write", "trim"])
+                if action == "read":
+                    self.compare(region, page, Disk(uri).try_read(page))
+                    task.read.add(region)
+                elif action:
+                    value = self.contents[region][page] = next(self.serial) if action == "write" else 0
+                    Disk(uri).write(page, stamp(region, page, value)) if value else Disk(uri).trim(page)
+                    task.wrote.add(region)
+
+    def compare(self, region: str, page: int, data: bytes | None) -> None:
+        seen, wanted = data and value_of(region, page, data), self.contents[region][page]
+        self.ledger.check("regions", seen == wanted, f"{region} page {page} gave {seen}, not {wanted}")
+
+    def keep_busy(self, name: str, region: str, disk: Disk, stop: threading.Event) -> list[Op]:
+        """Repeats an edge that is already there, so that the race cannot change the domain."""
+        ops, write = [], region in self.tasks[name].wrote
+        while not stop.wait(0.005):
+            start = time.time_ns()
+            try:
+                disk.write(BUSY_PAGE, stamp(region, BUSY_PAGE, 1)) if write else disk.read(BUSY_PAGE)
+            except (Refused, ConnectionError):
+                break
+            ops.append(Op(name, region, BUSY_PAGE, write, 1, start, time.time_ns()))
+        return ops
+
+    def death(self) -> bool:
+        """One death, judged. False if a part died unprovoked, which the oracle cannot put in order."""
+        rack, ledger, draw, tasks = self.rack, self.ledger, self.draw, self.tasks
+        began = time.time_ns()
+        self.populate()
+        failover = draw.choice(["none", "before", "during"])
+        if failover == "before":
+            rack.kill(rack.having("active"))
+            rack.heal()
+        status = rack.status()
+        regions = {
+            row["name"]: Region(self.fates[row["name"]] == "tainted", [set(e["blades"]) for e in row["extents"]])
+            for row in status["regions"]
+        }
+        cause = draw.choice(["memory", "two memory", "processor", "crash", "crash", "paused processor"])
+        pool = list(tasks) if cause == "crash" else MEMORY if "memory" in cause else PROCESSORS
+        dead = set(draw.sample(pool, 2 if cause == "two memory" else 1))
+        failed, broken = domain(tasks, regions, dead)
+        story = f"{cause} {sorted(dead)}, failover {failover}"
+        rack.log(f"{story}: {tasks} {regions}")
+        ledger.seen[f"domains, failover {failover}"] += 1
+        guess = rack.what_if(*(["--task"] if cause == "crash" else []), *dead)
+        switch = [rack.having("active")] if failover == "during" else []
+
+        stop, closed = threading.Event(), dict[str, int]()
+        idle = {name: Disk(next(iter(self.uris[name].values()))) for name in tasks}
+
+        def watch(name: str) -> None:
+            idle[name].socket.settimeout(0.2)
+            while not stop.is_set() and name not in closed:
+                if idle[name].has_closed():
+                    closed[name] = time.time_ns()
+
+        with ThreadPoolExecutor(4 * TASKS) as threads:
+            try:
+                for name in tasks:
+                    threads.submit(watch, name)
+                edges = [(name, region) for name, task in tasks.items() for region in sorted(task.read | task.wrote)]
+                # Only some edges are busy: a retry would tell a new switch of an edge that it had failed to rebuild.
+                busy = [
+                    threads.submit(self.keep_busy, name, region, Disk(self.uris[name][region]), stop)
+                    for name, region in draw.sample(edges, len(edges) // 3)
+                ]
+                time.sleep(0.05)
+                if cause == "crash":
+                    rack.kill(*switch, settle=0)
+                    send(next(row["pid"] for row in status["tasks"] if row["name"] in dead), signal.SIGKILL)
+                elif cause == "paused processor":
+                    rack.pause(*dead)
+                    rack.kill(*switch, settle=2)
+                else:
+                    rack.kill(*dead, *switch)
+
+                def declared_dead() -> set[str]:
+                    return {who for e in rack.events("declared", began) for who in [e["part"], *e["tasks"]]}
+
+                ledger.check("10", wait_for(lambda: dead <= declared_dead()), f"{story}: never declared")
+                rack.resume()
+                wait_for(lambda: failed <= closed.keys(), 5)
+                rack.heal()
+            finally:
+                stop.set()
+
+        events, declared = rack.events("declared", began), rack.deaths(began)
+        if {event["part"] for event in events} & {*MEMORY, *PROCESSORS} - dead:
+            ledger.seen["domains spoiled by an unprovoked death"] += 1
+            return False
+        ledger.check("7", guess == (failed, broken), f"{story}: what-if said {guess}, not {(failed, broken)}")
+        broke = {region for event in events for region in event["regions"]}
+        rows, states = rack.rows("tasks"), rack.rows("regions")
+        for name in tasks:
+            got = (name in declared, rows[name]["state"] == "failed", name in closed)
+            ledger.check("7", got == (name in failed,) * 3, f"{story}: {name} (declared, failed, closed) = {got}")
+        for name in regions:
+            found = (name in broke, states[name]["state"] in ("tainted", "lost"))
+            ledger.check("7", found == (name in broken,) * 2, f"{story}: {name} (declared, broken) = {found}")
+        ops = [op for future in busy for op in future.result()]
+        ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+        for name, at in declared.items():
+            ledger.check("4", name in closed, f"{story}: {name} got no notice")
+            ledger.check("interface", name in rack.call("why", name).stdout, f"`why {name}` does not explain")
+            if not (cause == "paused processor" and tasks[name].processor in dead):
+                ledger.notices_ms.append(delay := (closed.get(name, math.inf) - at) / 1e6)
+                ledger.check("4t", delay <= 50, f"{story}: {name} heard after {delay:.0f} ms")
+            del tasks[name]
+        lost = {name for name, region in regions.items() if any(copies <= dead for copies in region.extents)}
+        self.mend(broke, lost)
+        return set(declared) == failed
+
+    def mend(self, broken: set[str], lost: set[str]) -> None:
+        """Brings broken regions back under a live export, and resets a sound one."""
+        rack, ledger = self.rack, self.ledger
+        uris = rack.export(witness := f"{self.label}w{next(self.serial)}", list(self.fates), "--fate", "independent")
+        extra = self.draw.choice(list(self.fates))
+        for region, uri in uris.items():
+            disk = Disk(uri)
+            if region in broken:
+                answers = [disk.try_read(page) for page in EDGES]
+                ledger.check("regions", not any(answers), f"{region} is broken, and answered")
+            if region in lost:
+                ledger.check("regions", rack.call("region", "untaint", region).returncode, f"untainted lost {region}")
+            if region in broken or region == extra:
+                reset = region in lost or region == extra
+                rack.must("region", "reset" if reset else "untaint", region)
+                if reset:
+                    self.contents[region] = dict.fromkeys(EDGES, 0)
+                for task in self.tasks.values():
+                    task.read.discard(region)
+                    task.wrote.discard(region)
+            for page in EDGES:
+                self.compare(region, page, disk.try_read(page))
+        rack.must("stop", witness)
+        rack.heal()
+
+    def dissolve(self) -> None:
+        """Stops every task, which must harm nobody."""
+        for name, row in self.rack.rows("tasks").items():
+            if row["state"] == "running":
+                self.rack.call("stop", name)
+        for region in self.fates:
+            self.rack.must("region", "delete", region)
+
+
+def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    for number in itertools.count():
+        graph = Graph(rack, ledger, draw, f"g{number}")
+        for _ in range(ROUNDS):
+            if time.monotonic() > deadline:
+                return
+            if not graph.death():
+                break
+        began = time.time_ns()
+        graph.dissolve()
+        crashes = [event for event in rack.events("declared", began) if event["part"] is None]
+        ledger.check("7", not crashes, f"a clean stop was declared a crash: {crashes}")

@@ -1,0 +1,74 @@
+"""A minimal NBD client: fixed newstyle, simple replies, one request at a time."""
+
+import socket
+import struct
+from urllib.parse import parse_qs, unquote, urlsplit
+
+PAGE = 4096
+READ, WRITE, FLUSH, TRIM = 0, 1, 3, 4
+PATIENCE = 45  # Seconds. Longer than the 30 after which the rack promises an error.
+
+
+class Refused(Exception):
+    """The server answered with an error."""
+
+
+class Disk:
+    """One connection. It raises `Refused`, or `ConnectionError` once closed, or `TimeoutError`."""
+
+    def __init__(self, uri: str) -> None:
+        parts = urlsplit(uri)
+        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket.settimeout(PATIENCE)
+        if self.socket.connect_ex(parse_qs(parts.query)["socket"][0]) or self._take(18)[:16] != b"NBDMAGICIHAVEOPT":
+            raise ConnectionError(f"no NBD server at {uri}")
+        name = unquote(parts.path[1:]).encode()
+        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+        self._take(10)
+
+    def _take(self, length: int) -> bytes:
+        data = b""
+        while len(data) < length:
+            more = self.socket.recv(length - len(data))
+            if not more:
+                raise ConnectionError("closed")
+            data += more
+        return data
+
+    def _ask(self, command: int, page: int, length: int, data: bytes = b"") -> None:
+        self.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, command, 0, page * PAGE, length) + data)
+        _, error, _ = struct.unpack(">IIQ", self._take(16))
+        if error:
+            raise Refused(error)
+
+    def read(self, page: int, pages: int = 1) -> bytes:
+        self._ask(READ, page, pages * PAGE)
+        return self._take(pages * PAGE)
+
+    def write(self, page: int, data: bytes) -> None:
+        self._ask(WRITE, page, len(data), data)
+
+    def trim(self, page: int) -> None:
+        self._ask(TRIM, page, PAGE)
+
+    def flush(self) -> None:
+        self._ask(FLUSH, 0, 0)
+
+    def try_read(self, page: int) -> bytes | None:
+        """The page, or None for an explicit failure."""
+        try:
+            return self.read(page)
+        except (Refused, ConnectionError):
+            return None
+
+    def has_closed(self) -> bool:
+        """Waits, as long as the socket's timeout, for an idle connection to end."""
+        try:
+            return not self.socket.recv(1)
+        except TimeoutError:
+            return False
+        except ConnectionError:
+            return True
+
+    def __del__(self) -> None:
+        self.socket.close()

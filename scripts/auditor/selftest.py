@@ -1,0 +1,54 @@
+"""Gives each checker a right record and wrong ones."""
+
+import math
+import subprocess
+
+from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
+from .oracle import Region, Task, domain
+from .rack import PROGRAM
+from .surface import REGION, misfits
+
+
+def write(value: int, start: float, end: float, task: str = "a") -> Op:
+    return Op(task, "r", 0, True, value, start, end)
+
+
+def read(value: int, start: float, end: float) -> Op:
+    return Op("b", "r", 0, False, value, start, end)
+
+
+def run() -> int:
+    """Returns how many wrong records were rejected, and raises if one was not."""
+    page = stamp("r", 0, 1)
+    first, unanswered = write(1, 1, 2), write(2, 3, math.inf, "dead")
+    landed_late = [first, unanswered, read(1, 6, 7), read(2, 8, 9)]
+    tasks = {
+        "writer": Task("process", "p", None, {"r"}, wrote={"r"}),
+        "reader": Task("mirrored", "p", "g", {"r"}, read={"r"}),
+        "mate": Task("independent", "p", "g", set()),
+        "idle": Task("process", "p", None, {"r"}),
+    }
+    regions = {"r": Region(True, [{"m0", "m1"}])}
+    right = not (unlinearizable(landed_late) or unfenced(landed_late, {"dead": 10}) or value_of("r", 0, page) != 1)
+    if not right or domain(tasks, regions, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
+        raise AssertionError("a checker rejects a right record")
+    rejected = {
+        "a torn page": value_of("r", 0, page[:2048] + stamp("r", 0, 2)[2048:]) == GARBAGE,
+        "a foreign page": value_of("r", 1, page) == GARBAGE,
+        "a read of garbage": unlinearizable([read(GARBAGE, 1, 2)]),
+        "a zeroed page": unlinearizable([first, read(0, 3, 4)]),
+        "a lost write": unlinearizable([first, write(2, 3, 4), read(1, 5, 6)]),
+        "a read from the future": unlinearizable([read(2, 1, 2), write(2, 3, 4)]),
+        "a read that goes back": unlinearizable([first, unanswered, read(2, 4, 5), read(1, 6, 7)]),
+        "a write applied twice": unlinearizable([unanswered, read(2, 4, 5), write(3, 6, 7), read(2, 8, 9)]),
+        "a late acknowledgement": late_acks([write(1, 6, 7, "dead")], {"dead": 5}),
+        "a dead task's write that lands late": unfenced(landed_late, {"dead": 5}),
+        "a dead task's new write": unfenced([unanswered, read(2, 8, 9)], {"dead": 2}),
+        "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
+        "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
+        "a program's zeroed page": b"WRONG"
+        in subprocess.run([*PROGRAM, "--spoil"], input=b"", capture_output=True, check=False).stdout,
+    }
+    if passed := [name for name, complaints in rejected.items() if not complaints]:
+        raise AssertionError(f"the checkers accept {passed}")
+    return len(rejected)
