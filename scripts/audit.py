@@ -15,7 +15,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from auditor import disks, domains, outages, selftest, storm, surface
+from auditor import disks, domains, outages, rebuilds, selftest, storm, surface
 from auditor.ledger import Ledger
 from auditor.rack import Rack
 
@@ -24,6 +24,7 @@ SCENARIOS: dict[str, Scenario] = {
     "storm": storm.play,
     "domains": domains.play,
     "disks": disks.play,
+    "rebuilds": rebuilds.play,
     "outages": outages.play,
     "surface": surface.play,
 }

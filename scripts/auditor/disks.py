@@ -51,7 +51,7 @@ def only_the_old_disk(rack: Rack, volume: Volume, draw: random.Random, how: str)
     task, disk = rack.attach("disk")
     rack.kill(old, current, *([rack.having("active")] if draw.random() < 0.5 else []))
     rack.forget(old, how)
-    rack.call("start", old)
+    rack.start(old)
     disk.socket.settimeout(3)
     seen = None
     with contextlib.suppress(TimeoutError, Refused, ConnectionError):
@@ -74,6 +74,7 @@ def everything_dies(rack: Rack, volume: Volume, draw: random.Random, how: str) -
     for part in forgetful:
         rack.forget(part, how)
     rack.must("up", "--detach")
+    rack.killed.clear()
     volume.verify("2", f"whole rack killed, folders {how}")
     volume.ledger.check("9", newer in rack.rows("regions"), f"a {how} replica made the rack forget {newer}")
     rack.call("region", "delete", newer)

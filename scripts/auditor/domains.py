@@ -76,9 +76,11 @@ class Graph:
         rack, ledger, draw, tasks = self.rack, self.ledger, self.draw, self.tasks
         began = time.time_ns()
         self.populate()
-        failover = draw.choice(["none", "before", "during"])
-        if failover == "before":
-            rack.kill(rack.having("active"))
+        if draw.random() < 0.5:
+            ledger.seen[f"domains after a {rack.rearrange(draw, list(self.fates))}"] += 1
+        failover = draw.choice(["none", "before", "during", "cold"])
+        if failover in ("before", "cold"):
+            rack.kill(rack.having("active"), *([rack.having("standby")] if failover == "cold" else []))
             rack.heal()
         status = rack.status()
         regions = {

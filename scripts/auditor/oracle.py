@@ -11,7 +11,17 @@ TASK_CLASSES = {
     "independent": ("nothing", False),
     "reader": ("read", True),
 }
-SPECIFICATION = '[class.reader]\ndepends_on = "read"\ndies_on = "any_copy"\n\n[class.triple]\nreplicas = 3\n'
+SPECIFICATION = """
+[class.reader]
+depends_on = "read"
+dies_on = "any_copy"
+
+[class.triple]
+replicas = 3
+
+[class.slow]
+rebuild_rate = "1MiB"
+"""
 
 
 @dataclass

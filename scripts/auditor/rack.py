@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -37,6 +38,15 @@ def wait_for(condition: Callable[[], object], seconds: float = 60) -> bool:
 def send(pid: int, number: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, number)
+
+
+def has_exited(pid: int) -> bool:
+    """A killed process lasts until its last thread is out of the kernel, which a busy disk delays."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
 
 
 class Rack:
@@ -101,6 +111,19 @@ class Rack:
         answer = json.loads(self.must("what-if", "--json", *args))
         return set(answer["tasks"]), set(answer["regions"])
 
+    def rearrange(self, draw: random.Random, regions: list[str]) -> str:
+        """One of the operator's moves, which must harm nobody and lose no edge."""
+        move = draw.choice(["move", "drain", "handover"])
+        if move == "move":
+            for region in regions:
+                self.must("region", "move", region, "--pipeline", str(draw.randrange(2)))
+        else:
+            part = draw.choice(MEMORY) if move == "drain" else self.having("active")
+            self.must("drain", part)
+            self.must("undrain", part)
+        self.heal()
+        return move
+
     def having(self, role: str) -> str:
         return next(name for name, part in self.rows("parts").items() if part["role"] == role)
 
@@ -131,7 +154,12 @@ class Rack:
             self.paused.remove(part)
             self.killed.add(part)
             send(self.pids[part], signal.SIGKILL)
-        time.sleep(settle)
+        if settle:
+            time.sleep(settle)
+            self.await_exits()
+
+    def await_exits(self) -> None:
+        wait_for(lambda: all(has_exited(self.pids[part]) for part in self.killed))
 
     def save(self, part: str) -> None:
         """Copies a part's folder as it is at one instant."""
@@ -143,18 +171,23 @@ class Rack:
 
     def forget(self, part: str, how: str) -> None:
         """Leaves a stopped part's folder `wiped`, or as it was `earlier`."""
+        self.await_exits()
         self.log(f"{how} {part}")
         folder = self.folder / "rack/parts" / part
         shutil.rmtree(folder, ignore_errors=True)
         if how == "earlier":
             (self.folder / f"{part}.earlier").rename(folder)
 
+    def start(self, *parts: str) -> None:
+        self.await_exits()
+        self.must("start", *parts)
+        self.killed -= set(parts)
+
     def heal(self) -> None:
         """Starts what was killed, and waits until every part is live and no copy is missing."""
         self.resume()
         if self.killed:
-            self.must("start", *sorted(self.killed))
-            self.killed.clear()
+            self.start(*sorted(self.killed))
 
         def whole() -> bool:
             if self.call("status").returncode:

@@ -170,6 +170,7 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
             # The second fault never takes the other mirror, switch or replica that the first one counts on.
             others = KINDS[:3] if kind in KINDS[3:] else [other for other in KINDS[:5] if other != kind]
             strike(rack, ledger, draw, [kind, draw.choice(others)][: draw.choice((1, 2, 2))])
+            ledger.seen[f"storm {rack.rearrange(draw, ['two', 'three'])}"] += 1
             scrub = rack.call("scrub")
             ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
     finally:

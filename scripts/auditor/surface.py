@@ -171,6 +171,10 @@ def mapped_files(rack: Rack, ledger: Ledger) -> None:
 
 
 def play(rack: Rack, ledger: Ledger, _draw: random.Random, _seconds: float) -> None:
+    # This comes first, since it refuses to kill a blade that others use.
+    fate = json.loads(rack.must("bench", "fate", "--tasks", "20", "--json"))
+    rack.must("up", "--detach")
+    rack.heal()
     for part in (statuses, isolation, quotas, mapped_files):
         part(rack, ledger)
     rack.kill("r0-proc2")
@@ -178,7 +182,6 @@ def play(rack: Rack, ledger: Ledger, _draw: random.Random, _seconds: float) -> N
     rack.heal()
     rows = [(row, shape) for table, shape in STATUS.items() for row in status[table]]
     rows += [(event, DECLARED) for event in rack.events("declared")]
-    rows.append((json.loads(rack.must("bench", "pages", "--seconds", "1", "--rate", "2000", "--json")), PAGES))
-    rows.append((json.loads(rack.must("bench", "fate", "--tasks", "20", "--json")), FATE))
-    for row, shape in rows:
+    rows.append((json.loads(rack.must("bench", "pages", "--seconds", "1", "--size", "8MiB", "--json")), PAGES))
+    for row, shape in [*rows, (fate, FATE)]:
         ledger.tally("interface", len(shape), misfits(row, shape))

@@ -1,0 +1,50 @@
+# An audit from outside
+
+## The problem
+
+`chaos`, the simulator and the cluster tests share one checker, and were written beside the rack. A misreading of a
+promise could sit in both. So a model that wrote none of Fatewire wrote `scripts/audit.py` from the promises and the
+manual, without reading the rack's protocol code or `crates/check`.
+
+## Choices
+
+| Question | Chosen | Passed over, and why |
+| --- | --- | --- |
+| Client | A small NBD client in Python | The client library is the rack's own code. |
+| Where to aim | Five pages at the seams of three extents, from three processors | Uniform load rarely races on a page or crosses an extent. |
+| Domains | Edges are settled first, and only repeated during the death | With new edges in flight the oracle must allow several answers. This way it allows one. |
+| How many edges are busy | A third | A retry tells a new switch of an edge, which would hide one that it had failed to rebuild. |
+| A graph's life | Four deaths, with untaint, reset, moves and failovers between them | With a new graph each time, a dropped edge has no chance to come back. |
+
+## What it found
+
+No broken promise, on a development build and a machine shared with other work. The two longest runs, seeds 11 and 12
+at 150 s each, checked 466,556 page operations for linearizability and held 198 domains to the oracle. The longest
+notice took 26.1 ms. Both reported one failure, which was the audit's own: it ran `bench fate` on a rack in use, and
+`bench fate` rightly refused.
+
+Two things surprised it as a user. Both are now in the manual:
+
+- `status` keeps showing a dead part's `pid`. The audit took a `pid` to mean a process, and never restarted anything.
+- `start` refused a controller replica as "already running" 0.2 s after SIGKILL. The audit now waits for the exit.
+
+## That it can fail
+
+Each run first rejects 14 wrong records. It was also run once against a wrapper around the binary that lied:
+
+| The wrapper | Broke |
+| --- | --- |
+| Emptied a region under the storm | 3, 5 |
+| Made the volume anew, and deleted new regions, after each `up` | 2, 9 |
+| Dropped `--group` | 7 |
+| Reported success without a majority | 6 |
+| Turned `untaint` into `reset` | regions |
+| Ignored a tenant's credentials | tenants |
+| Exited with 0 for an unknown task | interface |
+
+The checks of promises 1, 4 and 8 have failed only on the wrong records, and the 50 ms bound has never failed.
+
+## Not covered
+
+Real partitions, several hosts or racks, power cuts that drop the kernel's cache, full tables, the client library,
+`volume mount`, and restarts of detached tasks. Its domains have 8 tasks, so it says nothing of notices to thousands.
