@@ -68,4 +68,9 @@ place by what the simulator leaves out: the pager, NBD, FUSE, Raft, locks and fi
 
 In one ten-minute run a notice took 54.8 ms, and chaos reported promise 4 broken. The machine had a load average near 60
 on 32 cores, and that run's own one-millisecond sleep overran by 20 ms 116 times. We left the limit alone. The other five
-runs of that hour had worst notices of 7 to 19 ms.
+runs up to then had worst notices of 7 to 19 ms.
+
+A later run reported a program that "went down for no reason", just after the controller had lost its majority for
+three seconds. The rack's own chain for it was an ordinary one of taint. `chaos` had taken a status of 0 from `run` as proof that
+the task's end was committed, and it is not: `run` passes the status on either way. That fits the times, though the
+record was gone and we could not confirm it. `chaos` now asks the controller.

@@ -9,6 +9,7 @@ use super::{now, stage};
 use anyhow::{Context, bail};
 use fatewire_check::record::{Action, Nanos, Op, Outage, Outcome, Span};
 use fatewire_check::{Promise, stamp};
+use fatewire_rack::status::{TaskHealth, TaskStatus};
 use fatewire_wire::PAGE_SIZE;
 use rand::Rng;
 use rustix::process::{Pid, Signal};
@@ -163,8 +164,7 @@ impl Program<'_> {
         self.scene.record().expect(Promise::ProgramsSeeTheirMemory, output.status.success() || explained, || {
             format!("{} ended with {}: {}", self.wish.name, output.status, stderr.trim())
         });
-        // Without a controller a program ends well, and says that its end has yet to be recorded.
-        output.status.success() && stderr.is_empty()
+        output.status.success()
     }
 
     fn signal(&self, signal: Signal) {
@@ -218,8 +218,12 @@ impl Client for Program<'_> {
         if rand::random_ratio(1, 4000) { self.pause_pager() } else { self.step() }
     }
 
+    /// `run` passes on its program's status even if no controller has recorded the end, so this asks.
     fn close(mut self: Box<Self>) -> bool {
-        self.wait()
+        let name = &self.wish.name;
+        let exited = |task: &TaskStatus| task.name == *name && task.state == TaskHealth::Exited;
+        let status = self.wait().then(|| self.scene.controller().ok()?.status(&[self.scene.rack], true).ok());
+        status.flatten().is_some_and(|status| status.tasks.iter().any(exited))
     }
 
     /// Kills the pager while the program needs pages. Whatever the program still says must be right.
