@@ -12,8 +12,8 @@ use crate::remote::{LANES_MAX, NoRoom};
 pub const GROWTH_PAGES_MIN: u32 = 4096;
 /// The region grows by multiples of this, so a discard that stays within one stays within one extent.
 pub const GRAIN_PAGES: u32 = 256;
-/// The lanes for a lone thread's faults: enough that writes seldom hold one up, and few enough that all keep polling.
-const LANES_MIN: u16 = 4;
+/// The lanes for a lone thread's faults: enough to halve the wait behind writes, and few enough to stay warm.
+const LANES_MIN: u16 = 2;
 /// How long a refusal is believed. The tenant's other tasks may give room back.
 const REFUSAL_STANDS: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(50);

@@ -66,6 +66,19 @@ fn killing_its_pager_never_gives_a_wrong_read() {
     }
 }
 
+/// A kill seldom lands in the instant that would show a missing anchor, so this looks at the anchor itself.
+#[test]
+fn the_tenants_own_memory_holds_its_userfaultfd_open() {
+    let cluster = Cluster::up_with(SMALL);
+    let run = cluster.spawn(&["run", "--local", "1MiB", "--name", "anchored", "--", "sleep", "1000"]);
+    let tenant = cluster.wait_task("anchored", |task| task.pid.is_some()).pid.unwrap();
+    let maps = std::fs::read_to_string(format!("/proc/{tenant}/maps")).unwrap();
+    let ring = maps.lines().find(|line| line.ends_with("[io_uring]")).unwrap().split_whitespace().nth(4).unwrap();
+    let descriptors = std::fs::read_dir(format!("/proc/{}/fdinfo", run.pid())).unwrap();
+    let mut descriptions = descriptors.filter_map(|entry| std::fs::read_to_string(entry.ok()?.path()).ok());
+    assert!(descriptions.any(|text| text.contains(&format!("ino:\t{ring}\n")) && text.contains("[userfaultfd]")));
+}
+
 #[test]
 fn killing_its_evictors_never_gives_a_wrong_read() {
     let cluster = Cluster::up_with(SMALL);

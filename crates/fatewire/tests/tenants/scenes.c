@@ -230,6 +230,23 @@ static void a_second_thread_execs(void) {
     for (;;) push();
 }
 
+static void *discard_for_ever(void *page) {
+    sigset_t all;
+    MUST(!sigfillset(&all) && !pthread_sigmask(SIG_BLOCK, &all, NULL));
+    for (;;) MUST(!madvise(page, PAGE, MADV_DONTNEED));
+}
+
+static void a_signal_restarts_a_fork_while_another_thread_discards(void) {
+    pthread_t thread;
+    MUST(!pthread_create(&thread, NULL, discard_for_ever, map(PAGE, 0)) && signal(SIGALRM, count_signal) != SIG_ERR);
+    for (int i = 1; i <= 100; i++) {
+        ualarm(i * 3, 0);
+        pid_t child = fork();
+        if (child == 0) _exit(0);
+        reap(child);
+    }
+}
+
 static void *remap_repeatedly(void *seed) {
     size_t pages = 64;
     char *memory = map(pages * PAGE, 0);
@@ -259,7 +276,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_futex_in_a_cold_page_wakes), SCENE(io_uring_reads_into_cold_and_registered_buffers),
     SCENE(a_handler_runs_on_a_cold_stack), SCENE(only_a_handled_signal_interrupts_a_wait),
     SCENE(a_second_thread_execs), SCENE(threads_remap_into_each_others_holes),
-    SCENE(a_thread_that_faults_keeps_its_cores),
+    SCENE(a_thread_that_faults_keeps_its_cores), SCENE(a_signal_restarts_a_fork_while_another_thread_discards),
 };
 
 int main(int count, char **arguments) {

@@ -235,6 +235,10 @@ impl Tracer {
         let given = (registers.rdx, registers.r10);
         let result = (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax);
 
+        // A fork that failed will report nothing, so other threads' events must no longer be held back for it.
+        if let Call::Fork = call {
+            space.exclusive().forker = None;
+        }
         // An unmapping by another thread may have made room for this call, and its event must not be applied later.
         let events = space.caught_up().ok_or(Hitch::Wait)?;
         let mut new = 0..0;
