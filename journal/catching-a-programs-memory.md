@@ -50,6 +50,11 @@ and the event is ignored.
 - **An untraced evictor** outlived a killed pager, waiting for its own event to be read, and kept the tenant's memory
   alive. Evictors are now traced, only so that they die too.
 - **Discards crossed extents**, which ended a build at 25% local with status 123. Only the real rack showed it.
+- **A fork that failed** deadlocked, once in 60 seeds of the model test. Events are held back while a thread forks, so
+  that a later discard cannot reach the child. A signal restarted the fork, and its exit waited for a held-back event.
+- **The kill test proves less than we thought.** With the anchor knocked out, 100 kills of the pager still gave no wrong
+  read, probably because the tracer thread's exit kills the tenant before the last thread closes the descriptors. A
+  second test now inspects the anchor itself.
 
 ## Things that the prototype had not met
 
