@@ -63,5 +63,7 @@ and the event is ignored.
 - Tracing makes an ignored signal interrupt `epoll_wait`. The tracer turns that `EINTR` into a restart.
 - `UFFDIO_MOVE` refuses unwritable mappings. They are taken with `mremap(MREMAP_DONTUNMAP)`. That does not check for pins,
   so a page that was registered for device writes and then made read-only could lose such a write. We know of no
-  program that does this.
+  program that does this. It would also take a mapping that had replaced its target in the same instant. A missing
+  event shows that, and the task is ended with that cause if the pages held anything. We first ended it regardless, and
+  one seed in 120 of the model test hit that with fresh anonymous memory.
 - `MADV_FREE` raises the event of a discard, but the page may stay and be written. It becomes `MADV_DONTNEED`.

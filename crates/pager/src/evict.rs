@@ -204,7 +204,11 @@ impl Reclaimer<'_> {
             return Ok(Left::default());
         };
         // Unlike a move, a remap would also take the pages of a file that had just been mapped at the same address.
-        if action == action::REMAP && outcomes.contains(&outcome::TAKEN) && space.steady().remaps == remaps {
+        // New anonymous memory raises no event either, but it has nothing to lose.
+        let took_data = || {
+            outcomes.contains(&outcome::TAKEN) && self.data[..pages.len() * PAGE_BYTES].iter().any(|byte| *byte != 0)
+        };
+        if action == action::REMAP && space.steady().remaps == remaps && took_data() {
             return Err(Failure::MappingReplaced);
         }
         drop(channel);
