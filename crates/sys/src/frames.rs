@@ -10,7 +10,8 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::ops::{Deref, DerefMut};
 use std::ptr;
-use std::sync::{Condvar, Mutex, MutexGuard, Once};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
@@ -18,10 +19,12 @@ const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
 /// Blocks reserved with one system call.
 const BLOCKS_PER_RESERVATION: usize = 64;
 
-/// A huge page's first touch can take milliseconds, so a thread touches blocks ahead of need: one for this many in
-/// use, up to `READY_MAX`.
-const BLOCKS_PER_READY: usize = 256;
-const READY_MAX: usize = 32;
+/// A huge page's first touch takes milliseconds in a virtual machine, so other threads touch blocks ahead of need.
+/// One more starts whenever they have fallen behind, up to this many, and each keeps a few blocks ready.
+const TOUCHERS_MAX: usize = 12;
+const BLOCKS_PER_TOUCHER: usize = 2;
+/// A thread that has had nothing to touch for this long gives its blocks back, and ends.
+const TOUCHER_IDLE: Duration = Duration::from_secs(1);
 
 /// Address space is never unmapped, so an address from the pool stays valid for the life of the process.
 struct Pool {
@@ -31,26 +34,51 @@ struct Pool {
     unused: Vec<usize>,
     /// Blocks with no frame in use, that have been touched.
     ready: Vec<usize>,
+    being_touched: usize,
+    touchers: usize,
     blocks_in_use: usize,
 }
 
-static POOL: Mutex<Pool> =
-    Mutex::new(Pool { partial: BTreeMap::new(), unused: Vec::new(), ready: Vec::new(), blocks_in_use: 0 });
+static POOL: Mutex<Pool> = Mutex::new(Pool {
+    partial: BTreeMap::new(),
+    unused: Vec::new(),
+    ready: Vec::new(),
+    being_touched: 0,
+    touchers: 0,
+    blocks_in_use: 0,
+});
 static READY_TAKEN: Condvar = Condvar::new();
 
 fn touch_ahead() {
     // The thread starts on its parent's one core, which is the core that it is meant to relieve.
     let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cores| sched_setaffinity(None, &cores));
-    loop {
-        let enough = |pool: &mut Pool| pool.ready.len() >= READY_MAX.min(2 + pool.blocks_in_use / BLOCKS_PER_READY);
-        let mut pool = READY_TAKEN.wait_while(Pool::lock(), enough).expect("nothing panics under the lock");
+    let mut pool = loop {
+        let enough = |pool: &mut Pool| pool.ready.len() + pool.being_touched >= pool.touchers * BLOCKS_PER_TOUCHER;
+        let waited = READY_TAKEN.wait_timeout_while(Pool::lock(), TOUCHER_IDLE, enough);
+        let (mut pool, wait) = waited.expect("nothing panics under the lock");
         // Without address space, the next frame's taker meets the same error and reports it.
-        let Ok(block) = pool.unused_block() else { return };
+        let Some(Ok(block)) = (!wait.timed_out()).then(|| pool.unused_block()) else { break pool };
+        pool.being_touched += 1;
         drop(pool);
         // SAFETY: the advice changes no contents. If it fails, the block's user takes the faults.
         let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxPopulateWrite) };
-        Pool::lock().ready.push(block);
-    }
+        let mut pool = Pool::lock();
+        pool.being_touched -= 1;
+        pool.ready.push(block);
+    };
+    pool.touchers -= 1;
+    let kept = pool.ready.len().min(pool.touchers * BLOCKS_PER_TOUCHER);
+    let surplus = pool.ready.split_off(kept);
+    drop(pool);
+    surplus.into_iter().for_each(release);
+}
+
+/// Frees the memory of a block that the caller has taken out of the pool, and puts it back as unused.
+fn release(block: usize) {
+    // SAFETY: no frame of the block is in use, and none can be until it is back in the pool.
+    // Failure leaves the memory resident, and still fit for use.
+    let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxDontNeed) };
+    Pool::lock().unused.push(block);
 }
 
 impl Pool {
@@ -89,11 +117,11 @@ impl Pool {
             let block = self.ready.pop().map_or_else(|| self.unused_block(), Ok)?;
             self.partial.insert(block, (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES).collect());
             self.blocks_in_use += 1;
-            if self.blocks_in_use > 1 {
-                static TOUCHER: Once = Once::new();
-                TOUCHER.call_once(|| drop(std::thread::Builder::new().name("touch".into()).spawn(touch_ahead)));
-                READY_TAKEN.notify_one();
+            if self.blocks_in_use > 1 && self.ready.is_empty() && self.touchers < TOUCHERS_MAX {
+                self.touchers +=
+                    usize::from(std::thread::Builder::new().name("touch".into()).spawn(touch_ahead).is_ok());
             }
+            READY_TAKEN.notify_all();
         }
     }
 
@@ -142,11 +170,8 @@ impl DerefMut for Frame {
 
 impl Drop for Frame {
     fn drop(&mut self) {
-        let Some(block) = Pool::lock().give(self.0.get()) else { return };
-        // SAFETY: no frame of the block is in use, and the block is out of the pool until the call has returned.
-        // Failure leaves the memory resident, and still fit for use.
-        let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxDontNeed) };
-        Pool::lock().unused.push(block);
+        let emptied = Pool::lock().give(self.0.get());
+        emptied.into_iter().for_each(release);
     }
 }
 
