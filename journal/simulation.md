@@ -33,7 +33,7 @@ The switch had never run when the simulator first did. We expected stale reads w
 ## A bug that it missed
 
 A volume went on sequencing writes while a dead copy was still a member, so an abandoned history on that disk could
-later win. That was found while working on storage, after 90,000 clean or explained seeds. It needs a stalled link and
+later win. That was found while working on storage, and none of the first 60,000 seeds had shown it. It needs a stalled link and
 three crashes in the right order. We added the stalls and gave a quarter of the seeds to storage alone, which took the
 volumes restarted from their disks from 7,040 to 19,000 in 40,000 seeds. It is a scenario now. We have not seen a storm
 find it.
@@ -48,7 +48,7 @@ We took out 52 rules, one at a time, with 100 to 8,000 seeds for each.
 | Storms alone | 4 |
 | Scenarios alone | 17 |
 
-Where a storm caught it, the median first failing seed was 143 and the latest was 4,297. A third of the rules guard
+Where a storm caught it, the median first failing seed was 114 and the latest was 4,297. A third of the rules guard
 orders of events that so few seeds did not reach, so a clean run of seeds says less than it seems to, and the scenarios
 are not a formality. Seven rules slipped past everything at first, and each got a scenario. Some of those assert the rule
 itself (this request must still be waiting) and not a wrong answer, because a second rule stands behind the first.
@@ -57,7 +57,7 @@ Two scenarios that we believed in tested nothing until a knock-out showed it. On
 not the rebuild's source. The other made an abandoned history *longer*, which a different rule catches; only one of
 *equal* length needs the rule in question.
 
-We dropped two more knock-outs as harmless. A read that shares a fetch from before a write is still linearizable, since
+We dropped two more knock-outs as harmless, the first after 8,000 seeds had passed with it and the second on argument. A read that shares a fetch from before a write is still linearizable, since
 that write cannot be acknowledged before the fetch returns. A replica that grants an ended reign sends the grant behind
 the update that ends it, on the same link.
 
@@ -74,3 +74,7 @@ A later run reported a program that "went down for no reason", just after the co
 three seconds. The rack's own chain for it was an ordinary one of taint. `chaos` had taken a status of 0 from `run` as proof that
 the task's end was committed, and it is not: `run` passes the status on either way. That fits the times, though the
 record was gone and we could not confirm it. `chaos` now asks the controller.
+
+In all, twelve runs came to 73 minutes over four builds. Ten were clean, and the two that were not are described here:
+one with the lock and the late notice, and one with the program's end. The simulator passed
+100,000 seeds in a row at 6e4a0e0.
