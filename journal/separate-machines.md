@@ -5,7 +5,7 @@ same checked load (`fatewire chaos --no-faults`) ran in three more settings. No 
 
 | Setting | Faults | Operations | Declarations |
 | --- | --- | --- | --- |
-| Four network namespaces, three runs, 300 s in all | One host at a time cut off, deaf, mute, cut from one peer, paused, dark or replaced. In one run each host's wall clock jumped by up to 400 days every 5 s. | 2.2 M | 273 |
+| Four network namespaces, four runs, 420 s in all | One host at a time cut off, deaf, mute, cut from one peer, paused, dark or replaced. In one run each host's wall clock jumped by up to 400 days every 5 s. | 3.3 M | 385 |
 | Four 2-core machines, 270 s | Two-way and one-way partitions, one of every host from every other; a pause; a power cut of each server; wall clocks moved by 400 days and by an hour; one machine destroyed and replaced after 90 s | 1.4 M | 110 |
 | 24 machines, one part on each, 22 s | The active switch and a memory blade killed | 0.28 M | 16 |
 
