@@ -18,7 +18,7 @@ manual, without reading the rack's protocol code or `crates/check`.
 
 ## What it found
 
-No broken promise, on a development build and a machine shared with other work. The two longest runs, seeds 11 and 12
+At first no broken promise, on a development build and a machine shared with other work. The two longest runs, seeds 11 and 12
 at 150 s each, checked 466,556 page operations for linearizability and held 198 domains to the oracle. The longest
 notice took 26.1 ms. Both reported one failure, which was the audit's own: it ran `bench fate` on a rack in use, and
 `bench fate` rightly refused.
@@ -42,7 +42,19 @@ Each run first rejects 14 wrong records. It was also run once against a wrapper 
 | Ignored a tenant's credentials | tenants |
 | Exited with 0 for an unknown task | interface |
 
-The checks of promises 1, 4 and 8 have failed only on the wrong records, and the 50 ms bound has never failed.
+The checks of promises 1, 4 and 8 have failed only on the wrong records.
+
+## On the final code
+
+Seeds 101 and 102 ran at once on 28fd066, 90 s each, beside the test suite and the simulator. They found no wrong answer, lost
+write, late acknowledgement or wrong domain in 227,306 page operations and 114 random deaths. **One notice of 347 took 50.3 ms,**
+so seed 102 failed. It was an export's, 265 ms after both switches had restarted; the events put the notice at its processor
+within about 4 ms. An earlier worst of 49.9 ms made us suspect a timer.
+
+We found none on that path. A single-threaded watcher then repeated the scene 331 times, with six exports each, on the same binary
+at a load average of about 40: the median was 3.1 ms and the worst 12.7 ms. The audit's watcher is one of dozens of Python threads
+under one interpreter lock, on a machine that had no core to spare, so we think that the time went there. That is not proven. The
+audit and its bound are unchanged, and we did not rerun the seed. Its watcher should become a process of its own.
 
 ## Not covered
 
