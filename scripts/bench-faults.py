@@ -5,12 +5,17 @@
   rebuild  moves a memory blade's copies elsewhere; gives the rate, and p99 with and without it
   busy     keeps every core oversubscribed; counts deaths, all of which would be false
 
+`--rate 0` offers as much as the rack will take. Beside each stall stands the machine's own: the longest that any core
+kept a real-time thread waiting meanwhile, which no process on it could have avoided. That needs root, or is left out.
+
 Prints one JSON line. Exits non-zero if a client got a wrong answer or an error.
 """
 
 import argparse
 import json
+import multiprocessing
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -22,8 +27,38 @@ from typing import Any
 CORES = len(os.sched_getaffinity(0))
 PAUSE_SECONDS = 2
 WARM_UP_SECONDS = 0.55
+WITNESS_SLEEP_SECONDS = 0.002
 
 Json = dict[str, Any]
+
+
+class Witnesses:
+    """A real-time process on each core, which sleeps and notes how late it wakes."""
+
+    def __init__(self) -> None:
+        context = multiprocessing.get_context("fork")
+        cores = sorted(os.sched_getaffinity(0)) if os.geteuid() == 0 else []
+        self.latest = context.RawArray("d", len(cores))
+        for index, core in enumerate(cores):
+            context.Process(target=self.watch, args=(index, core), daemon=True).start()
+
+    def watch(self, index: int, core: int) -> None:
+        os.sched_setaffinity(0, {core})
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(50))
+        last = time.monotonic()
+        while True:
+            time.sleep(WITNESS_SLEEP_SECONDS)
+            now = time.monotonic()
+            self.latest[index] = max(
+                self.latest[index], now - last - WITNESS_SLEEP_SECONDS
+            )
+            last = now
+
+    def take_ms(self) -> float | None:
+        """The longest wait since the last call."""
+        longest = round(max(self.latest) * 1e3, 1) if len(self.latest) else None
+        self.latest[:] = [0.0] * len(self.latest)
+        return longest
 
 
 class Rack:
@@ -31,10 +66,19 @@ class Rack:
 
     def __init__(self, binary: str, folder: str, rate: int, size: str) -> None:
         self.command = [binary, "--dir", folder]
-        self.load = ["bench", "pages", "--json", f"--rate={rate}", f"--size={size}"]
+        self.load = [
+            "bench",
+            "pages",
+            "--json",
+            f"--size={size}",
+            *([f"--rate={rate}"] if rate else []),
+        ]
+        self.witnesses: Witnesses | None = None
 
     def run(self, *args: str) -> str:
-        return subprocess.run([*self.command, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.run(
+            [*self.command, *args], check=True, stdout=subprocess.PIPE, text=True
+        ).stdout
 
     def status(self) -> Json:
         status: Json = json.loads(self.run("status", "--json"))
@@ -47,27 +91,43 @@ class Rack:
     def victim(self, what: str) -> Json:
         """The part with this role, or the memory blade that most tasks use."""
         status = self.status()
-        used = [blade for task in status["tasks"] if task["state"] == "running" for blade in task["blades"]]
-        parts: list[Json] = [part for part in status["parts"] if what in (part["role"], part["kind"])]
+        used = [
+            blade
+            for task in status["tasks"]
+            if task["state"] == "running"
+            for blade in task["blades"]
+        ]
+        parts: list[Json] = [
+            part for part in status["parts"] if what in (part["role"], part["kind"])
+        ]
         return max(parts, key=lambda part: used.count(part["name"]))
 
     def under_load(self, seconds: int, disturb: Callable[[], object]) -> Json:
         """Calls `disturb` as soon as the load is being measured."""
         argv = [*self.command, *self.load, f"--seconds={seconds}"]
-        with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
+        with subprocess.Popen(
+            argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        ) as bench:
             assert bench.stderr is not None
             if not (line := bench.stderr.readline()).startswith("measuring"):
                 sys.exit(f"the load did not start: {line}")
             time.sleep(WARM_UP_SECONDS)
+            end = time.monotonic() + seconds
+            if self.witnesses:
+                self.witnesses.take_ms()
             disturb()
+            time.sleep(max(0, end - time.monotonic() - 0.05))
+            machine_ms = self.witnesses and self.witnesses.take_ms()
             output, errors = bench.communicate()
         if bench.returncode:
             sys.exit(f"the load failed: {output}{errors}")
         figures: Json = json.loads(output)
-        return figures
+        return {**figures, "machine_ms": machine_ms}
 
     def heal(self) -> None:
-        while dead := [part for part in self.status()["parts"] if part["state"] != "live"]:
+        while dead := [
+            part for part in self.status()["parts"] if part["state"] != "live"
+        ]:
             for part in dead:
                 if not os.path.exists(f"/proc/{part['pid']}/exe"):
                     self.run("start", part["name"])
@@ -92,13 +152,18 @@ def stalls(rack: Rack, args: argparse.Namespace) -> Json:
         "switch_pause": lambda: fault("active", pause=True),
         "leader_pause": lambda: fault("leader", pause=True),
     }
-    found: dict[str, list[float]] = {name: [] for name in cases}
+    shown = ["longest_stall_ms", "machine_ms", "p99_us", "ops_per_s"]
+    found: dict[str, dict[str, list[float | None]]] = {}
+    rack.witnesses = Witnesses()
     for _ in range(args.repeats):
-        for name, disturb in cases.items():
-            figures = rack.under_load(3 if name.endswith("pause") else 2, disturb)
-            found[name].append(round(figures["longest_stall_ms"], 1))
+        for name in filter(lambda name: re.search(args.only, name), cases):
+            figures = rack.under_load(3 if name.endswith("pause") else 2, cases[name])
+            for key in shown:
+                found.setdefault(name, {}).setdefault(key, []).append(
+                    figures[key] and round(figures[key], 1)
+                )
             rack.heal()
-    return {"longest_stall_ms": found}
+    return found
 
 
 def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
@@ -109,19 +174,33 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
         def drain(moved: Json = moved) -> None:
             blade = rack.victim("memory")
             rack.run("drain", blade["name"])
-            took_ns = rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]
-            moved.update(gib=round(blade["placed_bytes"] / 2**30, 2), seconds=round(took_ns / 1e9, 2))
-            moved["gib_per_s"] = round(blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2)
+            took_ns = (
+                rack.events("rebuilt")[-1]["unix_ns"]
+                - rack.events("rebuilding")[-1]["unix_ns"]
+            )
+            moved.update(
+                gib=round(blade["placed_bytes"] / 2**30, 2),
+                seconds=round(took_ns / 1e9, 2),
+            )
+            moved["gib_per_s"] = round(
+                blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2
+            )
             rack.run("undrain", blade["name"])
 
-        before = rack.under_load(2, lambda: None)["p99_us"]
-        during = rack.under_load(2, drain)["p99_us"]
-        runs.append({**moved, "p99_us_before": round(before), "p99_us_during": round(during)})
+        # A longer run would dilute the rebuild's share of its requests.
+        before = rack.under_load(1, lambda: None)["p99_us"]
+        during = rack.under_load(1, drain)["p99_us"]
+        runs.append(
+            {**moved, "p99_us_before": round(before), "p99_us_during": round(during)}
+        )
     return {"rebuilds": runs}
 
 
 def busy(rack: Rack, args: argparse.Namespace) -> Json:
-    hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(args.hogs)]
+    hogs = [
+        subprocess.Popen([sys.executable, "-c", "while True: pass"])
+        for _ in range(args.hogs)
+    ]
     try:
         figures = rack.under_load(args.seconds, lambda: None)
     finally:
@@ -129,23 +208,45 @@ def busy(rack: Rack, args: argparse.Namespace) -> Json:
             hog.kill()
             hog.wait()
     deaths = [event["cause"] for event in rack.events("declared")]
-    return {"seconds": args.seconds, "false_deaths": deaths, "ops_per_s": figures["ops_per_s"]}
+    return {
+        "seconds": args.seconds,
+        "false_deaths": deaths,
+        "ops_per_s": figures["ops_per_s"],
+    }
 
 
 def main() -> None:
     modes = {"stalls": stalls, "rebuild": rebuild, "busy": busy}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("mode", choices=modes)
     parser.add_argument("--binary", default="fatewire")
-    parser.add_argument("--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second")
+    parser.add_argument(
+        "--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second"
+    )
     parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
-    parser.add_argument("--hogs", type=int, default=4 * CORES, help="spinning processes that `busy` starts")
+    parser.add_argument(
+        "--only",
+        default="",
+        help="a pattern for the cases of `stalls`, such as crash or switch",
+    )
+    parser.add_argument(
+        "--seconds", type=int, default=1800, help="how long `busy` lasts"
+    )
+    parser.add_argument(
+        "--hogs",
+        type=int,
+        default=4 * CORES,
+        help="spinning processes that `busy` starts",
+    )
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
         rack = Rack(args.binary, folder, args.rate, args.size)
-        rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}")
+        rack.run(
+            "up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}"
+        )
         try:
             print(json.dumps(modes[args.mode](rack, args)))
         finally:
