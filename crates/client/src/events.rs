@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 pub enum Event {
     /// The failure notice, with its cause. Nothing follows it.
     Failed(String),
-    /// The task has ended cleanly. Nothing follows it.
+    /// The task has been closed or stopped. Nothing follows it. [`Task::close`] says when the rack has recorded that.
     Ended,
     /// A region that the task maps has broken, as the text says, and the task's class lets it live.
     Advice(String),

@@ -63,6 +63,11 @@ impl Session {
     }
 
     pub fn call(&self, call: Call) -> Result<Answer, Error> {
+        self.ask(call)?.map_err(|refusal| self.verdict().unwrap_or(refusal.into()))
+    }
+
+    /// The processor's own answer to a call.
+    pub fn ask(&self, call: Call) -> Result<Result<Answer, Refusal>, Error> {
         let packet = encode(&FromTask::Call(call));
         if packet.len() > PACKET_BYTES_MAX {
             return Err(Refusal::Invalid(format!("a request holds at most {PACKET_BYTES_MAX} bytes")).into());
@@ -77,7 +82,7 @@ impl Session {
         *owed = self.socket.send(&packet, None).is_ok();
         let answer = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
         *owed = false;
-        answer.map_err(|refusal| self.verdict().unwrap_or(refusal.into()))
+        Ok(answer)
     }
 
     /// See [`FromTask::Favour`].

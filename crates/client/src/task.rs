@@ -10,7 +10,7 @@ use fatewire_wire::command::{Admission, Attachment, Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
-use fatewire_wire::{PROTOCOL_VERSION, RackId};
+use fatewire_wire::{PROTOCOL_VERSION, RackId, Timing};
 use std::collections::BTreeSet;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::Path;
@@ -78,6 +78,11 @@ impl Task {
         self.0.welcome.rack
     }
 
+    /// Its cluster's timeouts.
+    pub fn timing(&self) -> Timing {
+        self.0.welcome.timing
+    }
+
     /// What the controller committed when it admitted the task.
     pub fn admission(&self) -> &Admission {
         &self.0.welcome.admission
@@ -141,9 +146,14 @@ impl Task {
     /// Ends the task cleanly, which harms nobody, and waits until that is committed.
     ///
     /// It fails with [`Error::Failed`] if the task failed first. If it is refused for want of a controller
-    /// majority, the task has still stopped, and its processor blade records the end when it can.
+    /// majority, the task has stopped but can still fail. Its processor blade keeps trying, and a later call says how
+    /// that went. After [`Error::Unreachable`] only `fatewire status` can tell.
     pub fn close(&self, status: i32) -> Result<(), Error> {
-        self.session().call(Call::Close(status)).map(drop)
+        // The gate says that the task has ended from the moment of asking, so only the answer can be believed.
+        self.session().ask(Call::Close(status))?.map(drop).map_err(|refusal| match refusal {
+            Refusal::Fenced(cause) => Error::Failed(cause),
+            other => other.into(),
+        })
     }
 
     /// Fails the task on purpose, with a [`Cause::Crashed`] or a [`Cause::Quota`]. Its notice follows.

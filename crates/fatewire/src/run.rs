@@ -67,7 +67,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     fatewire_sys::tenant::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let job = Job { command: &args.command, local_bytes: args.local };
-    let exit = match job.run(&task, &cli::complain)? {
+    let ending = job.run(&task, &cli::complain).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
+    let exit = match crate::tasks::ending::record(global, &task, ending)? {
         Ending::Exit(exit) => exit,
         Ending::Fate(cause) => {
             cli::complain(&format!("task {} was ended: {cause}", task.name()));

@@ -44,26 +44,12 @@ impl Job<'_> {
     /// The private region with which the task must be opened.
     pub const PRIVATE_BYTES: u64 = GROWTH_PAGES_MIN as u64 * PAGE;
 
-    /// Runs the job as `task` until its last process has gone, and ends the task. `say` takes lines for the user.
+    /// Runs the job as `task` until its last process has gone. `say` takes lines for the user. The caller must then
+    /// close the task, or crash it, unless its fate has ended it.
     ///
     /// An error means that the program never began. See [`Tenant::start`] for what this takes over.
     pub fn run(&self, task: &Task, say: &dyn Fn(&str)) -> Result<Ending, Failure> {
-        let result = self.start(task, say).and_then(Supervisor::follow);
-        let status = match &result {
-            Ok(Ending::Fate(_)) => return result,
-            Ok(Ending::Exit(Exit::Signal { number, forwarded: false })) => {
-                task.crash(Cause::Crashed(format!("its program was killed by signal {number}")));
-                return result;
-            }
-            Ok(Ending::Exit(exit)) => exit.status(),
-            Err(_) => 125,
-        };
-        match task.close(status.into()) {
-            // It was in a domain, whatever its program made of its last moments.
-            Err(fatewire_client::Error::Failed(cause)) if result.is_ok() => Ok(Ending::Fate(cause)),
-            // The processor records the end when it can.
-            _ => result,
-        }
+        self.start(task, say).and_then(Supervisor::follow)
     }
 
     fn start<'a>(&self, task: &'a Task, say: &'a dyn Fn(&str)) -> Result<Supervisor<'a>, Failure> {

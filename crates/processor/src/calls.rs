@@ -1,12 +1,11 @@
 //! What tasks ask for: admission, mappings, and their own end.
 
 use crate::Processor;
-use crate::endings::FAILED_STATUS;
 use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
 use crate::task::{Stage, Task};
 use fatewire_port::gate::{Gate, MAPPINGS_PER_TASK_MAX, State};
-use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply};
+use fatewire_wire::command::{Command, FAILED_STATUS, NewTask, Outcome, Refusal, Reply};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::service::Account;

@@ -4,13 +4,10 @@ use crate::Processor;
 use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::command::{Command, FAILED_STATUS, Refusal};
 use fatewire_wire::local::Answer;
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
-
-/// The status recorded for a task that fate ended, or that never reached its client.
-pub(crate) const FAILED_STATUS: i32 = 123;
 
 /// Confirmations are in no hurry, and the commits that they cause must not compete with other tasks' notices.
 const CONFIRM_DELAY: Duration = Duration::from_millis(50);
@@ -87,7 +84,7 @@ impl<H: Host> Processor<H> {
             };
             task.forgotten |= refusal.is_none();
             let closer = task.client.filter(|client| self.closers.remove(client));
-            self.answer_stoppers(id, refusal);
+            self.answer_stoppers(id, answer.as_ref().err());
             closer.into_iter().for_each(|client| self.answer(client, answer.clone()));
             self.drop_if_done(id);
         }

@@ -42,7 +42,9 @@ impl<H: Host> Processor<H> {
     fn usage(&self, now: Time, id: TaskId, task: &Task) -> Option<Usage> {
         let gauge = |gauge| task.gate.gauge(gauge).load(Relaxed);
         let opener = self.host.pid(task.client?);
-        let waiting = if task.stage != Stage::Running {
+        let waiting = if task.stage == Stage::Closing {
+            Some("it has stopped, and a controller majority has yet to record its end".into())
+        } else if task.stage != Stage::Running {
             None
         } else if self.held.contains(&id) {
             Some("it is held until the controller decides on a death".into())

@@ -55,9 +55,13 @@ impl<H: Host> Processor<H> {
     }
 
     pub(crate) fn answer_stoppers(&mut self, id: TaskId, refusal: Option<&Refusal>) {
-        let answer = refusal.map_or(Answer::Stopped, |refusal| {
-            Answer::Refused(format!("the task has stopped, but its end is not recorded yet: {refusal}"))
-        });
+        let answer = match refusal {
+            None => Answer::Stopped,
+            Some(Refusal::Fenced(cause)) => Answer::Refused(format!("the task failed before it could stop: {cause}")),
+            Some(refusal) => {
+                Answer::Refused(format!("the task has stopped, but its end is not recorded yet: {refusal}"))
+            }
+        };
         let stoppers = std::mem::take(&mut self.task(id).stoppers);
         self.replies.extend(stoppers.into_iter().map(|link| (link, answer.clone())));
     }

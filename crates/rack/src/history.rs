@@ -123,6 +123,14 @@ impl History {
         incidents.flat_map(|incident| incident.fallen.iter().map(move |(task, link)| (task, incident, *link)))
     }
 
+    /// The processor of a task that failed, and the cause.
+    pub fn failure(&self, id: TaskId) -> Option<(PartId, String)> {
+        self.incidents.values().rev().find_map(|Incident { fallen, chain, .. }| {
+            let (task, link) = &fallen[fallen.binary_search_by_key(&id, |(task, _)| task.id).ok()?];
+            Some((task.processor, chain.line("it", *link)))
+        })
+    }
+
     /// Tasks that ended cleanly, newest first, each with its status.
     pub fn exits(&self) -> impl Iterator<Item = &(Ended, i32)> {
         self.exited.iter()

@@ -106,8 +106,13 @@ impl Rack {
         id: RequestId,
         sender: &Identity,
         command: Command,
-        notify: impl FnOnce(Notices),
+        mut notify: impl FnMut(Notices),
     ) -> (Outcome, Update) {
+        if let Command::EndTasks { tasks } = &command
+            && let Some(notices) = self.overtaken(tasks)
+        {
+            notify(notices);
+        }
         let outcome = match self.state.answered.get(id) {
             Some(outcome) => outcome.clone(),
             None => {

@@ -3,10 +3,10 @@
 use crate::place::Planned;
 use crate::regions::empty_row;
 use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
-use crate::{Rack, Step, check_name, invalid};
+use crate::{Notices, Rack, Step, check_name, invalid};
 use fatewire_spec::compile;
 use fatewire_wire::class::DependsOn;
-use fatewire_wire::command::{Admission, Attachment, NewTask, Refusal};
+use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::view::{MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
 use fatewire_wire::*;
@@ -189,6 +189,18 @@ impl Rack {
             true => Err(Refusal::Busy("a task that was closing is being declared dead".to_owned())),
             false => Ok(()),
         }
+    }
+
+    /// The notices of those closing tasks that have failed. Their processor may have missed the declaration, and would
+    /// then take the outcome for a clean end.
+    pub(crate) fn overtaken(&self, tasks: &[(TaskId, i32)]) -> Option<Notices> {
+        let mut notices = Notices::new();
+        let is_running = |id| self.state.tasks.contains_key(id);
+        for (id, _) in tasks.iter().filter(|(id, status)| *status != FAILED_STATUS && !is_running(id)) {
+            let Some((processor, cause)) = self.state.history.failure(*id) else { continue };
+            notices.entry(processor).or_default().push((*id, cause));
+        }
+        (!notices.is_empty()).then_some(notices)
     }
 
     pub(crate) fn end_task(&mut self, task: TaskId, status: i32) {

@@ -157,6 +157,19 @@ pub fn without_signals<T>(start: impl FnOnce() -> T) -> T {
     started
 }
 
+/// Unblocks, in the calling thread, the signals with which a user or a terminal ends a command.
+pub fn let_signals_end_this_process() {
+    let mut ending = MaybeUninit::uninit();
+    // SAFETY: `ending` is filled before it is read.
+    unsafe {
+        libc::sigemptyset(ending.as_mut_ptr());
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM] {
+            libc::sigaddset(ending.as_mut_ptr(), signal);
+        }
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, ending.as_ptr(), std::ptr::null_mut());
+    }
+}
+
 /// Takes a signal's default action: stops until continued, or dies without leaving a core.
 pub fn act_on_signal(signal: i32) {
     let _ = rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });

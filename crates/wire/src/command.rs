@@ -293,3 +293,6 @@ pub enum Refusal {
 
 /// How a command ended.
 pub type Outcome = Result<Reply, Refusal>;
+
+/// The status with which a processor blade confirms a notice, or ends a task that never reached its client.
+pub const FAILED_STATUS: i32 = 123;

@@ -27,7 +27,7 @@ struct State {
 }
 
 impl State {
-    fn apply(&mut self, entry: &Entry, notify: impl FnOnce(Notices)) -> (Option<Outcome>, Option<Update>) {
+    fn apply(&mut self, entry: &Entry, notify: impl FnMut(Notices)) -> (Option<Outcome>, Option<Update>) {
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}

@@ -9,7 +9,6 @@ use super::{now, stage};
 use anyhow::{Context, bail};
 use fatewire_check::record::{Action, Nanos, Op, Outage, Outcome, Span};
 use fatewire_check::{Promise, stamp};
-use fatewire_rack::status::{TaskHealth, TaskStatus};
 use fatewire_wire::PAGE_SIZE;
 use rand::Rng;
 use rustix::process::{Pid, Signal};
@@ -218,12 +217,8 @@ impl Client for Program<'_> {
         if rand::random_ratio(1, 4000) { self.pause_pager() } else { self.step() }
     }
 
-    /// `run` passes on its program's status even if no controller has recorded the end, so this asks.
     fn close(mut self: Box<Self>) -> bool {
-        let name = &self.wish.name;
-        let exited = |task: &TaskStatus| task.name == *name && task.state == TaskHealth::Exited;
-        let status = self.wait().then(|| self.scene.controller().ok()?.status(&[self.scene.rack], true).ok());
-        status.flatten().is_some_and(|status| status.tasks.iter().any(exited))
+        self.wait()
     }
 
     /// Kills the pager while the program needs pages. Whatever the program still says must be right.

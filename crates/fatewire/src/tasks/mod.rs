@@ -1,6 +1,7 @@
 //! Commands about tasks that run by themselves: `run --detach`, `logs` and `stop`.
 
 pub mod detach;
+pub mod ending;
 pub mod logs;
 pub mod stop;
 

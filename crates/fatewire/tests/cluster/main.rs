@@ -9,6 +9,7 @@ mod witness;
 mod bench_pages;
 mod controller;
 mod docs;
+mod endings;
 mod failures;
 mod files;
 mod launch;

@@ -185,3 +185,17 @@ fn the_past_is_bounded() {
     }
     assert!(sizes[2] < sizes[1] + sizes[1] / 20, "{sizes:?}");
 }
+
+#[test]
+fn a_close_that_a_declaration_overtook_brings_the_notice_again_however_often_it_is_sent() {
+    let mut rig = Rig::new();
+    let [overtaken, clean] = ["overtaken", "clean"].map(|name| rig.add(task(name, "mirrored", &[])).task);
+    rig.crash(overtaken);
+    let notice = (overtaken, rig.cause(overtaken).unwrap().to_owned());
+    for _ in 0..2 {
+        rig.ok(Command::EndTasks { tasks: vec![(overtaken, 0), (clean, 0)] });
+        assert_eq!(rig.repeated, std::slice::from_ref(&notice));
+    }
+    rig.ok(Command::EndTasks { tasks: vec![(overtaken, 123)] });
+    assert_eq!(rig.repeated, []);
+}

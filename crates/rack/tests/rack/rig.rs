@@ -38,6 +38,9 @@ pub struct Rig {
     /// The rows of a listener that has had every update.
     pub follower: View,
     pub touches: Vec<Touch>,
+    /// The notices that the last command sent of earlier failures.
+    pub repeated: Vec<(TaskId, String)>,
+    failed: Vec<TaskId>,
     shape: Shape,
     serial: u64,
 }
@@ -71,7 +74,7 @@ impl Rig {
 
     pub fn shaped(shape: Shape) -> Self {
         let rack = Rack::new(Settings { rack: RackId(0), pipelines: shape.pipelines, tables: shape.tables });
-        let mut rig = Self { rack, follower: View::default(), touches: Vec::new(), shape, serial: 0 };
+        let mut rig = Self { shape, serial: 0, ..Self::around(rack) };
         for (letter, count) in [("s", 2), ("p", shape.processors), ("m", shape.memory), ("d", shape.storage)] {
             (0..count).for_each(|number| drop(rig.join(&format!("{letter}{number}")).unwrap()));
         }
@@ -81,7 +84,8 @@ impl Rig {
 
     /// Carries on with a rack that another rig made.
     pub fn around(rack: Rack) -> Self {
-        Self { follower: rack.view().clone(), rack, touches: Vec::new(), shape: Shape::default(), serial: 1 << 32 }
+        let (follower, (touches, repeated, failed)) = (rack.view().clone(), Default::default());
+        Self { follower, rack, touches, repeated, failed, shape: Shape::default(), serial: 1 << 32 }
     }
 
     pub fn send_as(&mut self, sender: &Identity, command: Command) -> Outcome {
@@ -91,9 +95,13 @@ impl Rig {
         for change in &update.changes {
             if let Change::Task(id, Some(TaskRow { processor, state: TaskState::Failed(cause), .. })) = change {
                 assert_eq!(notices.get_mut(processor).unwrap().remove(0), (*id, cause.clone()));
+                self.failed.push(*id);
             }
         }
-        assert!(notices.values().all(Vec::is_empty), "a notice has no failure behind it");
+        for (task, _) in notices.values().flatten() {
+            assert!(self.failed.contains(task), "a notice has no failure behind it");
+        }
+        self.repeated = notices.into_values().flatten().collect();
         assert_eq!(update.version.0, self.follower.version.0 + u64::from(!update.changes.is_empty()));
         self.follower.apply(&update);
         outcome
