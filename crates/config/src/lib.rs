@@ -71,7 +71,18 @@ pub enum Error {
     NoRack(RackId),
 }
 
-/// A cluster, as one host sees it. Only `host`, `cores` and `folder` differ between hosts.
+/// What carries pages between parts of one host. Between hosts it is always TLS over TCP.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Links {
+    /// Unix sockets.
+    #[default]
+    Sockets,
+    /// Rings in shared memory, for the links that are busy.
+    Shared,
+}
+
+/// A cluster, as one host sees it. Only `host`, `cores`, `links` and `folder` differ between hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
     /// Always [`FORMAT`].
@@ -85,6 +96,9 @@ pub struct Config {
     pub cores: Vec<usize>,
     /// Pipelines in each switch.
     pub pipelines: u16,
+    /// What carries pages between parts of one host. A part reads this when it starts.
+    #[serde(default)]
+    pub links: Links,
     /// The timeouts.
     pub timing: Timing,
     /// The sizes of each switch's tables.
@@ -99,7 +113,8 @@ impl Config {
         let cores = allowed_cores();
         let pipelines = u16::try_from(cores.len()).unwrap_or(u16::MAX).min(PIPELINES_MAX);
         let (timing, tables) = (Timing::LOOPBACK, TableSizes::default());
-        Self { format: FORMAT, folder, host: host.to_owned(), cores, pipelines, timing, tables, parts: Vec::new() }
+        let (host, links) = (host.to_owned(), Links::default());
+        Self { format: FORMAT, folder, host, cores, pipelines, links, timing, tables, parts: Vec::new() }
     }
 
     /// Reads the description in a cluster folder. `fatewire up` may add parts and racks to it at any time.

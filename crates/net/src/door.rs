@@ -8,13 +8,13 @@ use crate::mail::Mailbox;
 use crate::queue::next_frame;
 use crate::seats::Seats;
 use crate::stream::{Scratch, Stream};
-use crate::{now, tls};
+use crate::{local, now, tls};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::{Identity, Lane, LinkId, Time};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -33,13 +33,16 @@ const EXHAUSTED_PAUSE: Duration = Duration::from_millis(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 const LISTENER: u64 = u64::MAX;
-const STOP: u64 = u64::MAX - 1;
+const LOCAL_LISTENER: u64 = u64::MAX - 1;
+const STOP: u64 = u64::MAX - 2;
 
 /// A bound address that nobody answers yet.
 #[derive(Debug)]
 pub struct Listener {
-    socket: TcpListener,
+    socket: Socket,
     address: SocketAddr,
+    /// A Unix socket, and the address that it stands for.
+    local: Option<(Socket, SocketAddr)>,
 }
 
 impl Listener {
@@ -52,8 +55,13 @@ impl Listener {
         socket.bind(&address.into())?;
         // A failover redials every port at once. The kernel trims this to its own maximum.
         socket.listen(i32::MAX)?;
-        let socket = TcpListener::from(socket);
-        Ok(Self { address: socket.local_addr()?, socket })
+        let address = socket.local_addr()?.as_socket().expect("it is bound to an IP address");
+        Ok(Self { socket, address, local: None })
+    }
+
+    /// Also listens on a Unix socket, which callers on this host use for the data lanes of the part at `advertised`.
+    pub fn with_local(self, advertised: SocketAddr) -> io::Result<Self> {
+        Ok(Self { local: Some((local::listen(advertised)?, advertised)), ..self })
     }
 
     /// Where it listens.
@@ -81,6 +89,9 @@ impl Door {
         };
         let (stop, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
         epoll::add(&poller, &listener.socket, EventData::new_u64(LISTENER), EventFlags::IN)?;
+        if let Some((socket, _)) = &listener.local {
+            epoll::add(&poller, socket, EventData::new_u64(LOCAL_LISTENER), EventFlags::IN)?;
+        }
         epoll::add(&poller, stop.bell(), EventData::new_u64(STOP), EventFlags::IN)?;
         let keeper = Keeper {
             listener,
@@ -112,6 +123,7 @@ enum Step {
 
 struct Visitor {
     stream: Stream,
+    /// On a Unix socket, the address that it wanted.
     address: SocketAddr,
     step: Step,
 }
@@ -138,7 +150,7 @@ impl Keeper {
             for (token, _) in events.drain(..) {
                 match token {
                     STOP => return,
-                    LISTENER => self.accept(),
+                    LISTENER | LOCAL_LISTENER => self.accept(token == LOCAL_LISTENER),
                     token => match self.advance(LinkId(token), &mut scratch) {
                         Ok(None) => {}
                         Ok(Some((peer, lane))) => admit(lane, peer, self.release(LinkId(token)).stream),
@@ -153,9 +165,9 @@ impl Keeper {
         }
     }
 
-    fn accept(&mut self) {
+    fn accept(&mut self, local: bool) {
         for _ in 0..ACCEPTS_PER_TURN {
-            match self.accept_one() {
+            match self.accept_one(local) {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
@@ -167,14 +179,17 @@ impl Keeper {
         }
     }
 
-    fn accept_one(&mut self) -> io::Result<()> {
-        let (socket, address) = self.listener.socket.accept()?;
-        socket.set_nonblocking(true)?;
+    fn accept_one(&mut self, local: bool) -> io::Result<()> {
+        let (socket, wanted) = match &self.listener.local {
+            Some((socket, advertised)) if local => (socket, *advertised),
+            _ => (&self.listener.socket, self.listener.address),
+        };
+        let (stream, from) = Stream::accept(socket)?;
         if let Some((_, oldest)) = self.oldest().filter(|_| self.visitors.len() >= VISITORS_MAX) {
             self.release(oldest);
         }
         let (id, visitor) =
-            self.visitors.insert(Visitor { stream: Stream::new(socket), address, step: Step::FirstByte });
+            self.visitors.insert(Visitor { stream, address: from.unwrap_or(wanted), step: Step::FirstByte });
         self.deadlines.push(now() + handshake::TIMEOUT, id);
         visitor.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.visitors.remove(id)))
     }
@@ -182,16 +197,16 @@ impl Keeper {
     /// Takes a handshake as far as the bytes that have arrived allow.
     fn advance(&mut self, id: LinkId, scratch: &mut Scratch) -> Result<Option<(Identity, Lane)>, LinkError> {
         let Some(Visitor { stream, address, step }) = self.visitors.get(id) else { return Ok(None) };
-        if let Step::FirstByte = step {
+        if matches!(step, Step::FirstByte) && !stream.unix {
             let mut first = [0];
-            stream.socket().peek(&mut first)?;
+            rustix::net::recv(stream.socket(), &mut first, rustix::net::RecvFlags::PEEK).map_err(io::Error::from)?;
             // Whatever another host sends is read as TLS, so nothing plain is ever accepted from it.
             if first == [tls::FIRST_BYTE] || !stream.is_local(*address)? {
                 stream.encrypt(rustls::ServerConnection::new(self.tls.clone())?)?;
             }
             *step = Step::Hello;
         }
-        let input = stream.read(scratch)?;
+        let input = stream.read(scratch, true)?;
         let mut bytes = input.bytes();
         let mut outcome = Ok(None);
         if let Some(frame) = next_frame(&mut bytes, handshake::FRAME_BYTES_MAX)? {
@@ -204,7 +219,8 @@ impl Keeper {
                 // A dialler waits for the answer, so a stranger gets no more than one small frame held for it.
                 Step::FirstByte | Step::Hello if !bytes.is_empty() => Err(LinkError::Malformed),
                 Step::FirstByte | Step::Hello => {
-                    let (answer, verdict) = self.host.answer(frame, &stream.binding(stream.socket().local_addr()?)?);
+                    let dialled = if stream.unix { *address } else { stream.own_address()? };
+                    let (answer, verdict) = self.host.answer(frame, &stream.binding(dialled)?);
                     stream.output.push(&answer, &[]);
                     verdict.map(|challenged| *step = Step::Proof(challenged)).map(|()| None)
                 }
@@ -228,8 +244,9 @@ impl Keeper {
     }
 
     fn turn_away(&mut self, id: LinkId, error: &LinkError) {
-        let address = self.release(id).address;
+        let Visitor { stream, address, .. } = self.release(id);
         if !error.is_routine() {
+            let address = if stream.unix { "this host".to_owned() } else { address.to_string() };
             self.warn(format_args!("refused a link from {address}: {error}"));
         }
     }

@@ -7,6 +7,7 @@ use crate::handshake::{self, Dialling};
 use crate::idle::{Idle, wait};
 use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
 use crate::mail::{Mailbox, Post};
+use crate::polled::{Polled, READS_BEFORE_OFFER, Room};
 use crate::queue::{Queue, Spares, next_frame};
 use crate::serve::Outbox;
 use crate::stream::{Input, Scratch, Stream};
@@ -21,6 +22,9 @@ use std::{io, mem};
 
 /// How long a closed link may take to drain.
 const LINGER: Duration = Duration::from_secs(2);
+
+/// While rings keep a thread busy, it asks the kernel about its descriptors only this often.
+const KERNEL_INTERVAL: Duration = Duration::from_micros(20);
 
 /// Marks the tokens of the owner's descriptors. No link's id has this bit.
 const WATCHED: u64 = 1 << 63;
@@ -51,7 +55,7 @@ pub struct Ready {
 /// One thread's links, as a [`fatewire_wire::Io`].
 ///
 /// Call [`Driver::turn`] in a loop to run a [`Machine`], or [`Driver::poll`] to take events in a closure. Inside
-/// another loop, wait until the driver's own descriptor is readable or [`Driver::deadline`] comes, and then call
+/// another loop, call [`Driver::flush`], wait until the driver's own descriptor is readable or [`Driver::deadline`] comes, and then call
 /// either with a time in the past. Output that is queued between turns leaves at [`Driver::flush`] or the next turn.
 pub struct Driver<Mail = ()> {
     credentials: Credentials,
@@ -62,6 +66,10 @@ pub struct Driver<Mail = ()> {
     scratch: Scratch,
     idle: Idle,
     links: Table<Link>,
+    polled: Polled,
+    /// Whether accepted links on Unix sockets move to shared memory once they are busy.
+    pub(crate) offers_rings: bool,
+    asked_kernel: Time,
     dirty: Vec<LinkId>,
     spares: Spares,
     dials: Deadlines,
@@ -92,6 +100,9 @@ impl<Mail> Driver<Mail> {
             scratch: Scratch::new(),
             idle: Idle::default(),
             links: Table::new(),
+            polled: Polled::default(),
+            offers_rings: false,
+            asked_kernel: Time::default(),
             dirty: Vec::new(),
             spares: Spares::default(),
             dials: Deadlines::default(),
@@ -164,6 +175,7 @@ impl<Mail> Driver<Mail> {
 
     /// When the next turn is due even if nothing arrives: for a handshake's timeout, or the machine's tick.
     pub fn deadline(&mut self) -> Time {
+        self.hand_wait_to_owner();
         self.link_deadline().min(self.next_tick)
     }
 
@@ -173,7 +185,7 @@ impl<Mail> Driver<Mail> {
             self.gather(until.min(self.next_tick), &mut |now, event, io| machine.handle(now, event, io));
         }
         self.next_tick = machine.tick(now(), self).max(Time(1));
-        self.flush();
+        self.send_queued();
     }
 
     /// Waits for events, but not past `until`, and hands each to `handle` with the time after its arrival.
@@ -181,11 +193,23 @@ impl<Mail> Driver<Mail> {
     pub fn poll(&mut self, until: Time, mut handle: impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
         self.next_tick = Time::NEVER;
         self.gather(until, &mut handle);
-        self.flush();
+        self.send_queued();
     }
 
-    /// Sends what is queued, as far as the kernel takes it. The rest leaves in later turns.
+    /// Sends what is queued, and lets the owner wait for the driver's descriptor until the next turn.
     pub fn flush(&mut self) {
+        self.send_queued();
+        self.hand_wait_to_owner();
+    }
+
+    fn hand_wait_to_owner(&mut self) {
+        if self.polled.sleep(&self.links) {
+            self.mailbox.wake();
+        }
+    }
+
+    /// Sends what is queued, as far as there is room. The rest leaves in later turns.
+    pub fn send_queued(&mut self) {
         if let Some(outbox) = &mut self.outbox {
             outbox.deliver();
         }
@@ -195,7 +219,8 @@ impl<Mail> Driver<Mail> {
     }
 
     fn gather(&mut self, until: Time, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
-        self.flush();
+        self.polled.wake(&self.links);
+        self.send_queued();
         self.ready.clear();
         let until = until.min(self.link_deadline());
         self.await_events(until);
@@ -214,9 +239,19 @@ impl<Mail> Driver<Mail> {
                         self.dirty.push(LinkId(token));
                     }
                     if readable {
-                        self.read(LinkId(token), &mut scratch, handle);
+                        self.read(LinkId(token), true, &mut scratch, handle);
                     }
                 }
+            }
+        }
+        // A link that fails meanwhile leaves the list, and the one that is skipped for it is found in the next turn.
+        for index in 0..self.polled.links.len() {
+            let Some((id, rings)) = self.polled.at(index, &self.links) else { break };
+            if rings.is_unblocked() {
+                self.dirty.push(id);
+            }
+            if rings.has_input() {
+                self.read(id, false, &mut scratch, handle);
             }
         }
         (self.events, self.scratch) = (events, scratch);
@@ -231,17 +266,27 @@ impl<Mail> Driver<Mail> {
     }
 
     fn await_events(&mut self, until: Time) {
-        let Self { idle, poller, events, mailbox, .. } = self;
+        let Self { idle, poller, events, mailbox, polled, links, asked_kernel, .. } = self;
         let start = now();
-        let found = idle.poll(start, until, || {
-            wait(poller, events, Some(Duration::ZERO));
-            !events.is_empty() || mailbox.is_filled()
-        });
+        let found = polled.have_work(links)
+            || idle.poll(start, until, |time| {
+                polled.have_work(links) || {
+                    *asked_kernel = time;
+                    wait(poller, events, Some(Duration::ZERO));
+                    !events.is_empty() || mailbox.is_filled()
+                }
+            });
         if !found {
             mailbox.set_asleep(true);
-            let until = if mailbox.is_filled() { start } else { until };
+            let has_work = mailbox.is_filled() || until > start && polled.sleep(links);
+            let until = if has_work { start } else { until };
             wait(poller, events, (until != Time::NEVER).then(|| until.since(now())));
-            idle.slept(start);
+            polled.wake(links);
+            *asked_kernel = now();
+            idle.slept(start, *asked_kernel);
+        } else if events.is_empty() && now().since(*asked_kernel) >= KERNEL_INTERVAL {
+            *asked_kernel = now();
+            wait(poller, events, Some(Duration::ZERO));
         }
         // An owner may wait on the driver's descriptor between turns, and then the bell must ring.
         let waits_elsewhere = self.outbox.is_none();
@@ -257,28 +302,67 @@ impl<Mail> Driver<Mail> {
         post.mail.drain(..).for_each(|mail| handle(time, Event::Mail(mail), self));
         for (peer, mut stream) in post.links.drain(..) {
             let input = stream.take_held();
-            if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer)) {
+            let offer_in = (self.offers_rings && stream.unix).then_some(READS_BEFORE_OFFER);
+            if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer), offer_in) {
                 handle(now(), Event::Accepted(id, peer), self);
-                self.deliver(id, input, handle);
+                self.deliver(now(), id, input, handle);
             }
         }
         self.post = post;
     }
 
-    fn read(&mut self, id: LinkId, scratch: &mut Scratch, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+    fn read(
+        &mut self,
+        id: LinkId,
+        signalled: bool,
+        scratch: &mut Scratch,
+        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
+    ) {
         let Some(link) = self.links.get(id) else { return };
         if link.stream.is_encrypted() {
             // TLS may have something to say in return.
             self.dirty.push(id);
         }
-        match link.stream.read(scratch) {
-            Ok(input) => self.deliver(id, input, handle),
-            Err(error) => self.fail(id, error),
+        let had_rings = link.stream.carrier.rings().is_some();
+        let input = match link.stream.read(scratch, signalled) {
+            Ok(input) => input,
+            Err(error) => return self.fail(id, error),
+        };
+        let time = now();
+        link.heard = time;
+        if !had_rings && link.stream.carrier.rings().is_some() {
+            self.polled.links.push(id);
+        }
+        link.offer_in = link.offer_in.map(|reads| reads - 1);
+        if link.offer_in == Some(0) {
+            self.offer_rings(time, id);
+        }
+        self.deliver(time, id, input, handle);
+    }
+
+    /// A link that gets none now is considered again after as many more reads.
+    fn offer_rings(&mut self, time: Time, id: LinkId) {
+        let room = self.polled.room(&self.links, time);
+        if let Room::InPlaceOf(stale) = room {
+            self.fail(stale, LinkError::TimedOut);
+        }
+        let link = self.links.get(id).expect("it has just been read, and so is not stale");
+        link.offer_in = Some(READS_BEFORE_OFFER);
+        if !matches!(room, Room::None) && link.stream.carrier.offer_rings().is_ok() {
+            link.offer_in = None;
+            self.polled.note_offer(id);
         }
     }
 
-    fn deliver(&mut self, id: LinkId, input: Input<'_>, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
-        let (time, mut bytes) = (now(), input.bytes());
+    /// `time` was read after `input` arrived.
+    fn deliver(
+        &mut self,
+        time: Time,
+        id: LinkId,
+        input: Input<'_>,
+        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
+    ) {
+        let mut bytes = input.bytes();
         while let Some(link) = self.links.get(id) {
             let limit = match link.phase {
                 Phase::Open | Phase::Deaf => link.limits.frame,
@@ -309,30 +393,33 @@ impl<Mail> Driver<Mail> {
                 true
             }
             (Ok(drained), _) => drained,
-            (Err(_), Phase::Open | Phase::Deaf) => {
+            (Err(LinkError::Io(_)), Phase::Open | Phase::Deaf) => {
                 (link.phase, link.stream.output) = (Phase::Deaf, Queue::default());
                 true
             }
-            (Err(error), _) => return self.fail(id, error.into()),
+            (Err(error), _) => return self.fail(id, error),
         };
         link.stream.await_room(&self.poller, id.0, !drained);
         self.spares.reclaim(&mut link.stream.output);
     }
 
-    fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits) -> io::Result<LinkId> {
-        let (id, link) = self.links.insert(Link { stream, phase, limits, dirty: false });
+    fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, offer_in: Option<u32>) -> io::Result<LinkId> {
+        let (id, link) =
+            self.links.insert(Link { stream, phase, limits, dirty: false, heard: Time::default(), offer_in });
         link.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.links.remove(id)))?;
         Ok(id)
     }
 
     fn remove(&mut self, id: LinkId) -> Option<Link> {
+        self.polled.forget(id);
         self.links.remove(id).inspect(|link| link.stream.deregister(&self.poller))
     }
 
     fn fail(&mut self, id: LinkId, error: LinkError) {
         let Some(link) = self.remove(id).filter(|link| !matches!(link.phase, Phase::Lingering)) else { return };
         if !error.is_routine() && matches!(link.phase, Phase::Open) {
-            tracing::warn!(peer = ?link.stream.socket().peer_addr().ok(), "closed a link: {error}");
+            let peer = link.stream.socket().peer_addr().ok().and_then(|peer| peer.as_socket());
+            tracing::warn!(?peer, "closed a link: {error}");
         }
         self.report(id, error);
     }
@@ -360,7 +447,8 @@ impl<Mail> Driver<Mail> {
     }
 
     fn start_dial(&mut self, to: &Endpoint) -> Result<LinkId, LinkError> {
-        let mut stream = Stream::connect(to.address)?;
+        let local = (to.lane != Lane::Control && !self.encrypt_local).then(|| Stream::connect_local(to.address));
+        let mut stream = local.flatten().map_or_else(|| Stream::connect(to.address), Ok)?;
         if self.encrypt_local || !stream.is_local(to.address)? {
             let config = self.tls.get_or_insert_with(|| tls::client(self.credentials.public));
             stream.encrypt(rustls::ClientConnection::new(config.clone(), to.address.ip().into())?)?;
@@ -368,10 +456,15 @@ impl<Mail> Driver<Mail> {
         let handshake = Dialling::new(&self.credentials, to);
         stream.output.push(handshake.hello(), &[]);
         let phase = Phase::Dialling(Box::new(Dial { handshake, address: to.address, early: Queue::default() }));
-        let id = self.insert(stream, phase, Limits::dialled_by(self.credentials.identity()))?;
+        let id = self.insert(stream, phase, Limits::dialled_by(self.credentials.identity()), None)?;
         self.dirty.push(id);
         self.dials.push(now() + handshake::TIMEOUT, id);
         Ok(id)
+    }
+
+    /// How many of its links have moved to shared memory.
+    pub fn shared_links(&self) -> usize {
+        self.polled.links.len()
     }
 
     /// Whom this driver dials as.
@@ -385,6 +478,7 @@ fn finish_dial(link: &mut Link, answer: &[u8]) -> Result<(), LinkError> {
         let proof = dial.handshake.finish(answer, &link.stream.binding(dial.address)?)?;
         link.stream.output.push(&proof.0, &[]);
         link.stream.output.append(&dial.early);
+        link.stream.carrier.takes_rings = link.stream.unix;
         link.phase = Phase::Open;
     }
     Ok(())
@@ -448,7 +542,7 @@ impl<Mail> Io<Mail> for Driver<Mail> {
 }
 
 impl<Mail> AsFd for Driver<Mail> {
-    /// Readable whenever a turn has something to do.
+    /// After [`Driver::flush`], readable whenever a turn has something to do.
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.poller.as_fd()
     }

@@ -35,10 +35,10 @@ pub struct Idle {
 
 impl Idle {
     /// Polls until `found` is true, or until it is better to sleep.
-    pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut() -> bool) -> bool {
+    pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut(Time) -> bool) -> bool {
         let (mut last, end) = (start, until.min(start + self.window));
         while self.not_before <= last && last < end {
-            if found() {
+            if found(last) {
                 return true;
             }
             std::thread::yield_now();
@@ -51,9 +51,8 @@ impl Idle {
         false
     }
 
-    /// Learns from a wait that began at `start` and had to sleep.
-    pub fn slept(&mut self, start: Time) {
-        let time = now();
+    /// Learns from a wait that began at `start` and had to sleep until `time`.
+    pub fn slept(&mut self, start: Time, time: Time) {
         if time.since(start) > GAP_MAX {
             self.not_before = self.not_before.max(time + self.window);
         }

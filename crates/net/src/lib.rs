@@ -5,6 +5,7 @@
 //! - [`Connection`] is one blocking link, for a command that asks and leaves.
 //! - [`Authority`], [`Credentials`] and [`Ticket`] say who may be whom.
 
+mod carrier;
 mod connection;
 mod credentials;
 mod door;
@@ -13,8 +14,11 @@ mod error;
 mod handshake;
 mod idle;
 mod link;
+mod local;
 mod mail;
+mod polled;
 mod queue;
+mod ring;
 mod seats;
 mod serve;
 mod stream;

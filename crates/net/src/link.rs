@@ -61,6 +61,10 @@ pub struct Link {
     pub limits: Limits,
     /// It is on the list of links to flush.
     pub dirty: bool,
+    /// When it was last read.
+    pub heard: Time,
+    /// The reads until it is offered rings, if it ever may be.
+    pub offer_in: Option<u32>,
 }
 
 /// Entries by ids that are never reused: a serial above an index. The top bit stays clear.
@@ -102,6 +106,11 @@ impl<T> Table<T> {
     #[inline]
     pub fn get(&mut self, id: LinkId) -> Option<&mut T> {
         self.slots.get_mut(index(id)).filter(|slot| slot.0 == id)?.1.as_mut()
+    }
+
+    #[inline]
+    pub fn peek(&self, id: LinkId) -> Option<&T> {
+        self.slots.get(index(id)).filter(|slot| slot.0 == id)?.1.as_ref()
     }
 
     pub fn remove(&mut self, id: LinkId) -> Option<T> {

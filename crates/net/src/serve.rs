@@ -24,6 +24,8 @@ pub struct Options {
     pub lane_cores: Vec<Option<usize>>,
     /// Lanes poll briefly before they sleep. One such thread keeps a core awake, and a second only gets in its way.
     pub spin: bool,
+    /// Busy links from this host to the data lanes move to shared memory.
+    pub shared_memory: bool,
 }
 
 /// Lets the process open as many descriptors as its hard limit allows.
@@ -70,6 +72,7 @@ where
             failure: OnceLock::new(),
             run: Box::new(move |pipeline, mut driver| {
                 settle(options.lane_cores[usize::from(pipeline.0)]);
+                driver.offers_rings = options.shared_memory;
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }

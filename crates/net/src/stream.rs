@@ -1,14 +1,16 @@
-//! A non-blocking TCP stream, plain or inside TLS, with what is left over in each direction.
+//! A non-blocking stream, plain or inside TLS, with what is left over in each direction.
 
+use crate::carrier::{Carrier, progress};
 use crate::error::LinkError;
+use crate::local;
 use crate::queue::Queue;
 use crate::seats::Seat;
 use fatewire_wire::PAGE_SIZE;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use std::io::{self, BufRead, ErrorKind, Write};
 use std::mem;
-use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
@@ -16,7 +18,9 @@ use std::time::Duration;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 pub struct Stream {
-    socket: TcpStream,
+    pub carrier: Carrier,
+    /// It is on a Unix socket, which never has TLS.
+    pub unix: bool,
     tls: Option<Box<rustls::Connection>>,
     /// The start of a frame whose end has yet to arrive.
     held: Vec<u8>,
@@ -65,17 +69,25 @@ impl Input<'_> {
     }
 }
 
-/// `None` where a non-blocking call has nothing to do now.
-fn progress(result: io::Result<usize>) -> io::Result<Option<usize>> {
-    match result {
-        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 impl Stream {
-    pub fn new(socket: TcpStream) -> Self {
-        Self { socket, tls: None, held: Vec::new(), output: Queue::default(), awaits_room: false, seat: None }
+    fn new(socket: Socket, unix: bool) -> Self {
+        let (carrier, output) = (Carrier::new(socket), Queue::default());
+        Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, seat: None }
+    }
+
+    /// The next connection to a listening socket of either kind, and where it is from unless that is a Unix socket.
+    pub fn accept(listener: &Socket) -> io::Result<(Self, Option<SocketAddr>)> {
+        let (socket, from) = listener.accept4(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK)?;
+        let from = from.as_socket();
+        if from.is_none() {
+            local::widen(&socket)?;
+        }
+        Ok((Self::new(socket, from.is_none()), from))
+    }
+
+    /// Connects by Unix socket, if that can be done.
+    pub fn connect_local(address: SocketAddr) -> Option<Self> {
+        local::connect(address).map(|socket| Self::new(socket, true))
     }
 
     /// Starts to connect. A failure may also come from a later read or write.
@@ -86,40 +98,43 @@ impl Stream {
             Err(error) if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::INPROGRESS) => Err(error),
             // The kernel may pick the very port that a dead part left, and connect the socket to itself.
             _ if socket.local_addr()?.as_socket() == Some(address) => Err(ErrorKind::ConnectionRefused.into()),
-            _ => Ok(Self::new(socket.into())),
+            _ => Ok(Self::new(socket, false)),
         }
     }
 
-    pub fn socket(&self) -> &TcpStream {
-        &self.socket
+    pub fn socket(&self) -> &Socket {
+        &self.carrier.socket
+    }
+
+    /// This end's address, on a TCP connection.
+    pub fn own_address(&self) -> io::Result<SocketAddr> {
+        self.socket().local_addr()?.as_socket().ok_or(ErrorKind::InvalidInput.into())
     }
 
     /// Whether traffic with `peer` never leaves this host.
     pub fn is_local(&self, peer: SocketAddr) -> io::Result<bool> {
-        Ok(peer.ip().to_canonical().is_loopback() || self.socket.local_addr()?.ip() == peer.ip())
+        Ok(self.unix || local::stays(self.own_address()?.ip(), peer.ip()))
     }
 
     pub fn encrypt(&mut self, session: impl Into<rustls::Connection>) -> io::Result<()> {
         self.tls = Some(Box::new(session.into()));
-        SockRef::from(&self.socket)
-            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9))
+        self.socket().set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9))
     }
 
     /// What the two ends agree on only if nobody stands between them: the TLS session, or the address dialled.
     pub fn binding(&self, listener: SocketAddr) -> Result<Vec<u8>, LinkError> {
         Ok(match &self.tls {
             Some(tls) => tls.export_keying_material(vec![0; 32], b"EXPORTER-Channel-Binding", None)?,
+            None if self.unix => fatewire_wire::encode(&("unix", listener.ip().to_canonical(), listener.port())),
             None => fatewire_wire::encode(&(listener.ip().to_canonical(), listener.port())),
         })
     }
 
     /// Reads once. The caller gives back what it cannot use yet, with [`Stream::hold`].
-    pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> Result<Input<'a>, LinkError> {
+    /// `signalled` says that the socket is readable, and not just a ring.
+    pub fn read<'a>(&mut self, scratch: &'a mut Scratch, signalled: bool) -> Result<Input<'a>, LinkError> {
         let (scratch, start) = (scratch.aligned(), Scratch::HELD_BYTES);
-        let count = match progress(self.socket.read(&mut scratch[start..]))? {
-            Some(0) => return Err(LinkError::Ended),
-            count => count.unwrap_or(0),
-        };
+        let count = self.carrier.read(&mut scratch[start..], signalled)?;
         let mut held = mem::take(&mut self.held);
         if let (None, Some(front)) = (&self.tls, start.checked_sub(held.len())) {
             scratch[front..start].copy_from_slice(&held);
@@ -149,12 +164,12 @@ impl Stream {
         self.tls.is_some()
     }
 
-    /// Writes what the kernel will take, and returns whether that was everything.
-    pub fn flush(&mut self) -> io::Result<bool> {
+    /// Writes what there is room for, and returns whether that was everything.
+    pub fn flush(&mut self) -> Result<bool, LinkError> {
         let Some(tls) = &mut self.tls else {
             if !self.output.unsent().is_empty() {
-                let count = progress(self.socket.write(self.output.unsent()))?;
-                self.output.advance(count.unwrap_or(0));
+                let count = self.carrier.write(self.output.unsent())?;
+                self.output.advance(count);
             }
             return Ok(self.output.unsent().is_empty());
         };
@@ -164,7 +179,7 @@ impl Stream {
             if !tls.wants_write() {
                 return Ok(true);
             }
-            if progress(tls.write_tls(&mut Vectored(&self.socket)))?.is_none() {
+            if progress(tls.write_tls(&mut Vectored(&self.carrier.socket)))?.is_none() {
                 return Ok(false);
             }
         }
@@ -173,31 +188,32 @@ impl Stream {
     /// Tells the peer that nothing more will come.
     pub fn finish(&self) {
         // It fails only if the link is gone already, which the next read reports.
-        let _ = self.socket.shutdown(Shutdown::Write);
+        let _ = self.socket().shutdown(Shutdown::Write);
     }
 
     pub fn register(&mut self, poller: &OwnedFd, token: u64) -> io::Result<()> {
         self.awaits_room = false;
-        Ok(epoll::add(poller, &self.socket, EventData::new_u64(token), EventFlags::IN)?)
+        Ok(epoll::add(poller, self.socket(), EventData::new_u64(token), EventFlags::IN)?)
     }
 
     /// Closing would not do while a forked child still shares the socket.
     pub fn deregister(&self, poller: &OwnedFd) {
-        epoll::delete(poller, &self.socket).expect("the socket is registered");
+        epoll::delete(poller, self.socket()).expect("the socket is registered");
     }
 
     /// Says whether the poller should report room to write.
     pub fn await_room(&mut self, poller: &OwnedFd, token: u64, wanted: bool) {
+        let wanted = wanted && self.carrier.sends_on_socket();
         if mem::replace(&mut self.awaits_room, wanted) != wanted {
             let flags = if wanted { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
-            epoll::modify(poller, &self.socket, EventData::new_u64(token), flags).expect("the socket is registered");
+            epoll::modify(poller, self.socket(), EventData::new_u64(token), flags).expect("the socket is registered");
         }
     }
 }
 
 impl From<Stream> for OwnedFd {
     fn from(stream: Stream) -> Self {
-        stream.socket.into()
+        stream.carrier.socket.into()
     }
 }
 
@@ -218,11 +234,11 @@ fn decrypt(tls: &mut rustls::Connection, mut sealed: &[u8], plain: &mut Vec<u8>)
 }
 
 /// Writes many records in one call. The standard library's way raises SIGPIPE, which a tenant may not ignore.
-struct Vectored<'a>(&'a TcpStream);
+struct Vectored<'a>(&'a Socket);
 
 impl Write for Vectored<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+        self.write_vectored(&[io::IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, slices: &[io::IoSlice<'_>]) -> io::Result<usize> {

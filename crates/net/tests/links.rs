@@ -5,6 +5,7 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::page::PORT_FRAME_BYTES_MAX;
 use fatewire_wire::{Endpoint, Event, Io, Lane, LinkId, Machine, PipelineId, RackId, TaskId, Time};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
+use rustix::event::{PollFd, PollFlags, poll};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc;
@@ -42,6 +43,14 @@ impl Machine for Echo {
     }
 }
 
+/// The best that a part has for callers on its host. The first release had only TCP.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Near {
+    Tcp,
+    Unix,
+    Shared,
+}
+
 struct Part {
     authority: Authority,
     address: SocketAddr,
@@ -54,10 +63,15 @@ fn listener() -> Listener {
 
 impl Part {
     fn start() -> Self {
+        Self::with(Near::Shared)
+    }
+
+    fn with(near: Near) -> Self {
         let (authority, listener, (sender, closed)) = (Authority::generate(), listener(), mpsc::channel());
         let (address, credentials) = (listener.address(), authority.part("echo"));
+        let listener = if near == Near::Tcp { listener } else { listener.with_local(address).unwrap() };
         let echo = move |lane| Echo { lane, closed: sender.clone() };
-        let options = Options { lane_cores: vec![None; 2], spin: true };
+        let options = Options { lane_cores: vec![None; 2], spin: true, shared_memory: near == Near::Shared };
         thread::spawn(move || {
             serve(listener, &credentials, echo(Lane::Control), move |p| echo(Lane::Data(p)), options)
         });
@@ -106,8 +120,11 @@ fn failure(credentials: &Credentials, to: &Endpoint, encrypt: bool) -> LinkError
 
 #[test]
 fn frames_of_every_size_cross_lanes_whole_and_in_order() {
-    let part = Part::start();
-    for (encrypt, lane) in [(false, DATA), (true, DATA), (false, Lane::Control)] {
+    let plain = [Near::Tcp, Near::Unix, Near::Shared].map(|near| (near, false, DATA));
+    for (near, encrypt, lane) in
+        [&plain[..], &[(Near::Shared, true, DATA), (Near::Shared, false, Lane::Control)]].concat()
+    {
+        let part = Part::with(near);
         let mut random = StdRng::seed_from_u64(2);
         let mut driver = Driver::new(&part.authority.part("peer")).unwrap();
         if encrypt {
@@ -123,8 +140,68 @@ fn frames_of_every_size_cross_lanes_whole_and_in_order() {
             driver.send(link, head, body);
             sent.push(frame);
         }
-        assert!(collect(&mut driver, sent.len()).0 == sent, "encrypt: {encrypt}");
+        assert!(collect(&mut driver, sent.len()).0 == sent, "{near:?}, encrypt: {encrypt}");
+        assert_eq!(driver.shared_links(), usize::from((near, encrypt, lane) == (Near::Shared, false, DATA)));
     }
+}
+
+/// A link that has been busy for long enough to have moved to shared memory, if it can.
+fn busy_link(part: &Part, driver: &mut Driver) -> LinkId {
+    let link = driver.dial(&part.at(DATA));
+    for round in 0..100_u8 {
+        driver.send(link, &[round], &[]);
+        assert_eq!(collect(driver, 1).0, [[round]]);
+    }
+    link
+}
+
+#[test]
+fn a_shared_link_delivers_its_last_words_before_its_end() {
+    let part = Part::start();
+    let mut driver = Driver::new(&part.authority.part("peer")).unwrap();
+    let link = busy_link(&part, &mut driver);
+    assert_eq!(driver.shared_links(), 1);
+    driver.send(link, b"bye", &[]);
+    driver.send(link, &vec![1; 2 << 20], &[]);
+    let (frames, failure) = collect(&mut driver, 2);
+    assert!(frames == [vec![7; 8 << 20]] && matches!(failure, Some(LinkError::Ended)), "{failure:?}");
+    assert_eq!(driver.shared_links(), 0);
+}
+
+#[test]
+fn an_owner_that_waits_elsewhere_hears_of_every_answer_in_shared_memory() {
+    let (part, mut random) = (Part::start(), StdRng::seed_from_u64(4));
+    let mut driver = Driver::new(&part.port()).unwrap();
+    let link = busy_link(&part, &mut driver);
+    assert_eq!(driver.shared_links(), 1);
+    for _ in 0..500 {
+        let mut awaited = random.random_range(1..=200) >> random.random_range(0..8) | 1;
+        (0..awaited).for_each(|_| driver.send(link, &[1; 4096], &[]));
+        while awaited > 0 {
+            driver.flush();
+            let ready = poll(&mut [PollFd::new(&driver, PollFlags::IN)], Some(&PATIENCE.try_into().unwrap()));
+            assert_eq!(ready, Ok(1), "a wake-up was lost");
+            driver.poll(Time::default(), |_, event, _| awaited -= i32::from(matches!(event, Event::Frame(..))));
+        }
+    }
+}
+
+#[test]
+fn a_lane_has_few_rings_and_takes_them_back_from_idle_links() {
+    let part = Part::start();
+    let mut idle = Driver::new(&part.port()).unwrap();
+    (0..16).for_each(|_| _ = busy_link(&part, &mut idle));
+    assert_eq!(idle.shared_links(), 16);
+
+    let mut late = Driver::new(&part.port()).unwrap();
+    let (link, deadline) = (busy_link(&part, &mut late), now() + PATIENCE);
+    while late.shared_links() == 0 {
+        assert!(now() < deadline, "idle links keep their rings");
+        late.send(link, b"again", &[]);
+        assert_eq!(collect(&mut late, 1).0, [b"again"]);
+    }
+    assert!(matches!(collect(&mut idle, 1).1, Some(LinkError::Ended)));
+    assert_eq!(idle.shared_links(), 15);
 }
 
 #[test]
@@ -175,11 +252,12 @@ fn an_oversized_frame_closes_its_link_and_no_other() {
 
 #[test]
 fn a_peer_that_never_reads_is_dropped() {
-    let part = Part::start();
+    [Near::Tcp, Near::Unix, Near::Shared].map(Part::with).iter().for_each(stop_reading);
+}
+
+fn stop_reading(part: &Part) {
     let mut driver = Driver::new(&part.port()).unwrap();
-    let link = driver.dial(&part.at(DATA));
-    driver.send(link, b"open", &[]);
-    collect(&mut driver, 1);
+    let link = busy_link(part, &mut driver);
     let deadline = now() + PATIENCE;
     while part.closed.recv_timeout(Duration::from_millis(2)).is_err() {
         assert!(now() < deadline, "the part keeps all that it cannot send");

@@ -67,7 +67,7 @@ impl Port {
         self.core.submit(now, token, mapping, op, &mut self.driver)
     }
 
-    /// Sends what is queued.
+    /// Sends what is queued, and makes the descriptor report all that happens until the next [`Port::poll`].
     pub fn flush(&mut self) {
         self.driver.flush();
     }
@@ -90,7 +90,7 @@ impl Port {
             self.bell.answer();
         }
         self.next_tick = core.tick(now(), driver, &mut done);
-        driver.flush();
+        driver.send_queued();
         before - core.outstanding()
     }
 
@@ -121,7 +121,7 @@ impl Port {
 }
 
 impl AsFd for Port {
-    /// Readable whenever [`Port::poll`] has something to do.
+    /// After [`Port::flush`], readable whenever [`Port::poll`] has something to do.
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.driver.as_fd()
     }

@@ -5,7 +5,7 @@ use rustix::net::{self, AddressFamily, RecvFlags, ReturnFlags, SendFlags, Socket
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 
 /// One end of a connection. Sending and receiving never block.
@@ -60,34 +60,53 @@ impl PacketSocket {
 
     /// Sends one packet, or fails with [`io::ErrorKind::WouldBlock`] if the peer has left too many unread.
     pub fn send(&self, packet: &[u8], descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        if descriptor.is_some() {
-            control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
-        }
-        net::sendmsg(&self.0, &[IoSlice::new(packet)], &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?;
-        Ok(())
+        Ok(send_with(self, packet, descriptor).map(drop)?)
     }
 
     /// Receives one packet into `buffer`.
     pub fn receive(&self, buffer: &mut [u8]) -> Received {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-        match net::recvmsg(&self.0, &mut [IoSliceMut::new(buffer)], &mut control, flags) {
+        match receive_with(self, buffer) {
             Err(Errno::AGAIN) => Received::Nothing,
             // The peer left with packets of ours unread. The kernel says so once, ahead of what the peer had sent.
             Err(Errno::CONNRESET) => self.receive(buffer),
-            Ok(message) if message.bytes > 0 && !message.flags.contains(ReturnFlags::TRUNC) => {
-                let descriptor = control.drain().find_map(|message| match message {
-                    RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-                    _ => None,
-                });
+            Ok((message, descriptor)) if message.bytes > 0 && !message.flags.contains(ReturnFlags::TRUNC) => {
                 Received::Packet(message.bytes, descriptor)
             }
             _ => Received::End,
         }
     }
+}
+
+/// Sends bytes on any Unix socket without blocking, and with them perhaps a descriptor. Returns how many went.
+pub fn send_with(socket: impl AsFd, bytes: &[u8], descriptor: Option<BorrowedFd<'_>>) -> Result<usize, Errno> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    if descriptor.is_some() {
+        control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+    }
+    net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+}
+
+/// The other end of [`send_with`].
+pub fn receive_with(socket: impl AsFd, buffer: &mut [u8]) -> Result<(net::RecvMsg, Option<OwnedFd>), Errno> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    let message = net::recvmsg(socket, &mut [IoSliceMut::new(buffer)], &mut control, flags)?;
+    let descriptor = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    Ok((message, descriptor))
+}
+
+/// Keeps peers from sending descriptors to a listener's connections, since closing a stranger's can block.
+/// Linux can do that from 6.16 on. Before, they are closed unseen.
+pub fn refuse_descriptors(listener: impl AsFd) {
+    const SO_PASSRIGHTS: i32 = 83;
+    let (fd, off) = (listener.as_fd().as_raw_fd(), 0_i32);
+    // SAFETY: no library wraps this option yet. The call only reads the four bytes of `off`.
+    unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, (&raw const off).cast(), 4) };
 }
 
 impl AsFd for PacketSocket {

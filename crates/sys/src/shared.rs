@@ -1,4 +1,4 @@
-//! Words of memory that two processes share, and only ever touch atomically.
+//! Memory that two processes share, and only ever touch atomically or by copying.
 
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::mm::{self, MapFlags, ProtFlags};
@@ -14,7 +14,7 @@ pub struct SharedWords {
     words: usize,
 }
 
-// SAFETY: the mapping belongs to no thread, and is reached only as atomics.
+// SAFETY: the mapping belongs to no thread, and is reached only as atomics and by copies.
 unsafe impl Send for SharedWords {}
 // SAFETY: as above.
 unsafe impl Sync for SharedWords {}
@@ -39,6 +39,28 @@ impl SharedWords {
         // SAFETY: the kernel picks the address, so nothing is mapped over.
         let start = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, MapFlags::SHARED, file, 0) }?;
         Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns page zero"), words })
+    }
+
+    /// Copies `bytes` to byte `offset`.
+    #[inline]
+    pub fn copy_in(&mut self, offset: usize, bytes: &[u8]) {
+        // SAFETY: `span` checked the range, `&mut self` excludes this process's other accesses, and no slice of
+        // bytes ever points into the mapping.
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.span(offset, bytes.len()), bytes.len()) }
+    }
+
+    /// Fills `buffer` from byte `offset`. If the other process writes there meanwhile, it gets some mixture.
+    #[inline]
+    pub fn copy_out(&mut self, offset: usize, buffer: &mut [u8]) {
+        // SAFETY: as in `copy_in`. Any bits are valid bytes, and the caller only ever sees its own copy of them.
+        unsafe { ptr::copy_nonoverlapping(self.span(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
+        // The compiler may not read the source again in place of the copy.
+        std::hint::black_box(buffer);
+    }
+
+    fn span(&self, offset: usize, bytes: usize) -> *mut u8 {
+        assert!(offset.checked_add(bytes).is_some_and(|end| end <= self.words * size_of::<AtomicU64>()));
+        self.start.as_ptr().cast::<u8>().wrapping_add(offset)
     }
 }
 

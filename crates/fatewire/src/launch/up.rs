@@ -6,7 +6,8 @@ use super::{bundle, down, process, ready};
 use crate::cli::{self, Global};
 use crate::part::lock;
 use anyhow::bail;
-use fatewire_config::{Config, Folder, Part};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use fatewire_config::{Config, Folder, Links, Part};
 use fatewire_wire::view::PartKind;
 use rustix::process::WaitOptions;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -39,6 +40,9 @@ const RESPAWN_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Args {
     #[command(flatten)]
     pub counts: Counts,
+    /// What carries pages between this host's parts that start from now on [default: as last time, or sockets]
+    #[arg(long, value_name = "KIND", value_parser = PossibleValuesParser::new(["sockets", "shared"]).map(link_kind))]
+    links: Option<Links>,
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
@@ -57,6 +61,10 @@ pub struct Args {
     /// This host's bundle from `fatewire credentials` [default: credentials/NAME beside the topology]
     #[arg(long, value_name = "FILE", requires = "topology")]
     bundle: Option<PathBuf>,
+}
+
+fn link_kind(name: String) -> Links {
+    if name == "shared" { Links::Shared } else { Links::Sockets }
 }
 
 /// What `up --json` prints.
@@ -124,6 +132,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     folder.create()?;
     let turn = super::take_turn(&folder)?;
     let mut config = describe(global, args, &folder)?;
+    config.links = args.links.unwrap_or(config.links);
     let (idle, fresh) = (idle(&config)?, !folder.description().exists());
     let alone = config.local().count() == config.parts.len();
     let running = idle.len() < config.local().count();
@@ -193,7 +202,8 @@ fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Con
     let mut config = match (&args.topology, &args.host, old) {
         (Some(file), Some(host), old) => {
             let config = Topology::read(file)?.config(folder.clone(), host, old.as_ref())?;
-            return Ok(Config { cores: old.map_or(config.cores.clone(), |old| old.cores), ..config });
+            let (cores, links) = old.map_or((config.cores.clone(), config.links), |old| (old.cores, old.links));
+            return Ok(Config { cores, links, ..config });
         }
         (_, _, Some(old)) if old.host != loopback::HOST && args.counts == Counts::default() => return Ok(old),
         (_, _, Some(old)) if old.host != loopback::HOST => bail!("change this cluster's shape in its topology file"),

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use fatewire_blade::{Blade, Keeper, Server, Store};
-use fatewire_config::{Config, Part};
+use fatewire_config::{Config, Links, Part};
 use fatewire_disk::DiskStore;
 use fatewire_net::{Listener, Options};
 use fatewire_switch::{Pipeline, Supervisor, Tables};
@@ -15,7 +15,12 @@ use signal_hook::iterator::Signals;
 
 /// What a part needs to listen and to join.
 fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
-    let listener = Listener::bind(part.bind).with_context(|| format!("cannot listen on {}", part.bind))?;
+    let also_local = |listener: Listener| {
+        let advertised = part.address(listener.address().port());
+        listener.with_local(advertised)
+    };
+    let listener =
+        Listener::bind(part.bind).and_then(also_local).with_context(|| format!("cannot listen on {}", part.bind))?;
     let join = config.join(part, listener.address());
     let lane_cores = (0..config.pipelines).map(|lane| Some(config.lane_core(part.rack, PipelineId(lane)))).collect();
     let boot = join.boot;
@@ -23,7 +28,7 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
         listener,
         Uplink::new(part.rack, config.controllers(), config.timing, join),
         boot,
-        Options { lane_cores, spin: part.kind == PartKind::Switch },
+        Options { lane_cores, spin: part.kind == PartKind::Switch, shared_memory: config.links == Links::Shared },
     ))
 }
 

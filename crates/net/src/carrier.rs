@@ -1,0 +1,148 @@
+//! What carries a link's bytes: a socket, and later perhaps [`Rings`].
+//!
+//! The listener may attach rings to any bytes that it sends on a Unix socket. The dialler then moves its output to
+//! them, and the listener follows once it sees that. Each says in the rings how many bytes it had sent until then, so
+//! the stream stays whole. From there a byte on the socket is only a bell for a peer that sleeps, and the socket's end
+//! is still the link's end. A dialler that cannot map the rings never moves, and neither does its listener.
+
+use crate::error::LinkError;
+use crate::ring::Rings;
+use fatewire_sys::packet;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use socket2::Socket;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
+
+pub struct Carrier {
+    pub socket: Socket,
+    /// The peer is a listener that has proved itself, and may yet offer rings.
+    pub takes_rings: bool,
+    /// The stream's bytes that have gone over the socket.
+    sent: u64,
+    received: u64,
+    shared: Option<Box<Shared>>,
+}
+
+struct Shared {
+    rings: Rings,
+    /// Their descriptor, until it has been sent.
+    offer: Option<OwnedFd>,
+    sending: bool,
+    receiving: bool,
+}
+
+/// `None` where a non-blocking call has nothing to do now.
+pub fn progress<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
+    match result.map_err(Into::into) {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn receive(socket: &Socket, buffer: &mut [u8]) -> Result<usize, LinkError> {
+    match progress(recv(socket, buffer, RecvFlags::empty()))? {
+        Some((0, _)) => Err(LinkError::Ended),
+        found => Ok(found.map_or(0, |(count, _)| count)),
+    }
+}
+
+fn ring_bell(socket: &Socket, rings: &Rings) {
+    if rings.claim_bell() {
+        // A full socket has bells enough, and the next read reports one that has ended.
+        let _ = send(socket, &[0], SendFlags::NOSIGNAL);
+    }
+}
+
+impl Carrier {
+    pub fn new(socket: Socket) -> Self {
+        Self { socket, takes_rings: false, sent: 0, received: 0, shared: None }
+    }
+
+    /// Makes rings, which go to the peer with the next output.
+    pub fn offer_rings(&mut self) -> io::Result<()> {
+        let (rings, file) = Rings::create()?;
+        self.shared = Some(Box::new(Shared { rings, offer: Some(file), sending: false, receiving: false }));
+        Ok(())
+    }
+
+    /// The rings, once both directions use them.
+    #[inline]
+    pub fn rings(&self) -> Option<&Rings> {
+        self.shared.as_ref().filter(|shared| shared.receiving).map(|shared| &shared.rings)
+    }
+
+    /// Whether output goes to the socket, whose room is then worth waiting for.
+    pub fn sends_on_socket(&self) -> bool {
+        self.shared.as_ref().is_none_or(|shared| !shared.sending)
+    }
+
+    /// Reads once, and returns how many bytes came. `signalled` says that the socket is readable.
+    pub fn read(&mut self, buffer: &mut [u8], signalled: bool) -> Result<usize, LinkError> {
+        let Some(Shared { rings, receiving: true, .. }) = self.shared.as_deref_mut() else {
+            return self.read_socket(buffer);
+        };
+        let bells = if signalled { receive(&self.socket, &mut [0; 64]) } else { Ok(0) };
+        let count = rings.take(buffer)?;
+        if count == 0 {
+            // The socket's end is reported again and again, so it can wait until the ring is empty.
+            return bells.map(|_| 0);
+        }
+        if rings.peer_is_blocked() {
+            ring_bell(&self.socket, rings);
+        }
+        Ok(count)
+    }
+
+    fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
+        let mut count = if self.takes_rings { self.read_offer(buffer)? } else { receive(&self.socket, buffer)? };
+        // This is looked at after the read, since the peer announces its move before it rings any bell.
+        if let Some(shared) = &mut self.shared
+            && let Some(moved) = shared.rings.peer_moved()
+        {
+            let left = moved.checked_sub(self.received).ok_or(LinkError::Malformed)?;
+            if let Some(left) = usize::try_from(left).ok().filter(|left| *left <= count) {
+                (count, shared.receiving) = (left, true);
+            }
+            if !std::mem::replace(&mut shared.sending, true) {
+                shared.rings.announce_move(self.sent);
+            }
+        }
+        self.received += count as u64;
+        Ok(count)
+    }
+
+    fn read_offer(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
+        let (count, file) = match progress(packet::receive_with(&self.socket, buffer))? {
+            None => return Ok(0),
+            Some((message, _)) if message.bytes == 0 => return Err(LinkError::Ended),
+            Some((message, file)) => (message.bytes, file),
+        };
+        if let Some(Ok(rings)) = file.map(Rings::open) {
+            rings.announce_move(self.sent);
+            self.shared = Some(Box::new(Shared { rings, offer: None, sending: true, receiving: false }));
+            self.takes_rings = false;
+        }
+        Ok(count)
+    }
+
+    /// Writes what there is room for, and returns how much that was.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
+        let mut count = None;
+        match self.shared.as_deref_mut() {
+            Some(Shared { rings, sending: true, .. }) => {
+                return rings.put(bytes).inspect(|_| ring_bell(&self.socket, rings));
+            }
+            // The kernel limits descriptors in flight. If it refuses this one, the offer waits for the next output.
+            Some(Shared { offer: offer @ Some(_), .. }) => {
+                count = packet::send_with(&self.socket, bytes, offer.as_ref().map(AsFd::as_fd)).ok();
+                offer.take_if(|_| count.is_some());
+            }
+            _ => {}
+        }
+        if count.is_none() {
+            count = progress(send(&self.socket, bytes, SendFlags::NOSIGNAL))?;
+        }
+        self.sent += count.unwrap_or(0) as u64;
+        Ok(count.unwrap_or(0))
+    }
+}

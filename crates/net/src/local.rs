@@ -1,0 +1,51 @@
+//! Unix sockets for pages that stay on one host.
+//!
+//! A part that has data lanes also listens at a name made from its address. The name is abstract, so it lasts as long
+//! as the process, and belongs to one network namespace, just as the address does.
+
+use socket2::{Domain, SockAddr, Socket, Type};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+/// Room for half of a full port's pages. Unlike TCP, a Unix socket does not grow its own.
+const SEND_BUFFER_BYTES: usize = 512 << 10;
+
+fn name(address: SocketAddr) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0fatewire/{}", SocketAddr::new(address.ip().to_canonical(), address.port())))
+}
+
+fn socket() -> io::Result<Socket> {
+    Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
+}
+
+/// Listens for those on this host who want `address`.
+pub fn listen(address: SocketAddr) -> io::Result<Socket> {
+    let socket = socket()?;
+    fatewire_sys::packet::refuse_descriptors(&socket);
+    socket.bind(&name(address)?)?;
+    socket.listen(i32::MAX).map(|()| socket)
+}
+
+/// Prepares either end of a connection.
+pub fn widen(socket: &Socket) -> io::Result<()> {
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)
+}
+
+/// A connection to the part at `address`, if it is on this host and takes one now. Otherwise TCP gives the verdict.
+pub fn connect(address: SocketAddr) -> Option<Socket> {
+    // Any user could take the name of a part that is elsewhere.
+    let socket = is_here(address).then(socket)?.ok()?;
+    socket.connect(&name(address).ok()?).and_then(|()| widen(&socket)).ok().map(|()| socket)
+}
+
+/// Whether traffic from `own` to `peer` never leaves this host.
+pub fn stays(own: IpAddr, peer: IpAddr) -> bool {
+    peer.to_canonical().is_loopback() || own == peer
+}
+
+/// Asks the routing table. Connecting a datagram socket sends nothing.
+fn is_here(address: SocketAddr) -> bool {
+    let any = if address.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+    let source = || UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(address).and(probe.local_addr()));
+    stays(any, address.ip()) || source().is_ok_and(|source| stays(source.ip(), address.ip()))
+}

@@ -1,0 +1,83 @@
+//! The links of one thread that have rings, and so must be looked at: the kernel knows nothing of their work.
+
+use crate::link::{Link, Table};
+use crate::ring::Rings;
+use fatewire_wire::{LinkId, Time};
+use std::time::Duration;
+
+/// A link is offered rings after this many reads. One that is short-lived or idle so costs no memory, and a failover
+/// need not make rings for thousands of ports at once.
+pub const READS_BEFORE_OFFER: u32 = 64;
+
+/// The most accepted links with rings on one thread. The rest stay on their sockets.
+const OFFERS_MAX: usize = 16;
+
+/// A link that has been quiet for this long is closed when another needs its rings. Its dialler comes back by itself.
+const STALE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Polled {
+    /// Links whose input comes by ring.
+    pub links: Vec<LinkId>,
+    /// Accepted links that have been offered rings.
+    offered: Vec<LinkId>,
+    /// Peers must ring the bell.
+    asleep: bool,
+}
+
+/// Whether one more link can have rings.
+pub enum Room {
+    Free,
+    InPlaceOf(LinkId),
+    None,
+}
+
+impl Polled {
+    pub fn room(&self, links: &Table<Link>, now: Time) -> Room {
+        if self.offered.len() < OFFERS_MAX {
+            return Room::Free;
+        }
+        let stale = |id: &&LinkId| links.peek(**id).is_some_and(|link| now.since(link.heard) > STALE);
+        self.offered.iter().find(stale).map_or(Room::None, |id| Room::InPlaceOf(*id))
+    }
+
+    pub fn note_offer(&mut self, id: LinkId) {
+        self.offered.push(id);
+    }
+
+    pub fn forget(&mut self, id: LinkId) {
+        self.links.retain(|other| *other != id);
+        self.offered.retain(|other| *other != id);
+    }
+
+    /// The link at `index` in [`Polled::links`], with its rings.
+    #[inline]
+    pub fn at<'a>(&self, index: usize, links: &'a Table<Link>) -> Option<(LinkId, &'a Rings)> {
+        let id = *self.links.get(index)?;
+        Some((id, links.peek(id)?.stream.carrier.rings()?))
+    }
+
+    fn rings<'a>(&self, links: &'a Table<Link>) -> impl Iterator<Item = (LinkId, &'a Rings)> {
+        (0..).map_while(|index| self.at(index, links))
+    }
+
+    #[inline]
+    pub fn have_work(&self, links: &Table<Link>) -> bool {
+        self.rings(links).any(|(_, rings)| rings.has_input() || rings.is_unblocked())
+    }
+
+    /// Asks for bells, and returns whether there is work that none will announce.
+    pub fn sleep(&mut self, links: &Table<Link>) -> bool {
+        self.asleep = true;
+        self.rings(links).for_each(|(_, rings)| rings.set_awake(false));
+        self.have_work(links)
+    }
+
+    /// Spares the peers their bells.
+    #[inline]
+    pub fn wake(&mut self, links: &Table<Link>) {
+        if std::mem::take(&mut self.asleep) {
+            self.rings(links).for_each(|(_, rings)| rings.set_awake(true));
+        }
+    }
+}

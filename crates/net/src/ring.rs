@@ -1,0 +1,197 @@
+//! Two rings of bytes in memory that the ends of a link share, one for each direction.
+//!
+//! The peer can write anything there at any time. So each end keeps its own positions in private, checks the peer's
+//! before it uses them, and copies bytes out before anything looks at them. A peer that scribbles can only garble what
+//! it sends and gets on this one link, as it could on a socket.
+
+use crate::error::LinkError;
+use fatewire_sys::shared::SharedWords;
+use fatewire_wire::PAGE_SIZE;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+/// The bytes in one ring.
+const RING_BYTES: usize = 256 << 10;
+
+/// A page of both ends' words, and then the rings.
+const WORDS: usize = (PAGE_SIZE + 2 * RING_BYTES) / size_of::<u64>();
+
+/// What one end publishes. Words that change at different times are on different cache lines.
+#[derive(Clone, Copy)]
+enum Word {
+    /// The bytes that it has put into its ring, ever.
+    Written = 0,
+    /// The bytes that it has taken from the peer's.
+    Taken = 16,
+    /// Zero while it needs the bell to notice anything. The peer sets it as it rings, so one sleep costs one bell.
+    Awake = 32,
+    /// It has more to write than there was room for.
+    Blocked = 33,
+    /// One more than the bytes that it sent on the socket before it moved to its ring. Zero until then.
+    Moved = 34,
+}
+
+const WORDS_PER_END: usize = 64;
+
+/// One end's view of the rings.
+pub struct Rings {
+    memory: SharedWords,
+    /// Zero at the end that made them, and one at the other.
+    end: usize,
+    written: u64,
+    taken: u64,
+    blocked: bool,
+}
+
+impl Rings {
+    /// New rings, and the descriptor for the peer. Its size is sealed, so the peer cannot make an access fault.
+    pub fn create() -> io::Result<(Self, OwnedFd)> {
+        SharedWords::create("fatewire-link", WORDS).map(|(memory, file)| (Self::new(memory, 0), file))
+    }
+
+    /// The other end of [`Rings::create`].
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        SharedWords::open(file, WORDS).map(|memory| Self::new(memory, 1))
+    }
+
+    fn new(memory: SharedWords, end: usize) -> Self {
+        Self { memory, end, written: 0, taken: 0, blocked: false }
+    }
+
+    fn own(&self, word: Word) -> &AtomicU64 {
+        &self.memory.as_ref()[self.end * WORDS_PER_END + word as usize]
+    }
+
+    fn peers(&self, word: Word) -> &AtomicU64 {
+        &self.memory.as_ref()[(1 - self.end) * WORDS_PER_END + word as usize]
+    }
+
+    /// Says that this end's stream goes on in its ring, after `sent` bytes on the socket.
+    pub fn announce_move(&self, sent: u64) {
+        self.own(Word::Moved).store(sent + 1, SeqCst);
+    }
+
+    /// How many bytes the peer sent on the socket, once it has moved.
+    pub fn peer_moved(&self) -> Option<u64> {
+        self.peers(Word::Moved).load(SeqCst).checked_sub(1)
+    }
+
+    /// Writes as much as fits, and returns how much that was.
+    pub fn put(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
+        let count = bytes.len().min(RING_BYTES - distance(self.peers(Word::Taken).load(SeqCst), self.written)?);
+        let (ring, at) = place(self.end, self.written);
+        let (first, wrapped) = bytes[..count].split_at(count.min(RING_BYTES - at));
+        self.memory.copy_in(ring + at, first);
+        self.memory.copy_in(ring, wrapped);
+        self.written += count as u64;
+        self.own(Word::Written).store(self.written, SeqCst);
+        if self.blocked != (count < bytes.len()) {
+            self.blocked = !self.blocked;
+            self.own(Word::Blocked).store(self.blocked.into(), SeqCst);
+        }
+        Ok(count)
+    }
+
+    /// Reads as much as there is and fits, and returns how much that was.
+    pub fn take(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
+        let count = buffer.len().min(distance(self.taken, self.peers(Word::Written).load(SeqCst))?);
+        let (ring, at) = place(1 - self.end, self.taken);
+        let (first, wrapped) = buffer[..count].split_at_mut(count.min(RING_BYTES - at));
+        self.memory.copy_out(ring + at, first);
+        self.memory.copy_out(ring, wrapped);
+        self.taken += count as u64;
+        self.own(Word::Taken).store(self.taken, SeqCst);
+        Ok(count)
+    }
+
+    /// Whether [`Rings::take`] has something to do.
+    #[inline]
+    pub fn has_input(&self) -> bool {
+        self.peers(Word::Written).load(SeqCst) != self.taken
+    }
+
+    /// Whether a write that was cut short can go on.
+    #[inline]
+    pub fn is_unblocked(&self) -> bool {
+        self.blocked && self.written.wrapping_sub(self.peers(Word::Taken).load(SeqCst)) != RING_BYTES as u64
+    }
+
+    /// Whether the peer waits for room.
+    pub fn peer_is_blocked(&self) -> bool {
+        self.peers(Word::Blocked).load(SeqCst) != 0
+    }
+
+    /// A sleeper clears this and *then* looks for work. Its peer makes work and *then* calls [`Rings::claim_bell`].
+    /// So one of them sees the other.
+    pub fn set_awake(&self, awake: bool) {
+        self.own(Word::Awake).store(awake.into(), SeqCst);
+    }
+
+    /// Whether the caller must wake the peer.
+    pub fn claim_bell(&self) -> bool {
+        let awake = self.peers(Word::Awake);
+        awake.load(SeqCst) == 0 && awake.swap(1, SeqCst) == 0
+    }
+}
+
+/// The bytes in a ring between two positions, of which one is the peer's word.
+fn distance(taken: u64, written: u64) -> Result<usize, LinkError> {
+    usize::try_from(written.wrapping_sub(taken)).ok().filter(|bytes| *bytes <= RING_BYTES).ok_or(LinkError::Malformed)
+}
+
+/// Where an end's ring starts, and where a position lies in it.
+fn place(end: usize, position: u64) -> (usize, usize) {
+    (PAGE_SIZE + end * RING_BYTES, usize::try_from(position % RING_BYTES as u64).expect("it is within a ring"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
+    use std::collections::VecDeque;
+
+    fn pair() -> (Rings, Rings) {
+        let (near, file) = Rings::create().unwrap();
+        (near, Rings::open(file).unwrap())
+    }
+
+    #[test]
+    fn a_ring_is_a_bounded_queue() {
+        let ((mut near, mut far), mut random, mut model) = (pair(), StdRng::seed_from_u64(1), VecDeque::new());
+        for _ in 0..1000 {
+            let mut bytes = vec![0; random.random_range(0..RING_BYTES * 3 / 2) >> random.random_range(0..4)];
+            if random.random() {
+                random.fill_bytes(&mut bytes);
+                let count = near.put(&bytes).unwrap();
+                assert_eq!(count, bytes.len().min(RING_BYTES - model.len()));
+                assert_eq!((far.peer_is_blocked(), near.is_unblocked()), (count < bytes.len(), false));
+                model.extend(&bytes[..count]);
+            } else {
+                let count = far.take(&mut bytes).unwrap();
+                assert!(model.drain(..bytes.len().min(model.len())).eq(bytes[..count].iter().copied()));
+            }
+            assert_eq!((far.has_input(), near.has_input()), (!model.is_empty(), false));
+        }
+    }
+
+    #[test]
+    fn impossible_positions_are_an_error() {
+        let (mut near, far) = pair();
+        near.put(&[1; 100]).unwrap();
+        for position in [RING_BYTES as u64 + 1, 1 << 63, u64::MAX - RING_BYTES as u64] {
+            far.own(Word::Written).store(position, SeqCst);
+            far.own(Word::Taken).store(position, SeqCst);
+            assert!(matches!(near.take(&mut [0; 64]), Err(LinkError::Malformed)));
+            assert!(matches!(near.put(&[1]), Err(LinkError::Malformed)));
+        }
+    }
+
+    #[test]
+    fn one_sleep_takes_one_bell() {
+        let (near, far) = pair();
+        assert!(near.claim_bell() && !near.claim_bell());
+        far.set_awake(false);
+        assert!(near.claim_bell() && !near.claim_bell());
+    }
+}
