@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn a_ring_is_a_bounded_queue() {
-        let ((mut near, mut far), mut random, mut model) = (pair(), StdRng::seed_from_u64(1), VecDeque::new());
+        let ((mut near, mut far), mut random, mut model) = (pair(), StdRng::seed_from_u64(1), VecDeque::<u8>::new());
         for _ in 0..1000 {
             let mut bytes = vec![0; random.random_range(0..RING_BYTES * 3 / 2) >> random.random_range(0..4)];
             if random.random() {

@@ -32,8 +32,19 @@ fn every_kind_of_load_is_clean_and_leaves_nothing_behind() {
 
 #[test]
 fn shared_hot_pages_stay_fresh_through_the_deaths_of_a_blade_and_the_switch() {
-    let cluster = Cluster::up();
+    stay_fresh_through_deaths("sockets");
+}
+
+#[test]
+fn so_they_do_on_links_in_shared_memory() {
+    stay_fresh_through_deaths("shared");
+}
+
+fn stay_fresh_through_deaths(links: &str) {
+    let cluster = Cluster::up_with(&["--links", links]);
     let bench = endless(&cluster, &["--scattered"]);
+    let maps = || std::fs::read_to_string(format!("/proc/{}/maps", bench.pid())).unwrap();
+    wait_until("the links to be of their kind", || maps().contains("fatewire-link") == (links == "shared"));
     let blade = cluster.status().regions[0].blades[0].clone();
     for part in [blade, cluster.with_role(Role::Active).name] {
         cluster.kill(&part);
