@@ -185,12 +185,6 @@ impl Reclaimer<'_> {
         }
         let mut channel = lock(&space.evictor);
         let Some(evictor) = &mut *channel else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
-        let remaps = if action == action::REMAP {
-            let Some(events) = space.caught_up() else { return Ok(Left::default()) };
-            events.remaps
-        } else {
-            0
-        };
         let (pages, former) = claim(space, pages, action == action::REMAP);
         if pages.is_empty() {
             return Ok(Left::default());
@@ -203,14 +197,6 @@ impl Reclaimer<'_> {
             space.under_clock.store(false, SeqCst);
             return Ok(Left::default());
         };
-        // Unlike a move, a remap would also take the pages of a file that had just been mapped at the same address.
-        // New anonymous memory raises no event either, but it has nothing to lose.
-        let took_data = || {
-            outcomes.contains(&outcome::TAKEN) && self.data[..pages.len() * PAGE_BYTES].iter().any(|byte| *byte != 0)
-        };
-        if action == action::REMAP && space.steady().remaps == remaps && took_data() {
-            return Err(Failure::MappingReplaced);
-        }
         drop(channel);
         self.settle(space, &pages, &former, &outcomes)
     }

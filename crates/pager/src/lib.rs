@@ -71,8 +71,8 @@ pub enum Failure {
     StubKilled(i32),
     #[error("one of its evictors (fatewire-evict) was killed")]
     LostEvictor,
-    #[error("it replaced a read-only mapping just as that was being evicted")]
-    MappingReplaced,
+    #[error("a read-only page that was being evicted stayed pinned by a device, or could not be made writable")]
+    StrandedPage,
     #[error("{0}")]
     Quota(String),
     #[error("{0}")]

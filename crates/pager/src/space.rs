@@ -70,8 +70,6 @@ pub struct Events {
     pub forker: Option<Tracee>,
     /// The copy that the fork under way has made.
     pub newborn: Option<Arc<Space>>,
-    /// How many times pages have been remapped.
-    pub remaps: u64,
     pub closed: bool,
 }
 
@@ -151,7 +149,7 @@ impl Space {
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
                 Message::Unmap(addresses) => self.table().unmap(pages(addresses)),
                 // Events from different threads come in any order, so the tracer follows `mremap` itself.
-                Message::Remap => events.remaps += 1,
+                Message::Remap => {}
                 Message::Fork(uffd) => {
                     events.forker = None;
                     events.newborn = Some(self.fork(uffd)?);

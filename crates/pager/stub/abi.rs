@@ -21,8 +21,13 @@ pub mod area {
     pub const SENTINEL: u64 = EVICTOR_STACK;
     /// Where evicted pages wait to be sent to the pager.
     pub const STAGING: u64 = SENTINEL + PAGE;
+    /// Where pages from unwritable mappings stop on their way to the staging area.
+    pub const SIDING: u64 = STAGING + BATCH_PAGES as u64 * PAGE;
+    /// A page that is mapped as a stack. An `mremap` that fails may leave a hole in the siding, and the kernel puts
+    /// nothing of the tenant's so close beneath a stack.
+    pub const GUARD: u64 = SIDING + BATCH_PAGES as u64 * PAGE;
     /// The size of the area.
-    pub const BYTES: u64 = STAGING + BATCH_PAGES as u64 * PAGE;
+    pub const BYTES: u64 = GUARD + PAGE;
 }
 
 /// A system call number that no kernel has. The filter reports it, so the stub uses it to address the tracer.
@@ -69,6 +74,9 @@ pub mod outcome {
     /// Its mapping is locked, or has other permissions than the action suits.
     pub const REFUSED: u8 = 3;
 }
+
+/// The evictor's exit code when it has taken pages that it can neither hand over nor put back.
+pub const STRANDED: u8 = 1;
 
 /// An order to the evictor: a first word with the action in its low half and the number of pages in its high
 /// half, then the address of each page.

@@ -2,10 +2,10 @@
 
 use core::mem::MaybeUninit;
 
-use crate::abi::{BATCH_PAGES, Command, PAGE, action, area, outcome};
+use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, action, area, outcome};
 use crate::kernel::{self, EXECUTABLE, READABLE, Result, WRITABLE, call};
 
-const STAGING_BYTES: u64 = area::BYTES - area::STAGING;
+const STAGING_BYTES: u64 = area::SIDING - area::STAGING;
 /// The launcher has closed everything else, so these numbers are certain.
 const CHANNEL: u64 = 0;
 const UFFD: u64 = 1;
@@ -13,6 +13,8 @@ const UFFD: u64 = 1;
 const UFFDIO_API: u64 = 0xC018_AA3F;
 const UFFDIO_REGISTER: u64 = 0xC020_AA00;
 const UFFDIO_MOVE: u64 = 0xC028_AA05;
+const DONT_WAKE: u64 = 1;
+const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
 const ADVISE_DONTNEED: u64 = 4;
 const ADVISE_WIPEONFORK: u64 = 18;
 const ADVISE_COLD: u64 = 20;
@@ -43,6 +45,7 @@ fn prepare(base: u64) -> Result<()> {
     const SET_NAME: u64 = 15;
     const USER_MODE_ONLY: u64 = 1;
     const FEATURE_MOVE: u64 = 1 << 16;
+    const GROWS_DOWN: u64 = 0x100;
     // SAFETY: each pointer is to a value of the size that its call expects, and the stack is the evictor's alone.
     unsafe {
         call(kernel::CLOSE_RANGE, [0, u32::MAX.into(), 0, 0, 0])?;
@@ -53,7 +56,8 @@ fn prepare(base: u64) -> Result<()> {
         call(kernel::USERFAULTFD, [USER_MODE_ONLY, 0, 0, 0, 0])?;
         let mut api = [0xAA, FEATURE_MOVE, 0_u64];
         call(kernel::IOCTL, [UFFD, UFFDIO_API, &raw mut api as u64, 0, 0])?;
-        renew_staging(base + area::STAGING)?;
+        kernel::map(base + area::GUARD, PAGE, 0, PRIVATE_ANONYMOUS_FIXED | GROWS_DOWN, u64::MAX)?;
+        map_staging(base + area::STAGING)?;
         kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::STAGING).map(drop)
     }
 }
@@ -68,11 +72,14 @@ fn confine() -> Result<()> {
         number << 32 | skip << 16 | 0x15
     }
     // The inherited filter already refuses the calls of other architectures.
-    static FILTER: [u64; 12] = [
+    static FILTER: [u64; 15] = [
         0x20,
-        allow(kernel::READ, 9),
-        allow(kernel::WRITE, 8),
-        allow(kernel::IOCTL, 7),
+        allow(kernel::READ, 12),
+        allow(kernel::WRITE, 11),
+        allow(kernel::IOCTL, 10),
+        allow(kernel::NANOSLEEP, 9),
+        allow(kernel::GETRLIMIT, 8),
+        allow(kernel::SETRLIMIT, 7),
         allow(kernel::MADVISE, 6),
         allow(kernel::MMAP, 5),
         allow(kernel::MPROTECT, 4),
@@ -116,7 +123,7 @@ fn obey(staging: u64) -> Result<()> {
                 protect_staging(staging, READABLE | WRITABLE)?;
             }
         }
-        action::REMAP => remap(pages, staging, &mut outcomes)?,
+        action::REMAP => take_unwritable(pages, staging, &mut outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into())),
         action::UNSHARE => for_each_run(pages, |first, count| {
             let _ = advise(first, count as u64 * PAGE, ADVISE_POPULATE_WRITE);
         }),
@@ -132,7 +139,7 @@ fn obey(staging: u64) -> Result<()> {
         }
         at += bytes;
     }
-    if action == action::REMAP { renew_staging(staging) } else { empty_staging(staging) }
+    empty_staging(staging)
 }
 
 fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
@@ -145,7 +152,6 @@ fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
 
 /// Moves each page to its own place in the staging area. The kernel refuses a page that a device may be writing.
 fn take(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) {
-    const DONT_WAKE: u64 = 1;
     const ATTEMPTS: u32 = 8;
     let mut index = 0;
     for_each_run(pages, |mut source, mut left| {
@@ -176,22 +182,76 @@ fn take(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) {
     });
 }
 
-/// Moves the page tables of one run, which works whatever its permissions and leaves its mapping in place, empty.
-fn remap(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
-    const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
+/// Takes one run from a mapping that `UFFDIO_MOVE` refuses, by way of the siding, where it can be made writable.
+fn take_unwritable(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
+    let siding = staging + STAGING_BYTES;
+    let mut set_all = |outcome| outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
     // The advice fails on a locked mapping, whose pages must stay.
-    let outcome = if advise(source, bytes, ADVISE_COLD).is_err() {
-        outcome::BUSY
-    // SAFETY: the target is the stub's own, and the pager holds back any thread that wants these pages.
-    } else if unsafe { call(kernel::MREMAP, [source, bytes, bytes, TO_ADDRESS_LEAVING_SOURCE, staging]) }.is_ok() {
-        protect_staging(staging, READABLE)?;
-        outcome::TAKEN
-    } else {
-        outcome::REFUSED
-    };
-    outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
-    Ok(())
+    if advise(source, bytes, ADVISE_COLD).is_err() {
+        set_all(outcome::BUSY);
+        return Ok(());
+    }
+    if remap_if_unwritable(source, bytes, siding)? {
+        // This advice fails on a file, which has just replaced the mapping and still has all that it had.
+        if advise(siding, bytes, ADVISE_WIPEONFORK).is_err() {
+            set_all(outcome::ABSENT);
+        } else {
+            // SAFETY: the addresses are the stub's own.
+            unsafe { call(kernel::MPROTECT, [siding, bytes, READABLE | WRITABLE, 0, 0]) }?;
+            for (offset, place) in (0..bytes).step_by(PAGE as usize).zip(outcomes) {
+                set(place, take_once_unpinned(siding + offset, staging + offset)?);
+            }
+        }
+    }
+    // Even an `mremap` that fails may have unmapped its target.
+    // SAFETY: the addresses are the stub's own.
+    unsafe { kernel::map(siding, STAGING_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
+}
+
+/// Moves page tables and leaves their mapping in place, empty. Says whether it did.
+///
+/// The tenant may have put another mapping there since the pager looked. Under a tiny limit on this process's data the
+/// kernel refuses one that is private and writable, and the tracer lets none become unwritable meanwhile. So whatever
+/// is taken in error has never been written.
+fn remap_if_unwritable(source: u64, bytes: u64, target: u64) -> Result<bool> {
+    const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
+    const DATA: u64 = 2;
+    let mut limits = [0_u64; 2];
+    // SAFETY: the limits are laid out as `rlimit`, the target is the stub's own, and the pager holds back any thread
+    // that wants these pages.
+    unsafe {
+        call(kernel::GETRLIMIT, [DATA, &raw mut limits as u64, 0, 0, 0])?;
+        let (tiny, most) = ([1, limits[1]], [limits[1]; 2]);
+        call(kernel::SETRLIMIT, [DATA, &raw const tiny as u64, 0, 0, 0])?;
+        let moved = call(kernel::MREMAP, [source, bytes, bytes, TO_ADDRESS_LEAVING_SOURCE, target]).is_ok();
+        call(kernel::SETRLIMIT, [DATA, &raw const most as u64, 0, 0, 0]).map(|_| moved)
+    }
+}
+
+/// Moves a page from the siding, after any direct read into it that began while it was writable has ended.
+fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
+    /// A millisecond apart, so this is longer than the kernel gives a disk.
+    const ATTEMPTS: u32 = 60_000;
+    for attempt in 0..ATTEMPTS {
+        let mut request = [target, source, PAGE, DONT_WAKE, 0];
+        let pause = [0_u64, 1_000_000];
+        // SAFETY: the arguments are laid out as `uffdio_move` and `timespec`, and both pages are the stub's own.
+        unsafe {
+            match call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) {
+                Ok(_) => return Ok(outcome::TAKEN),
+                Err(kernel::ENOENT) => return Ok(outcome::ABSENT),
+                // It may only be shared since a fork.
+                Err(kernel::EBUSY) => drop(advise(source, PAGE, ADVISE_POPULATE_WRITE)),
+                // The tenant's `mlockall` may have locked one side.
+                Err(_) => drop(call(kernel::MUNLOCK, [target, source + PAGE - target, 0, 0, 0])),
+            }
+            if attempt > 0 {
+                let _ = call(kernel::NANOSLEEP, [&raw const pause as u64, 0, 0, 0, 0]);
+            }
+        }
+    }
+    Err(kernel::EBUSY)
 }
 
 /// A plain store in a loop would become a call to `memset`, which the stub lacks.
@@ -200,8 +260,7 @@ fn set(place: &mut u8, outcome: u8) {
     unsafe { core::ptr::write_volatile(place, outcome) }
 }
 
-fn renew_staging(staging: u64) -> Result<()> {
-    const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
+fn map_staging(staging: u64) -> Result<()> {
     const MISSING: u64 = 1;
     let mut register = [staging, STAGING_BYTES, MISSING, 0];
     // SAFETY: the addresses are the stub's own, and `register` is laid out as `uffdio_register`.

@@ -174,6 +174,49 @@ static void io_uring_reads_into_cold_and_registered_buffers(void) {
     }
 }
 
+static void a_pinned_page_that_is_made_read_only_still_gets_its_writes(void) {
+    struct io_uring_params ring = {0};
+    int fd = syscall(SYS_io_uring_setup, 1, &ring), ends[2];
+    char *queues = mmap(NULL, PAGE, RW, MAP_SHARED, fd, IORING_OFF_SQ_RING), *memory = fill(map(2 * PAGE, 0), 2);
+    struct io_uring_sqe *request = mmap(NULL, PAGE, RW, MAP_SHARED, fd, IORING_OFF_SQES);
+    MUST(fd >= 0 && !pipe(ends) && write(ends[1], memory + PAGE, PAGE) == PAGE);
+    MUST(!syscall(SYS_io_uring_register, fd, IORING_REGISTER_BUFFERS, &(struct iovec){memory, PAGE}, 1));
+    MUST(!mprotect(memory, PAGE, PROT_READ));
+    chill(memory + PAGE), push(), push();
+    *request = (struct io_uring_sqe){.opcode = IORING_OP_READ_FIXED, .fd = ends[0], .addr = (uintptr_t)memory, .len = PAGE};
+    __atomic_store_n((unsigned *)(queues + ring.sq_off.tail), 1, __ATOMIC_RELEASE);
+    MUST(syscall(SYS_io_uring_enter, fd, 1, 1, IORING_ENTER_GETEVENTS, NULL, 0) == 1);
+    expect(memory, 2, "after a read into a read-only page");
+}
+
+static void *push_for_ever(void *unused) {
+    for (;;) push();
+    return unused;
+}
+
+/* As the dynamic linker does: map a file over a reservation, write to it, and make it read-only. */
+static void *replace_read_only_memory(void *file) {
+    enum { RUN = 32, RUNS = 24, BYTES = RUN * PAGE };
+    char *runs[RUNS];
+    for (int i = 0; i < RUNS; i++) runs[i] = map(BYTES, 0);
+    for (uint64_t round = 0; round < 600; round++) {
+        char *run = runs[mix(round) % RUNS];
+        MUST(mmap(run, BYTES, RW, MAP_PRIVATE | MAP_FIXED | MAP_DENYWRITE, *(int *)file, 0) == run);
+        MUST(!mprotect(fill(run, RUN), BYTES, round % 2 ? PROT_READ : RW));
+        verify(run, RUN);
+        MUST(mmap(run, BYTES, RW, ANON | MAP_FIXED, -1, 0) == run && !mprotect(fill(run, RUN), BYTES, PROT_READ));
+    }
+    return NULL;
+}
+
+static void files_replace_read_only_memory_as_it_is_evicted(void) {
+    int file = memfd_create("zeros", 0);
+    pthread_t threads[5];
+    MUST(!ftruncate(file, MIB) && !pthread_create(&threads[4], NULL, push_for_ever, NULL));
+    for (int i = 0; i < 4; i++) MUST(!pthread_create(&threads[i], NULL, replace_read_only_memory, &file));
+    for (int i = 0; i < 4; i++) MUST(!pthread_join(threads[i], NULL));
+}
+
 static volatile sig_atomic_t handled;
 
 static void count_signal(int number) { handled += number == SIGUSR1; }
@@ -277,6 +320,8 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_handler_runs_on_a_cold_stack), SCENE(only_a_handled_signal_interrupts_a_wait),
     SCENE(a_second_thread_execs), SCENE(threads_remap_into_each_others_holes),
     SCENE(a_thread_that_faults_keeps_its_cores), SCENE(a_signal_restarts_a_fork_while_another_thread_discards),
+    SCENE(a_pinned_page_that_is_made_read_only_still_gets_its_writes),
+    SCENE(files_replace_read_only_memory_as_it_is_evicted),
 };
 
 int main(int count, char **arguments) {

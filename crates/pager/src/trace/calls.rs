@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
@@ -62,6 +63,11 @@ impl Tracer {
             libc::SYS_mmap => enter_mmap(id, &mut registers),
             libc::SYS_brk => Some(Call::Break),
             libc::SYS_mremap => self.enter_mremap(id, &space, &registers)?,
+            // An eviction that was ordered for an earlier mapping at these addresses would take an unwritable one.
+            libc::SYS_mprotect | libc::SYS_pkey_mprotect => {
+                self.pause_eviction(id, &space)?;
+                space.caught_up().map(|_| None).ok_or(Hitch::Wait)?
+            }
             libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers),
             libc::SYS_fork => Some(self.enter_fork(id, &space)?),
             libc::SYS_clone => {
@@ -81,6 +87,10 @@ impl Tracer {
             libc::SYS_clone3 => self.enter_clone3(id, &space, registers.rdi)?,
             libc::SYS_mlockall => {
                 image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
+                None
+            }
+            libc::SYS_io_uring_register => {
+                image.has_registered.store(true, SeqCst);
                 None
             }
             libc::SYS_set_tid_address => {

@@ -26,6 +26,9 @@ enum Test {
 const TRACED: &[(i64, &[Test])] = {
     use Test::{Is, IsNot};
     use libc::*;
+    const REGISTER_BUFFERS: i32 = 0;
+    const REGISTER_BUFFERS2: i32 = 15;
+    const REGISTER_PBUF_RING: i32 = 22;
     const KIND: i32 = MAP_TYPE | MAP_DENYWRITE | MAP_HUGETLB;
     &[
         // Only the dynamic linker sets MAP_DENYWRITE, and only on files. Another file might be /dev/zero.
@@ -34,10 +37,15 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_brk, &[IsNot(argument(0), -1, 0)]),
         (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
         (SYS_mremap, &[]),
+        (SYS_mprotect, &[Is(argument(2), PROT_WRITE, 0)]),
+        (SYS_pkey_mprotect, &[Is(argument(2), PROT_WRITE, 0)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_FREE)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_WIPEONFORK)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTFORK)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_GUARD_INSTALL)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS2)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_PBUF_RING)]),
         (SYS_mlockall, &[]),
         (SYS_fork, &[]),
         (SYS_vfork, &[]),

@@ -4,6 +4,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use fatewire_sys::anchor::Anchor;
@@ -244,13 +245,14 @@ impl Tracer {
             // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
             Stop::CallEntry => {
                 if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
-                    *lock(&image.space.evictor) = Some(Evictor::new(channel.into()));
+                    *lock(&image.space.evictor) = Some(Evictor::new(channel.into(), Arc::clone(&image.has_registered)));
                 }
             }
             Stop::Spawned => {
                 let evictor = id.other()?;
                 if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
                     self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
+                    lock(&self.images[&place].space.evictor).iter_mut().for_each(|end| end.process = Some(evictor));
                 }
             }
             _ => {}

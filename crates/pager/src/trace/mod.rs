@@ -11,11 +11,13 @@ pub mod proc;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use foldhash::HashMap;
 
+use crate::abi::STRANDED;
 use crate::crew::lock;
 use crate::pager::Pager;
 use crate::space::Space;
@@ -92,6 +94,8 @@ struct Image {
     hides_from_forks: bool,
     /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
     locks_new_mappings: bool,
+    /// Whether it has ever registered buffers with an io_uring.
+    has_registered: Arc<AtomicBool>,
 }
 
 /// Why a stop was not dealt with.
@@ -202,9 +206,12 @@ impl Tracer {
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
-            if let (Some(&Thread { phase: Phase::Evictor(place), .. }), Stop::Killed(_)) = (self.threads.get(&id), stop)
-            {
-                self.bereaved.push((place, Instant::now()));
+            if let Some(&Thread { phase: Phase::Evictor(place), .. }) = self.threads.get(&id) {
+                match stop {
+                    Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
+                    Stop::Killed(_) => self.bereaved.push((place, Instant::now())),
+                    _ => {}
+                }
             }
             self.leave_image(id);
             self.threads.remove(&id);
@@ -279,6 +286,7 @@ impl Tracer {
             unevictable: 0,
             hides_from_forks,
             locks_new_mappings,
+            has_registered: Arc::default(),
         };
         self.images.entry(image.space.place).insert_entry(image).into_mut()
     }

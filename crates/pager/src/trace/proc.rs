@@ -34,6 +34,17 @@ pub fn is_dying(id: Tracee) -> bool {
     has(31, 1 << (libc::SIGKILL - 1)) || has(9, EXITING)
 }
 
+/// A line of `status`, without its name.
+fn status_field(id: Tracee, name: &str) -> Option<String> {
+    let status = read(id, "status").ok()?;
+    status.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.trim().to_owned()))
+}
+
+/// Whether any of the address space's pages may be registered with a device.
+pub fn has_pins(id: Tracee) -> bool {
+    status_field(id, "VmPin").is_none_or(|size| size != "0 kB")
+}
+
 /// The address range at the start of a line of `maps`.
 fn addresses(line: &str) -> Option<Range<u64>> {
     let (start, end) = line.split_once(' ')?.0.split_once('-')?;
