@@ -39,6 +39,8 @@ impl Default for Options {
 
 struct Mapping {
     cell: Cell,
+    attached: Vec<Extent>,
+    /// The same, with the moves that the switch has told of since.
     extents: Vec<Extent>,
 }
 
@@ -102,10 +104,11 @@ impl Core {
 
     /// Lets requests use a mapping, or takes in its new extents. It costs little when nothing is new.
     pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
-        if self.mappings.get(&attachment.mapping).is_none_or(|known| known.extents != attachment.extents) {
+        if self.mappings.get(&attachment.mapping).is_none_or(|known| known.attached != attachment.extents) {
             self.check_open()?;
             let cell = self.gate.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
-            self.mappings.insert(attachment.mapping, Mapping { cell, extents: attachment.extents.clone() });
+            let (attached, extents) = (attachment.extents.clone(), attachment.extents.clone());
+            self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents });
         }
         Ok(())
     }
@@ -142,7 +145,7 @@ impl Core {
         self.check_open()?;
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
-        let Mapping { cell, extents } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
+        let Mapping { cell, extents, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
         // Whether a page beyond the known extents exists is for the switch to say.
         let owner = Extent::find(extents, page).or(extents.last()).map(|extent| extent.pipeline).unwrap_or_default();
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
@@ -291,6 +294,10 @@ impl Core {
                 self.send(now, index, io);
                 return Ok(None);
             }
+            Status::Waiting if let Some(owner) = reply.owner() => {
+                self.learn_owner(index, owner, io);
+                return Ok(None);
+            }
             Status::Waiting => {
                 slot.reason = Some(text());
                 return Ok(None);
@@ -315,6 +322,19 @@ impl Core {
         // The answer is dropped. The tick asks again if the gate reopens, and a write is not applied twice.
         (slot.stage, self.any_unsent) = (Stage::Unsent, true);
         Ok(None)
+    }
+
+    /// Notes which pipeline has a request's extent now, and hangs up on one that is left with nothing of this port's.
+    fn learn_owner<Mail>(&mut self, index: usize, owner: PipelineId, io: &mut impl Io<Mail>) {
+        let Request { mapping, page, .. } = self.slots[index].request;
+        let Some(known) = self.mappings.get_mut(&MapId(mapping.get())) else { return };
+        let Some(&moved) = Extent::find(&known.extents, page.get()).filter(|it| it.pipeline != owner) else { return };
+        known.extents.iter_mut().filter(|extent| **extent == moved).for_each(|extent| extent.pipeline = owner);
+        let deserted = self.mappings.values().flat_map(|it| &it.extents).all(|it| it.pipeline != moved.pipeline);
+        if deserted && let Some(link) = self.links.to(moved.pipeline) {
+            self.slots.iter_mut().filter(|slot| slot.owner == moved.pipeline).for_each(|slot| slot.owner = owner);
+            self.drop_link(link, io);
+        }
     }
 
     #[inline]

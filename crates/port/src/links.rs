@@ -113,6 +113,10 @@ impl Links {
         self.links.iter_mut().find(|link| link.id == id).map(|link| &mut link.greeted)
     }
 
+    pub fn to(&self, pipeline: PipelineId) -> Option<LinkId> {
+        self.links.iter().find(|link| link.pipeline == pipeline).map(|link| link.id)
+    }
+
     pub fn any_greeted(&self) -> bool {
         self.links.iter().any(|link| link.greeted)
     }

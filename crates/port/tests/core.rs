@@ -257,3 +257,18 @@ fn pieces_cover_their_range_exactly() {
     assert_eq!(split::discards(&extents(), 7..99).collect::<Vec<_>>(), discards);
     assert_eq!(split::flushes(&extents(), 9..11).count(), 2);
 }
+
+#[test]
+fn a_port_follows_an_extent_to_its_new_pipeline_whatever_it_is_attached_with() {
+    let mut scene = Scene::writing(Options::default());
+    let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
+    let hint = Reply::crossing(slot, serial, PipelineId(7));
+    scene.event(Event::Frame(LinkId(1), hint.as_bytes()));
+    scene.pass(0);
+    let (mapping, region) = (CELL.mapping, RegionId(4));
+    scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: false, extents: extents() }).unwrap();
+    (0..200).for_each(|_| scene.submit(0, WRITE).unwrap());
+    let lanes: Vec<_> = scene.io.dialled.iter().map(|to| to.lane).collect();
+    assert_eq!((lanes, &scene.io.closed), ([0, 7].map(|id| Lane::Data(PipelineId(id))).into(), &vec![LinkId(1)]));
+    assert_eq!(scene.io.sent[1], (LinkId(2), scene.io.sent[0].1.clone()), "the write is sent again under its name");
+}

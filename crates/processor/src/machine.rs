@@ -165,8 +165,12 @@ impl<H: Host> Processor<H> {
         self.uplink.forget_tasks();
 
         let Some((active, row)) = self.uplink.view().reigning() else { return };
-        if self.link.switch().is_none_or(|known| known.reign < active.epoch) {
-            let switch = Switch { reign: active.epoch, name: row.name.clone(), address: row.address };
+        self.follow(Switch { reign: active.epoch, name: row.name.clone(), address: row.address }, io);
+    }
+
+    /// Turns to a switch, if its reign is the latest that has been heard of.
+    pub(crate) fn follow(&mut self, switch: Switch, io: &mut impl Io<Local>) {
+        if self.link.switch().is_none_or(|known| known.reign < switch.reign) {
             self.tasks.values().for_each(|task| task.gate.set_switch(&switch));
             self.to_ring.extend(self.tasks.keys());
             self.link.follow(switch, io);
@@ -214,7 +218,7 @@ impl<H: Host> Processor<H> {
                 return self.hear_switch(now, message);
             }
         } else if let Some((asker, question)) = self.askers.get(&link).cloned().zip(decode(frame).ok()) {
-            return self.on_question(now, link, &asker, question);
+            return self.on_question(now, link, &asker, question, io);
         }
         tracing::warn!("closing a link after a malformed frame");
         io.close(link);

@@ -1,18 +1,26 @@
 //! What operators and tenants ask of a processor: how its tasks are doing, and to stop one.
 
 use crate::Processor;
-use crate::host::{Chore, Host};
+use crate::host::{Chore, Host, Local};
 use crate::task::{Stage, Task};
-use fatewire_port::gate::Gauge;
+use fatewire_port::gate::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
-use fatewire_wire::{Identity, LinkId, TaskId, Time};
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Identity, Io, LinkId, TaskId, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The most who may wait for one task to stop.
 const STOPPERS_MAX: usize = 64;
 
 impl<H: Host> Processor<H> {
-    pub(crate) fn on_question(&mut self, now: Time, link: LinkId, asker: &Identity, question: Question) {
+    pub(crate) fn on_question(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        asker: &Identity,
+        question: Question,
+        io: &mut impl Io<Local>,
+    ) {
         let answer = match question {
             Question::Tasks => {
                 let visible = self.tasks.iter().filter(|(_, task)| acts_for(asker, &task.tenant) || is_part(asker));
@@ -23,7 +31,15 @@ impl<H: Host> Processor<H> {
                 return self.chores.push(Chore::ReadLog(link, range));
             }
             Question::LastSignal if *asker == Identity::Operator => Answer::LastSignal(self.last_signal),
-            Question::Log(_) | Question::LastSignal => Answer::Refused("these credentials may not ask that".into()),
+            Question::Follow { reign, address }
+                if let Identity::Part(name) = asker
+                    && self.uplink.view().part_named(name).is_some_and(|(_, row)| row.kind == PartKind::Switch) =>
+            {
+                return self.follow(Switch { reign, name: name.clone(), address }, io);
+            }
+            Question::Log(_) | Question::LastSignal | Question::Follow { .. } => {
+                Answer::Refused("these credentials may not ask that".into())
+            }
             // Another tenant's task gets the same answer as one that has gone.
             Question::Stop(id) => match self.tasks.get_mut(&id).filter(|task| acts_for(asker, &task.tenant)) {
                 Some(task) if task.stoppers.len() >= STOPPERS_MAX => {

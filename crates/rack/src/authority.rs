@@ -29,7 +29,10 @@ impl Rack {
             | Command::AddService { processor: life, .. } => {
                 view.parts.get(&life.part).map_or(is_part, |row| is_named(&row.name))
             }
-            Command::Declare { switch, .. } | Command::Whole { switch, .. } | Command::Settle { switch, .. } => {
+            Command::Declare { switch, .. }
+            | Command::Whole { switch, .. }
+            | Command::Settle { switch, .. }
+            | Command::Balance { switch, .. } => {
                 if view.reigning().is_none_or(|(active, _)| active.epoch != *switch) {
                     return Err(Refusal::Fenced(format!("reign {switch} of the switch is over")));
                 }
@@ -48,7 +51,6 @@ impl Rack {
             }
             Command::RemoveService { tenant, .. } => matches!(sender, Identity::Tenant(sender) if sender == tenant),
             Command::Tick => is_part,
-            Command::Move { .. } => reigns(),
             Command::Create(NewRegion { name, .. })
             | Command::Delete { name, .. }
             | Command::Untaint(name)
@@ -59,6 +61,7 @@ impl Rack {
             | Command::Drain(_)
             | Command::Undrain(_)
             | Command::Remove(_)
+            | Command::Move { .. }
             | Command::DeclareDead { .. } => false,
         };
         match sender {

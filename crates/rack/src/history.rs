@@ -177,8 +177,12 @@ impl Rack {
     }
 
     pub(crate) fn log_region(&mut self, region: RegionId, predicate: &str) {
+        self.log_about_region(EventKind::Changed, region, predicate);
+    }
+
+    pub(crate) fn log_about_region(&mut self, kind: EventKind, region: RegionId, predicate: &str) {
         let info = &self.state.regions[&region];
-        let note = self.state.history.note(EventKind::Changed, format!("{} {predicate}", info.title()));
+        let note = self.state.history.note(kind, format!("{} {predicate}", info.title()));
         (note.tenant, note.region) = (Some(info.tenant.clone()), Some(info.name.clone()));
     }
 

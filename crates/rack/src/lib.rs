@@ -6,6 +6,7 @@
 //! new specification.
 
 mod authority;
+mod balance;
 mod declare;
 mod history;
 mod index;
@@ -22,6 +23,7 @@ pub mod status;
 mod story;
 mod tasks;
 
+use balance::Pins;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, TableSizes, Update, View};
@@ -176,6 +178,7 @@ impl Rack {
             Command::Remove(part) => self.remove(&part)?,
             Command::DeclareDead { part, epoch } => self.declare_dead(&part, epoch)?,
             Command::Move { group, to } => self.move_group(group, to)?,
+            Command::Balance { shift, .. } => self.balance(shift)?,
         }
         Ok(None)
     }
@@ -210,18 +213,27 @@ impl Rack {
 
 /// The stored form of a rack. A release that changes [`State`] appends a variant, and converts the older ones.
 #[derive(Serialize, Deserialize)]
-enum Stored<S> {
+enum Stored<S, P> {
     V1(S),
+    V2(S, P),
 }
 
 impl Serialize for Rack {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored::V1(&self.state).serialize(serializer)
+        // Replicas of the first release can take a snapshot for as long as they can take the log.
+        match &self.state.pins {
+            pins if *pins == Pins::default() => Stored::V1(&self.state),
+            pins => Stored::V2(&self.state, pins),
+        }
+        .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Rack {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Stored::deserialize(deserializer).map(|Stored::V1(state)| Self::restore(state))
+        Ok(Self::restore(match Stored::deserialize(deserializer)? {
+            Stored::V1(state) => state,
+            Stored::V2(state, pins) => State { pins, ..state },
+        }))
     }
 }

@@ -107,10 +107,22 @@ impl<'r> Ring<'r> {
         (total - reserves.max(largest.unwrap_or(0))).min(self.open().map(|blade| blade.capacity).sum())
     }
 
+    fn shares_host(&self, blade: &Blade, others: &[PartId]) -> bool {
+        self.blades.iter().any(|other| other.host == blade.host && others.contains(&other.id))
+    }
+
+    /// The best of `among` for a copy that need not leave `old`, and so must not end up any less safe.
+    pub fn pick_in_place_of(&self, old: PartId, among: &[PartId], wish: &Wish) -> Option<PartId> {
+        let shared = self.shares_host(self.blades.iter().find(|blade| blade.id == old)?, wish.beside);
+        let best = self.pick(&Wish { prefer: among, ..*wish }).filter(|id| among.contains(id) && *id != old)?;
+        let blade = self.open().find(|blade| blade.id == best)?;
+        let safe = blade.free - wish.pages >= self.reserve(blade) && (shared || !self.shares_host(blade, wish.beside));
+        safe.then_some(best)
+    }
+
     /// The best blade for one more copy.
     pub fn pick(&self, wish: &Wish) -> Option<PartId> {
         let Wish { pipeline, pages, beside, prefer } = *wish;
-        let shares_host = |blade: &Blade| self.blades.iter().any(|b| b.host == blade.host && beside.contains(&b.id));
         let fits = self.open().filter(|blade| blade.free >= pages && !beside.contains(&blade.id));
         let fits: Vec<_> = fits.collect();
         let most_free = fits.iter().map(|blade| blade.free).max()?;
@@ -120,7 +132,7 @@ impl<'r> Ring<'r> {
             let home = (0..2.max(beside.len() + 1)).any(|nth| self.home(pipeline, nth) == blade.id);
             let linked = self.rack.index.links.of(&(pipeline, blade.id)) > 0;
             let preferred = prefer.contains(&blade.id);
-            (shares_host(blade), strained, !preferred, crowded, !home, !linked, Reverse(blade.free))
+            (self.shares_host(blade, beside), strained, !preferred, crowded, !home, !linked, Reverse(blade.free))
         };
         fits.iter().min_by_key(rank).map(|blade| blade.id)
     }
@@ -150,7 +162,7 @@ impl<'r> Ring<'r> {
         (last.0 + 1..self.rack.state.settings.pipelines).chain(0..=last.0).map(PipelineId)
     }
 
-    fn new_links(&self, pipeline: PipelineId, blades: &[PartId]) -> usize {
+    pub fn new_links(&self, pipeline: PipelineId, blades: &[PartId]) -> usize {
         let home = [self.home(pipeline, 0), self.home(pipeline, 1)];
         blades.iter().filter(|id| !home.contains(id) && self.rack.index.links.of(&(pipeline, **id)) == 0).count()
     }

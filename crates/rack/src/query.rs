@@ -58,6 +58,8 @@ pub enum EventKind {
     Rebuilt,
     /// The operator or a tenant changed something.
     Changed,
+    /// The rack moved a region away from busy neighbours.
+    Balanced,
 }
 
 /// Something that happened.

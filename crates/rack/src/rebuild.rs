@@ -216,27 +216,40 @@ impl Rack {
         });
     }
 
+    pub(crate) fn check_movable(&self, id: GroupId) -> Step {
+        let row = &self.view().groups[&id];
+        if row.newcomer.is_some() || present(&self.state, row).count() < row.replicas.into() {
+            return Err(Refusal::Busy(format!("mirror group {id} is being rebuilt; move it once it is whole")));
+        }
+        self.check_uncontested(row.region)
+    }
+
+    pub(crate) fn move_to_pipeline(&mut self, region: RegionId, groups: &[GroupId], pipeline: PipelineId) {
+        groups.iter().for_each(|id| self.edit_group(*id, |row| row.pipeline = pipeline));
+        self.edit_region(region, |row| {
+            row.extents.iter_mut().filter(|it| groups.contains(&it.group)).for_each(|it| it.pipeline = pipeline);
+        });
+    }
+
+    pub(crate) fn move_to_blade(&mut self, id: GroupId, from: PartId, to: PartId) {
+        let newcomer = self.view().life(to);
+        self.edit_group(id, |row| row.newcomer = newcomer);
+        self.state.repairs.leaving.insert(id, from);
+    }
+
     pub(crate) fn move_group(&mut self, id: GroupId, to: Destination) -> Step {
         let Some(row) = self.view().groups.get(&id) else {
             return invalid(format!("there is no mirror group {id}; `fatewire status --json` lists them"));
         };
         let region = row.region;
-        if row.newcomer.is_some() || present(&self.state, row).count() < row.replicas.into() {
-            return Err(Refusal::Busy(format!("mirror group {id} is being rebuilt; move it once it is whole")));
-        }
-        self.check_uncontested(region)?;
+        self.check_movable(id)?;
         match to {
             Destination::Pipeline(pipeline) if pipeline.0 >= self.state.settings.pipelines => {
                 return invalid(format!("the switch's pipelines are 0 to {}", self.state.settings.pipelines - 1));
             }
             Destination::Pipeline(pipeline) => {
-                self.edit_group(id, |row| row.pipeline = pipeline);
-                self.edit_region(region, |row| {
-                    row.extents
-                        .iter_mut()
-                        .filter(|extent| extent.group == id)
-                        .for_each(|moved| moved.pipeline = pipeline);
-                });
+                self.move_to_pipeline(region, &[id], pipeline);
+                self.state.pins.pin_pipelines(region);
             }
             Destination::Blade { from, to } => {
                 let source = self.part(&from)?.0;
@@ -249,9 +262,8 @@ impl Rack {
                         show(row.pages.into())
                     )));
                 }
-                let newcomer = self.view().life(target);
-                self.edit_group(id, |row| row.newcomer = newcomer);
-                self.state.repairs.leaving.insert(id, source);
+                self.move_to_blade(id, source, target);
+                self.state.pins.pin_blades(region);
             }
         }
         Ok(())

@@ -59,6 +59,9 @@ impl Rack {
         let plan = self.plan(&info, &[], pages, &self.named_blades(&info, &on)?)?;
         let id = RegionId(self.state.next_id());
         self.build(id, empty_row(), info, plan);
+        if !on.is_empty() {
+            self.state.pins.pin_blades(id);
+        }
         self.log_region(id, &format!("was created with {}", show(pages)));
         Ok(())
     }
@@ -85,6 +88,7 @@ impl Rack {
     pub(crate) fn free_region(&mut self, id: RegionId) {
         self.free_groups(id);
         self.put_region(id, None);
+        self.state.pins.forget(id);
     }
 
     pub(crate) fn untaint(&mut self, name: &RegionName) -> Step {

@@ -1,6 +1,7 @@
 //! All that a snapshot holds: the switch's rows, and beside them the names and policy that the switch never sees.
 
 use crate::Settings;
+use crate::balance::Pins;
 use crate::declare::Contested;
 use crate::history::History;
 use crate::rebuild::Repairs;
@@ -43,6 +44,9 @@ pub(crate) struct State {
     pub history: History,
     pub answered: Answered,
     pub leaps: u32,
+    /// Stored beside the rest, whose form is older.
+    #[serde(skip)]
+    pub pins: Pins,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +185,7 @@ impl State {
             history: History::default(),
             answered: Answered::default(),
             leaps: 0,
+            pins: Pins::default(),
         }
     }
 

@@ -39,6 +39,9 @@ impl Rack {
         self.state.last_team = self.state.last_team.max(team.unwrap_or_default());
         self.put_task(task, Some(TaskRow { processor: processor.part, team, state: TaskState::Running }), Some(info));
         let private = private.map(|(region, plan)| self.add_private(task, region, plan));
+        if let Some(private) = private.as_ref().filter(|_| !memory_on.is_empty()) {
+            self.state.pins.pin_blades(private.region);
+        }
         let maps = shared.into_iter().map(|(region, rule)| self.add_mapping(task, region, rule)).collect();
         Ok(Admission { task, name, mitigation, private, maps })
     }

@@ -7,13 +7,14 @@ use crate::{RACK, Rig};
 use fatewire_blade::{Blade, Keeper, Server};
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
-use fatewire_switch::{Pipeline, Supervisor, Tables};
+use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
 use fatewire_wire::view::{Detect, PartKind, TableSizes};
 use fatewire_wire::{Boot, Endpoint, Identity, Lane, Timing};
 use rand::Rng;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// A part's place among its rig's.
 pub type PartIndex = usize;
@@ -35,6 +36,8 @@ pub struct Shape {
     pub rebuild_rate: u64,
     /// A part that starts again listens where it did before.
     pub fixed_addresses: bool,
+    /// The switch moves regions away from neighbours that make a few requests a second.
+    pub touchy: bool,
 }
 
 impl Default for Shape {
@@ -50,6 +53,7 @@ impl Default for Shape {
             detect: Detect::default(),
             rebuild_rate: 1 << 30,
             fixed_addresses: false,
+            touchy: false,
         }
     }
 }
@@ -97,7 +101,13 @@ impl Part {
 impl Rig {
     /// Starts a new process for a part.
     pub(crate) fn launch(&mut self, index: PartIndex) {
-        let Shape { timing, tables, fixed_addresses, .. } = self.shape;
+        let Shape { timing, tables, fixed_addresses, pipelines, touchy, .. } = self.shape;
+        let usual = Balancing::of(pipelines);
+        let balancing = if touchy {
+            Balancing { window: Duration::from_millis(250), busy: 1, patience: 1, ..usual }
+        } else {
+            usual
+        };
         let controllers = self.parts.iter().filter(|part| part.kind == PartKind::Controller);
         let endpoint =
             |part: &Part| Endpoint { name: part.name.clone(), address: part.address(1), lane: Lane::Control };
@@ -134,7 +144,8 @@ impl Rig {
             }
             PartKind::Switch => {
                 let tables = Tables::new(tables);
-                let supervisor = Supervisor::new(Uplink::new(RACK, controllers, timing, join), timing, tables.clone());
+                let supervisor =
+                    Supervisor::new(Uplink::new(RACK, controllers, timing, join), timing, balancing, tables.clone());
                 let pipeline = move |id| Box::new(share(Pipeline::new(RACK, id, tables.clone()))) as Box<dyn Program>;
                 (Box::new(share(supervisor)), Some(Box::new(pipeline)))
             }

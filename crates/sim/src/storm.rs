@@ -123,6 +123,7 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
         detect: if random.random_ratio(1, 5) { usual.detect } else { quick },
         rebuild_rate: if random.random() { usual.rebuild_rate } else { 1 << 20 },
         fixed_addresses: random.random(),
+        touchy: random.random(),
     }
 }
 

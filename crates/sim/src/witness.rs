@@ -7,7 +7,7 @@ use crate::{Rig, trace};
 use fatewire_check::Promise;
 use fatewire_check::record::{Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
 use fatewire_rack::query::EventKind;
-use fatewire_wire::command::{Command, Refusal, Reply};
+use fatewire_wire::command::{Command, Refusal, Reply, Shift, Way};
 use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
 use fatewire_wire::{GroupId, Identity, Incarnation, MapId, RegionId};
@@ -73,6 +73,10 @@ impl Rig {
                 self.witness_restart(*group, !lost_writes.is_empty());
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
+            (Command::Balance { shift: Some(Shift { way: Way::Pipeline { .. }, .. }), .. }, _) => {
+                self.cover("regions moved off a busy pipeline");
+            }
+            (Command::Balance { .. }, _) => self.cover("regions moved off a busy blade"),
             (Command::Promote { replacing, .. }, _) if replacing.0 > 0 => self.cover("switch failovers"),
             (Command::Declare { proposal, .. }, _) => {
                 proposal.seeds.parts.iter().for_each(|(life, verdict)| self.check_cause_of_death(*life, verdict));

@@ -104,10 +104,16 @@ pub(crate) const KEYS: &[Key] = &[
     },
     Key {
         name: "placement",
-        about: "For a region: on as few blades as will hold it, or over the whole rack.",
-        kind: Kind::Word(&[("packed", 0), ("spread", 1)]),
+        about: "For a region: on as few blades as will hold it, over the whole rack, or packed and never moved for load.",
+        kind: Kind::Word(&[("packed", 0), ("spread", 1), ("fixed", 2)]),
         get: |class| class.placement as u64,
-        set: |class, value| class.placement = if value == 0 { Placement::Packed } else { Placement::Spread },
+        set: |class, value| {
+            class.placement = match value {
+                0 => Placement::Packed,
+                1 => Placement::Spread,
+                _ => Placement::Fixed,
+            }
+        },
     },
     Key {
         name: "rebuild_rate",

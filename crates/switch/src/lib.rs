@@ -16,7 +16,7 @@ mod tables;
 
 pub use mail::Mail;
 pub use pipeline::Pipeline;
-pub use supervisor::Supervisor;
+pub use supervisor::{Balancing, Supervisor};
 pub use tables::Tables;
 
 /// A fast map whose order depends only on its history, so that a simulation replays. Tenants choose no keys but pages.

@@ -114,6 +114,8 @@ pub(crate) enum Commit {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Report {
     pub counters: Counters,
+    /// What each group has started since the last report.
+    pub requests: Vec<(GroupId, u64)>,
     pub blade_operations: Vec<(PartId, u64)>,
     /// Blades that owe this pipeline an answer, and for how long it has been asking.
     pub unanswered: Vec<(Incarnation, Duration)>,

@@ -34,10 +34,12 @@ pub enum DiesOn {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Placement {
-    /// On as few blades as will hold it, so that few deaths reach it.
+    /// On as few blades as will hold it, so that few deaths reach it. It moves away from busy neighbours.
     Packed,
     /// Over every pipeline and its blades, for bandwidth.
     Spread,
+    /// Packed, and never moved to even out load.
+    Fixed,
 }
 
 /// How deaths are detected, how far they spread, and what is done about them.

@@ -180,6 +180,25 @@ pub enum Destination {
     Blade { from: String, to: String },
 }
 
+/// A region that would be better off elsewhere.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shift {
+    /// The region.
+    pub region: RegionId,
+    /// The requests a second that other regions make where it is now.
+    pub neighbours: u64,
+    /// What it would leave.
+    pub way: Way,
+}
+
+/// The place that all of a region's mirror groups there would leave, and the places that would do, best first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields explain themselves")]
+pub enum Way {
+    Pipeline { from: PipelineId, to: Vec<PipelineId> },
+    Blade { from: PartId, to: Vec<PartId> },
+}
+
 /// A change to a rack. Those that carry a [`SwitchEpoch`] are accepted only from the active switch's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -249,8 +268,10 @@ pub enum Command {
     Remove(String),
     /// The operator's verdict on the part's life at `epoch`.
     DeclareDead { part: String, epoch: Epoch },
-    /// Moves a mirror group. The active switch may ask for this too.
+    /// Moves a mirror group, after which the rack leaves that side of its region's placement alone.
     Move { group: GroupId, to: Destination },
+    /// The switch balances the rack, and may have a region to move. That is refused as invalid if it was placed on purpose.
+    Balance { switch: SwitchEpoch, shift: Option<Shift> },
 }
 
 /// What a command yields.

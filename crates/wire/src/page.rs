@@ -6,7 +6,7 @@
 //! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
 //! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
 
-use crate::{Malformed, PAGE_SIZE, SwitchEpoch};
+use crate::{Malformed, PAGE_SIZE, PipelineId, SwitchEpoch};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -117,11 +117,23 @@ pub struct Reply {
     pub slot: U16,
     /// The request's serial.
     pub serial: U64,
-    /// The region's [`crate::Generation`] in which the switch counted the touch.
+    /// The region's [`crate::Generation`] in which the switch counted the touch. But see [`Reply::crossing`].
     pub generation: U32,
 }
 
 impl Reply {
+    /// Says that a request is crossing to the pipeline that owns its extent, in case its port has not heard of a move.
+    /// It has the form of a wait with no reason, which does no harm to a port of the first release.
+    pub fn crossing(slot: U16, serial: U64, owner: PipelineId) -> Self {
+        Self { status: Status::Waiting, slot, serial, generation: (u32::from(owner.0) + 1).into() }
+    }
+
+    /// The pipeline that a [`Reply::crossing`] names.
+    pub fn owner(&self) -> Option<PipelineId> {
+        let number = self.generation.get().checked_sub(1).filter(|_| self.status == Status::Waiting)?;
+        number.try_into().ok().map(PipelineId)
+    }
+
     /// Splits a frame into head and body.
     pub fn parse(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         Self::try_read_from_prefix(frame).map_err(|_| Malformed)

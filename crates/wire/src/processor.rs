@@ -1,10 +1,11 @@
 //! What a controller replica, an operator or a tenant can ask on a processor blade's control lane.
 //!
-//! Each [`Question`] gets one [`Answer`]. A tenant sees only its own tasks.
+//! Each [`Question`] but `Follow` gets one [`Answer`]. A tenant sees only its own tasks.
 
 use crate::service::{Output, Progress};
-use crate::{ServiceId, TaskId, Time};
+use crate::{ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 
 /// To a processor blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +20,13 @@ pub enum Question {
     Log(LogRange),
     /// For the operator: when a `run` task last confirmed the signal of its notice. Answered by `LastSignal`.
     LastSignal,
+    /// From a switch that has been promoted, and has had no report. The report is its only answer.
+    Follow {
+        /// Its reign.
+        reign: SwitchEpoch,
+        /// Where it listens.
+        address: SocketAddr,
+    },
 }
 
 /// Some of a detached task's output.

@@ -1,5 +1,6 @@
 //! The state machine, driven as its switch, its processors and its operator drive it.
 
+mod balance;
 mod deaths;
 mod lives;
 mod placement;

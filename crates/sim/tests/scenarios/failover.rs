@@ -190,3 +190,49 @@ fn a_new_switch_does_not_serve_while_a_majority_may_still_be_granting_the_old_on
         it.stuck(it.t0, Write, 0);
     });
 }
+
+#[test]
+fn a_processor_that_hears_no_controller_follows_the_new_switch() {
+    for fault in [Fault::Crash, Fault::Pause] {
+        play(|it| {
+            it.fault(Fault::Split(vec![it.p0], it.controllers()));
+            it.fault(fault(it.s0));
+            it.await_takeover(it.s0);
+            it.complete(it.t0, Write, 0);
+            it.rig.run_for(5 * SECOND);
+            assert!(!it.is_dead(it.p0));
+            it.complete(it.t0, Read, 0);
+        });
+    }
+}
+
+#[test]
+fn late_word_from_a_deposed_switch_does_not_turn_a_processor_back() {
+    play(|it| {
+        it.fault(Fault::Split(vec![it.p0], it.controllers()));
+        let late = it.delay(it.s1, it.p0);
+        it.fail_over();
+        it.fault(Fault::Drain(it.s1));
+        it.await_takeover(it.s1);
+        it.complete(it.t0, Write, 0);
+        it.lift(&late);
+        it.rig.run_for(3 * SECOND);
+        assert!(!it.is_dead(it.p0));
+        it.complete(it.t0, Read, 0);
+    });
+}
+
+#[test]
+fn a_silent_part_costs_its_timeout_and_little_more() {
+    for (switch, extra) in [(true, 55), (false, 20)] {
+        for offset in (0..100).step_by(20) {
+            play(|it| {
+                it.rig.run_for(offset * MILLISECOND);
+                it.fault(Fault::Pause(if switch { it.s0 } else { it.a }));
+                it.stuck(it.t0, Write, 0);
+                it.rig.run_for(SECOND + extra * MILLISECOND);
+                assert!(it.rig.task_idle(it.t0));
+            });
+        }
+    }
+}

@@ -3,6 +3,7 @@
 //! A scenario named in backquotes replays the shortest trace with which an exhaustive model of the page path broke
 //! when that rule was left out. Each ends with recovery and a check of every promise.
 
+mod balance;
 mod failover;
 mod fate;
 mod path;

@@ -84,6 +84,8 @@ pub struct Group {
     pub backlog: VecDeque<Parked>,
     /// Rounds for which the group has had work and not got anywhere.
     stalled_rounds: u32,
+    /// Requests started since the last round.
+    requests: u64,
 }
 
 impl Group {
@@ -105,6 +107,7 @@ impl Group {
             scrub: None,
             backlog: VecDeque::new(),
             stalled_rounds: 0,
+            requests: 0,
         }
     }
 
@@ -261,6 +264,9 @@ impl Group {
         let waiting = busy || self.rebuild.is_some() || self.scrub.is_some();
         for replica in self.replicas.iter_mut().filter(|replica| waiting || replica.operations > 0) {
             turn.shared.blades.used(replica.life, std::mem::take(&mut replica.operations));
+        }
+        if self.requests > 0 {
+            report.requests.push((self.id, std::mem::take(&mut self.requests)));
         }
         if let Phase::Opening(opening) = &self.phase {
             opening.awaited().for_each(|life| turn.shared.blades.used(life, 0));

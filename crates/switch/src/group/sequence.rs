@@ -129,6 +129,7 @@ impl Group {
         page: u32,
         body: &[u8],
     ) {
+        self.requests += 1;
         match request.op {
             Op::Write | Op::Discard if self.ledger.has(caller.origin.port, caller.slot.get(), caller.serial.get()) => {
                 turn.shared.counters.duplicates += 1;

@@ -154,7 +154,7 @@ impl Pipeline {
         };
         if extent.pipeline != self.id {
             self.shared.counters.crossed += 1;
-            self.shared.ports.cross(extent.pipeline, origin, request, body);
+            self.shared.ports.cross(extent.pipeline, origin, request, body, io);
             return None;
         }
         let Some(group) = self.groups.get_mut(&extent.group) else {

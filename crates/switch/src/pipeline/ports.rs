@@ -11,6 +11,9 @@ use std::collections::BTreeSet;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::{U16, U64};
 
+/// A port is told the owner of about one in this many requests that cross. A prime keeps out of step with its loops.
+const CROSSINGS_PER_HINT: u64 = 61;
+
 /// An admitted request, as its answer will need it.
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
@@ -80,7 +83,10 @@ impl Ports {
     }
 
     /// Passes a request to the pipeline that owns its group.
-    pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8]) {
+    pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8], io: &mut impl Io<Mail>) {
+        if request.serial.get().is_multiple_of(CROSSINGS_PER_HINT) {
+            self.reply(origin, Reply::crossing(request.slot, request.serial, owner), &[], io);
+        }
         self.requests.entry(owner).or_default().push((origin, *request), body);
     }
 

@@ -29,6 +29,7 @@ pub struct Lease {
     dial_at: Time,
     /// The standby has yet to grant this request.
     owed: Option<Time>,
+    probing: bool,
     controller_granted_at: Option<Time>,
 }
 
@@ -43,6 +44,7 @@ impl Lease {
             standby: None,
             dial_at: now,
             owed: None,
+            probing: false,
             controller_granted_at: None,
         }
     }
@@ -103,7 +105,8 @@ impl Lease {
         if self.starts_at.is_none() && base.uplink.majority_knows(self.reign) {
             self.starts_at = Some(now + outlast(length));
         }
-        if self.renew_at <= now {
+        let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
+        if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
             self.find_standby(now, base, io);
             if probe || self.standby.is_none() || self.owed.is_some() {

@@ -1,7 +1,9 @@
 //! A switch's control lane. A switch joins as a standby, may be promoted once, and ends when it is declared dead.
 
+mod balance;
 mod case;
 mod groups;
+mod herald;
 mod lease;
 mod lifeline;
 mod loader;
@@ -25,10 +27,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use watch::Watch;
 
+pub use balance::Balancing;
+
 /// What a switch has in either role.
 struct Base {
     uplink: Uplink,
     timing: Timing,
+    balancing: Balancing,
     tables: Arc<Tables>,
     loader: Loader,
     watch: Watch,
@@ -50,8 +55,9 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// A switch that joins through `uplink`, and loads `tables` for its pipelines.
-    pub fn new(uplink: Uplink, timing: Timing, tables: Arc<Tables>) -> Self {
-        let base = Base { uplink, timing, loader: Loader::new(tables.clone()), tables, watch: Watch::default() };
+    pub fn new(uplink: Uplink, timing: Timing, balancing: Balancing, tables: Arc<Tables>) -> Self {
+        let base =
+            Base { uplink, timing, balancing, loader: Loader::new(tables.clone()), tables, watch: Watch::default() };
         Self { base, role: Role::Standby(Standby::default()), visitors: BTreeMap::new(), exit: None }
     }
 
@@ -161,7 +167,7 @@ impl Machine for Supervisor {
             return;
         }
         if let Role::Active(reign) = &mut self.role
-            && reign.handle_standby(now, base, &event, io)
+            && reign.handle_dialled(now, base, &event, io)
         {
             return;
         }

@@ -5,8 +5,10 @@
 //! each task touched, and blades say who wrote each region. Where both ends are gone, what was mapped was touched.
 
 use super::Base;
+use super::balance::Balancer;
 use super::case::Case;
 use super::groups::Groups;
+use super::herald::Herald;
 use super::lease::Lease;
 use super::processors::Processors;
 use super::scrub::Scrubs;
@@ -29,6 +31,8 @@ pub struct Reign {
     groups: Groups,
     case: Case,
     scrubs: Scrubs,
+    herald: Herald,
+    balancer: Balancer,
     /// Tasks that the controller wants declared.
     condemned: BTreeMap<TaskId, Cause>,
     doubted: BTreeSet<Incarnation>,
@@ -56,6 +60,8 @@ impl Reign {
             groups: Groups::inherit(view, epoch, io),
             case: Case::default(),
             scrubs: Scrubs::default(),
+            herald: Herald::new(now),
+            balancer: Balancer::new(now, epoch, base.balancing),
             condemned: view.tasks.iter().filter_map(|(id, row)| Some((*id, condemnation(row)?))).collect(),
             doubted: BTreeSet::new(),
             reports: BTreeMap::new(),
@@ -96,14 +102,15 @@ impl Reign {
         self.lease.granted_by_controller(now, reign, asked);
     }
 
-    pub fn handle_standby(
+    /// Takes the event if it is on a link that the reign has dialled, and says whether it was.
+    pub fn handle_dialled(
         &mut self,
         now: Time,
         base: &mut Base,
         event: &Event<'_, Mail>,
         io: &mut impl Io<Mail>,
     ) -> bool {
-        self.lease.handle(now, base, event, io)
+        self.lease.handle(now, base, event, io) || self.herald.handle(event, io)
     }
 
     pub fn visitor_left(&mut self, link: LinkId) {
@@ -150,7 +157,10 @@ impl Reign {
             Letter::Released(group) => self.groups.released(view, group, io),
             Letter::Scrubbed(result) => self.scrubs.scrubbed(result),
             Letter::Commit(group, epoch, commit) => self.groups.commit(view, group, epoch, commit),
-            Letter::Report(pipeline, report) => _ = self.reports.insert(pipeline, report),
+            Letter::Report(pipeline, report) => {
+                self.balancer.count(&report.requests);
+                self.reports.insert(pipeline, report);
+            }
             Letter::Writers(group, writers) => {
                 writers.iter().for_each(|touch| base.loader.restore(touch));
                 self.groups.unheard.remove(&group);
@@ -245,6 +255,8 @@ impl Reign {
             self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);
         }
         self.scrubs.tick(base.uplink.view(), &self.groups, io);
-        due
+        let calm = self.doubted.is_empty() && self.reports.values().all(|report| report.rebuilding.is_empty());
+        self.balancer.tick(now, base, calm);
+        due.min(self.herald.tick(now, base.uplink.view(), self.processors.unreported(), io))
     }
 }

@@ -6,7 +6,7 @@
 use super::Base;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{PartKind, PartState};
+use fatewire_wire::view::{Active, PartKind, PartRow, PartState};
 use fatewire_wire::{LinkId, SwitchEpoch, Time};
 use std::time::Duration;
 
@@ -83,6 +83,15 @@ impl Standby {
             tracing::info!(%replacing, urgent, "asking to be promoted");
             self.asking = Some(base.uplink.propose(now, Command::Promote { switch, replacing, urgent }));
         }
-        Time::NEVER
+        // No event marks the end of a silence.
+        let left = |(active, row): (Active, &PartRow)| {
+            (row.detect.silence + base.timing.slack()).checked_sub(base.watch.quiet(active.switch.part))
+        };
+        base.uplink
+            .view()
+            .reigning()
+            .and_then(left)
+            .filter(|left| !left.is_zero())
+            .map_or(Time::NEVER, |left| now + left)
     }
 }

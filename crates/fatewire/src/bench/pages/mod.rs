@@ -19,9 +19,6 @@ use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::Duration;
 
-/// Load that runs before the clock starts, while links are dialled and threads find their cores.
-const WARM_UP: Duration = Duration::from_millis(500);
-
 /// Checked page load on the running cluster, from every processor blade
 ///
 /// Each client is a library task. The pages are written once, and then every read is checked: all of its bytes, and
@@ -36,6 +33,9 @@ pub struct Args {
     /// How long to measure
     #[arg(long, value_name = "N", default_value = "5", value_parser = units::time)]
     seconds: Duration,
+    /// How long the load runs before that, while links are dialled and threads find their cores
+    #[arg(long, value_name = "TIME", default_value = "500ms", value_parser = units::time)]
+    warm_up: Duration,
     /// All clients share one region that lies on every blade, in place of a private region each
     #[arg(long)]
     scattered: bool,
@@ -137,9 +137,9 @@ fn drive(tasks: &[Closing], share: u64, args: &Args, stop: &AtomicBool) -> anyho
     let filled = on_threads(&mut clients, |(_, own, client)| client.fill(own.clone()))?;
     ensure!(filled.errors == 0, "cannot fill the pages: {}", filled.first_trouble.unwrap_or_default());
 
-    eprintln!("measuring for {:?}, after {WARM_UP:?} of warm-up", args.seconds);
+    eprintln!("measuring for {:?}, after {:?} of warm-up", args.seconds, args.warm_up);
     let begin = fatewire_net::now();
-    let (start, end) = (begin + WARM_UP, begin + WARM_UP + args.seconds);
+    let (start, end) = (begin + args.warm_up, begin + args.warm_up + args.seconds);
     let tally = on_threads(&mut clients, |(index, _, client)| {
         // Clients take turns, so that the offered load is even.
         let pace = args.rate.map(|rate| client::Pace { begin, rate: rate.into(), next: *index, step: count });

@@ -1,0 +1,117 @@
+//! Carrying out the switch's wish to move a region away from busy neighbours, unless that would overrule someone.
+//!
+//! The switch knows the load, and the controller knows names, classes and room. So the switch chooses, and this refuses.
+
+use crate::place::{Ring, Wish};
+use crate::query::EventKind;
+use crate::state::Shelf;
+use crate::{Rack, Step, invalid};
+use fatewire_wire::class::{DiesOn, Placement};
+use fatewire_wire::command::{Shift, Way};
+use fatewire_wire::view::GroupRow;
+use fatewire_wire::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The most mirror groups that one shift moves. Each is a row that the switch must change.
+const GROUPS_MAX: usize = 256;
+
+/// Regions that somebody placed by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pins {
+    /// Pins are kept for regions with a later id. The first release kept none, so any of its regions may have one.
+    /// A command in the log sets this, so that replicas agree whichever release wrote their snapshots.
+    since: Option<u64>,
+    blades: BTreeSet<RegionId>,
+    pipelines: BTreeSet<RegionId>,
+}
+
+impl Pins {
+    pub fn pin_blades(&mut self, region: RegionId) {
+        self.blades.extend(self.since.and(Some(region)));
+    }
+
+    pub fn pin_pipelines(&mut self, region: RegionId) {
+        self.pipelines.extend(self.since.and(Some(region)));
+    }
+
+    pub fn forget(&mut self, region: RegionId) {
+        self.blades.remove(&region);
+        self.pipelines.remove(&region);
+    }
+}
+
+impl Rack {
+    pub(crate) fn balance(&mut self, shift: Option<Shift>) -> Step {
+        let since = *self.state.pins.since.get_or_insert(self.state.view.last_id);
+        let Some(Shift { region, neighbours, way }) = shift else { return Ok(()) };
+        let Some(info) = self.state.regions.get(&region) else { return invalid("the region has gone") };
+        // A volume waits for its disks, and its pipeline remembers what a restarted disk must have.
+        if info.shelf == Shelf::Volume || info.spread || self.state.class(&info.class).placement != Placement::Packed {
+            return invalid(format!("{} stays where it was placed", info.title()));
+        }
+        let (from, to) = match way {
+            Way::Pipeline { from, to } if !self.state.pins.pipelines.contains(&region) => {
+                (format!("pipeline {from}"), format!("pipeline {}", self.shift_pipeline(region, from, &to)?))
+            }
+            Way::Blade { from, to } if region.0 > since && !self.state.pins.blades.contains(&region) => {
+                let to = self.shift_blade(region, from, &to)?;
+                (self.state.part_title(from), self.state.part_title(to))
+            }
+            _ => return invalid(format!("{} was placed by name", info.title())),
+        };
+        let text = format!("moves to {to} from {from}, where others made {neighbours} requests a second");
+        self.log_about_region(EventKind::Balanced, region, &text);
+        Ok(())
+    }
+
+    fn groups_of(&self, region: RegionId) -> impl Iterator<Item = (GroupId, &GroupRow)> {
+        self.view().regions[&region].extents.iter().map(|extent| (extent.group, &self.view().groups[&extent.group]))
+    }
+
+    /// All of the region's groups that are `there`. They move together, so the region ends up on no more places.
+    fn bundle(&self, region: RegionId, there: impl Fn(&GroupRow) -> bool) -> Step<Vec<GroupId>> {
+        let groups: Vec<_> = self.groups_of(region).filter(|(_, row)| there(row)).map(|(id, _)| id).collect();
+        if groups.is_empty() || groups.len() > GROUPS_MAX {
+            return invalid(format!("the region has {} mirror groups there", groups.len()));
+        }
+        // Not `Busy`, which would be tried again at once.
+        groups.iter().try_for_each(|id| self.check_movable(*id)).or_else(|refusal| invalid(refusal.to_string()))?;
+        Ok(groups)
+    }
+
+    fn shift_pipeline(&mut self, region: RegionId, from: PipelineId, to: &[PipelineId]) -> Step<PipelineId> {
+        let groups = self.bundle(region, |row| row.pipeline == from)?;
+        let blades: Vec<_> = self.view().groups[&groups[0]].copies().map(|life| life.part).collect();
+        let ring = Ring::of(self, Shelf::Region.blades());
+        // A task's stripes lie on different pipelines so that its faults need not wait behind its evictions.
+        let unused = |to: &PipelineId| self.groups_of(region).all(|(_, row)| row.pipeline != *to);
+        let offered = to.iter().copied().filter(|to| to.0 < self.state.settings.pipelines).filter(unused);
+        let Some(to) = offered.min_by_key(|to| ring.new_links(*to, &blades)) else {
+            return invalid("the region uses each of those pipelines already");
+        };
+        self.move_to_pipeline(region, &groups, to);
+        Ok(to)
+    }
+
+    fn shift_blade(&mut self, region: RegionId, from: PartId, to: &[PartId]) -> Step<PartId> {
+        // While it moves, the region lies on one more blade. Only a spare copy's death harms nobody.
+        let class = self.state.class(&self.state.regions[&region].class);
+        let maps = self.index.maps_of_region.list(region);
+        let fragile = maps.iter().any(|id| self.view().mappings[id].rule.dies_when_hurt);
+        if fragile || class.dies_on == DiesOn::AnyCopy || class.replicas < 2 {
+            return invalid("the move would change which blade's death ends a task");
+        }
+        let groups = self.bundle(region, |row| row.members.iter().any(|life| life.part == from))?;
+        let rows = || groups.iter().map(|id| &self.view().groups[id]);
+        let mirrors = rows().flat_map(GroupRow::copies).map(|life| life.part).filter(|part| *part != from);
+        let beside = Vec::from_iter(mirrors.collect::<BTreeSet<_>>());
+        let (pipeline, pages) = (self.view().groups[&groups[0]].pipeline, rows().map(|row| u64::from(row.pages)).sum());
+        let wish = Wish { pipeline, pages, beside: &beside, prefer: &[] };
+        let Some(to) = Ring::of(self, Shelf::Region.blades()).pick_in_place_of(from, to, &wish) else {
+            return invalid("none of those blades has room to spare, on a host apart from the mirror's");
+        };
+        groups.into_iter().for_each(|id| self.move_to_blade(id, from, to));
+        Ok(to)
+    }
+}

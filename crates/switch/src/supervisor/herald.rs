@@ -1,0 +1,54 @@
+//! Telling processors of a new reign, in case no controller replica can.
+//!
+//! A processor that is cut off from the controller would go on dialling the old switch, and be declared dead for its
+//! silence. This is only news of a committed promotion, which the processor would have followed from any replica.
+
+use crate::Mail;
+use fatewire_wire::processor::Question;
+use fatewire_wire::view::View;
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Processors that hear a replica have reported by then, and cost no link.
+const FIRST_DELAY: Duration = Duration::from_millis(20);
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+
+pub struct Herald {
+    links: BTreeMap<Incarnation, LinkId>,
+    due: Time,
+}
+
+impl Herald {
+    pub fn new(now: Time) -> Self {
+        Self { links: BTreeMap::new(), due: now + FIRST_DELAY }
+    }
+
+    /// Takes the event if it is on one of its links, and says whether it was. A processor answers by reporting.
+    pub fn handle(&mut self, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
+        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        self.links.extract_if(.., |_, open| *open == link).map(|(_, link)| io.close(link)).count() > 0
+    }
+
+    /// Dials each of the `unreported` that has no link, and hangs up on the others. Returns when to call again.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        view: &View,
+        unreported: impl Iterator<Item = Incarnation>,
+        io: &mut impl Io<Mail>,
+    ) -> Time {
+        let Some((active, switch)) = view.reigning().filter(|_| self.due <= now) else { return self.due };
+        let unreported: BTreeSet<_> = unreported.collect();
+        self.links.extract_if(.., |life, _| !unreported.contains(life)).for_each(|(_, link)| io.close(link));
+        for (life, row) in unreported.iter().filter_map(|life| Some((*life, view.alive(*life)?))) {
+            self.links.entry(life).or_insert_with(|| {
+                let link = io.dial(&row.endpoint(Lane::Control));
+                io.say(link, &Question::Follow { reign: active.epoch, address: switch.address });
+                link
+            });
+        }
+        self.due = if unreported.is_empty() { Time::NEVER } else { now + REDIAL_DELAY };
+        self.due
+    }
+}
