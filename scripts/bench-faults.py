@@ -3,6 +3,7 @@
 
   stalls   kills and pauses a memory blade, the active switch and the controller leader; gives the longest stall
   rebuild  moves a memory blade's copies elsewhere; gives the rate, and p99 with and without it
+  balance  starts two tenants on one pipeline; gives their rates and latencies, left there and parted by the rack
   busy     keeps every core oversubscribed; counts deaths, all of which would be false
 
 `--rate 0` offers as much as the rack will take. Beside each stall stands the machine's own: the longest that any core
@@ -196,6 +197,62 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
     return {"rebuilds": runs}
 
 
+def balance(rack: Rack, args: argparse.Namespace) -> Json:
+    spec = os.path.join(rack.command[-1], "bench.toml")
+    with open(spec, "w") as file:
+        file.write('[class.fixed]\nplacement = "fixed"\n')
+    rack.run("fate", "apply", spec)
+
+    def pair(fate: str, second: list[str]) -> Json:
+        """Regions take the pipelines in turn, so a short run in between brings the second round to the first."""
+        load = [
+            *rack.command,
+            "bench",
+            "pages",
+            "--json",
+            "--clients=1",
+            "--size=64MiB",
+            f"--class={fate}",
+        ]
+        load += ["--warm-up=5", "--seconds=2"]
+        with subprocess.Popen(
+            load, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        ) as first:
+            assert first.stderr is not None
+            first.stderr.readline()
+            argv = [
+                *rack.command,
+                "bench",
+                "pages",
+                f"--clients={CORES - 1}",
+                "--size=1MiB",
+                "--warm-up=0",
+            ]
+            subprocess.run([*argv, "--seconds=1ms"], check=True, capture_output=True)
+            other = subprocess.run(
+                [*load, *second], check=True, capture_output=True, text=True
+            ).stdout
+            one = first.communicate()[0]
+        if first.returncode:
+            sys.exit(f"the load failed: {one}")
+        figures = json.loads(other)
+        total = json.loads(one)["ops_per_s"] + figures["ops_per_s"]
+        return {
+            "total_ops_per_s": total,
+            "p50_us": round(figures["p50_us"]),
+            "p99_us": round(figures["p99_us"]),
+        }
+
+    found: dict[str, list[Json]] = {}
+    for _ in range(args.repeats):
+        for name, second in {"quiet": ["--rate=5000"], "busy": []}.items():
+            for fate in ["fixed", "mirrored"]:
+                found.setdefault(f"{name}_neighbour_{fate}", []).append(
+                    pair(fate, second)
+                )
+    return {**found, "moves": len(rack.events("balanced"))}
+
+
 def busy(rack: Rack, args: argparse.Namespace) -> Json:
     hogs = [
         subprocess.Popen([sys.executable, "-c", "while True: pass"])
@@ -216,7 +273,7 @@ def busy(rack: Rack, args: argparse.Namespace) -> Json:
 
 
 def main() -> None:
-    modes = {"stalls": stalls, "rebuild": rebuild, "busy": busy}
+    modes = {"stalls": stalls, "rebuild": rebuild, "balance": balance, "busy": busy}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )

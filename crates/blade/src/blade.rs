@@ -81,6 +81,10 @@ impl<S: Store> Blade<S> {
         self.last_flushed.swap(group.0, SeqCst) == group.0
     }
 
+    pub(crate) fn is_ready_to_grow(&self) -> bool {
+        self.store.is_ready_to_grow()
+    }
+
     pub(crate) fn shelf(&self, group: GroupId) -> Option<SharedShelf<S>> {
         lock(&self.shelves).get(&group).cloned()
     }

@@ -36,6 +36,10 @@ impl Store for MemoryStore {
     fn groups(&self) -> Vec<GroupId> {
         Vec::new()
     }
+
+    fn is_ready_to_grow(&self) -> bool {
+        fatewire_sys::frames::stock_up()
+    }
 }
 
 /// One copy in memory. Holes take no room.

@@ -4,12 +4,17 @@ use crate::Mail;
 use crate::blade::{Blade, SharedShelf, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
-use fatewire_wire::blade::{Fetch, Fetched, FromBlade, Inbound, Mark, Tag, ToBlade};
+use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Mark, Tag, ToBlade};
 use fatewire_wire::{Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 use zerocopy::IntoBytes;
+
+/// How often a store that is not ready to grow is asked again, and for how long. After that a rebuild goes on anyway.
+const SHORTAGE_POLL: Duration = Duration::from_micros(200);
+const SHORTAGE_MAX: Duration = Duration::from_millis(50);
 
 /// A group that this turn has used, and what its pipeline is owed at the end.
 struct Visit<S: Store> {
@@ -27,13 +32,17 @@ pub struct Server<S: Store> {
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
     /// Copies to sync unasked, once the acknowledgements of the last turn have left.
     ahead: Vec<SharedShelf<S>>,
+    /// Imports that have yet to be confirmed, and since when the store has held that up.
+    imported: Vec<(LinkId, Call)>,
+    short_since: Option<Time>,
     failed: bool,
 }
 
 impl<S: Store> Server<S> {
     /// The lane that serves `pipeline`.
     pub fn new(blade: Arc<Blade<S>>, pipeline: PipelineId) -> Self {
-        Self { blade, pipeline, links: BTreeMap::new(), visits: BTreeMap::new(), ahead: Vec::new(), failed: false }
+        let (links, visits, ahead, imported) = Default::default();
+        Self { blade, pipeline, links, visits, ahead, imported, short_since: None, failed: false }
     }
 
     /// Runs `work` on a copy that `link` owns. Frames may trail behind a copy's removal, and those do nothing.
@@ -122,10 +131,11 @@ impl<S: Store> Server<S> {
                 let (export, next) = copy.export(range, &have)?;
                 say(FromBlade::Patch { call, end: next.start, next_end: next.end, patch: export.patch() })
             }),
-            ToBlade::Import { call, patch } => self.with(link, call.group, |copy| {
-                copy.import(&patch, copy.position())?;
-                say(FromBlade::Done { call })
-            }),
+            ToBlade::Import { call, patch } => {
+                let kept = self.with(link, call.group, |copy| copy.import(&patch, copy.position()))?.is_some();
+                self.imported.extend(kept.then_some((link, call)));
+                return Ok(());
+            }
             ToBlade::Forget { group, tasks, mappings } => self.with(link, group, |copy| {
                 copy.ledger.forget(&tasks, &mappings);
                 Ok(())
@@ -158,11 +168,26 @@ impl<S: Store> Server<S> {
         Ok(())
     }
 
+    /// A confirmation brings the next chunk, so it waits until the store can take that without stalling this lane.
+    /// Returns when to look again.
+    fn confirm_imports(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        if self.imported.is_empty() {
+            return Time::NEVER;
+        }
+        if !self.blade.is_ready_to_grow() && now < *self.short_since.get_or_insert(now) + SHORTAGE_MAX {
+            return now + SHORTAGE_POLL;
+        }
+        self.short_since = None;
+        self.imported.drain(..).for_each(|(link, call)| io.say(link, &FromBlade::Done { call }));
+        Time::NEVER
+    }
+
     /// Answers nothing more, since the store may now hold anything.
     fn fail(&mut self, error: StoreError, io: &mut impl Io<Mail>) {
         self.failed = true;
         self.visits.clear();
         self.ahead.clear();
+        self.imported.clear();
         io.post(Lane::Control, Mail::Failed(error));
     }
 }
@@ -217,6 +242,7 @@ impl<S: Store> Machine for Server<S> {
         if let Err(error) = self.acknowledge(io) {
             self.fail(error, io);
         }
-        if self.ahead.is_empty() { Time::NEVER } else { now }
+        let due = self.confirm_imports(now, io);
+        if self.ahead.is_empty() { due } else { now }
     }
 }

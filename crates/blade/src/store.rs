@@ -44,6 +44,11 @@ pub trait Store: Send + Sync + 'static {
 
     /// The copies that the store held when the blade started.
     fn groups(&self) -> Vec<GroupId>;
+
+    /// Whether it could take many new pages now without keeping its caller waiting. If not, it gets ready to.
+    fn is_ready_to_grow(&self) -> bool {
+        true
+    }
 }
 
 /// One copy of one mirror group. Page numbers are within the group's length.

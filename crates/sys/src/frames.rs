@@ -49,7 +49,32 @@ static POOL: Mutex<Pool> = Mutex::new(Pool {
 });
 static READY_TAKEN: Condvar = Condvar::new();
 
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+static STOCK: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_STOCK", 2));
+static TOUCHERS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_TOUCHERS", TOUCHERS_MAX));
+
+/// Whether a few blocks' worth of frames can be had without a page fault. If not, more are being touched.
+pub fn stock_up() -> bool {
+    let mut pool = Pool::lock();
+    let stocked = pool.ready.len() >= *STOCK;
+    if !stocked && pool.being_touched >= pool.touchers {
+        pool.add_toucher();
+    }
+    stocked
+}
+
 fn touch_ahead() {
+    use crate::priority::{Priority, set};
+    let _ = match knob("K_PRIO", 1) {
+        0 => Ok(()),
+        1 => set(Priority::Prompt(Duration::from_micros(100))),
+        2 => set(Priority::Nice(10)),
+        3 => set(Priority::Nice(19)),
+        4 => set(Priority::Nice(5)).and(set(Priority::Prompt(Duration::from_micros(100)))),
+        _ => set(Priority::Nice(10)).and(set(Priority::Prompt(Duration::from_micros(100)))),
+    };
     // The thread starts on its parent's one core, which is the core that it is meant to relieve.
     let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cores| sched_setaffinity(None, &cores));
     let mut pool = loop {
@@ -105,6 +130,12 @@ impl Pool {
         Ok(self.unused.pop().expect("just reserved"))
     }
 
+    fn add_toucher(&mut self) {
+        if self.touchers < *TOUCHERS {
+            self.touchers += usize::from(std::thread::Builder::new().name("touch".into()).spawn(touch_ahead).is_ok());
+        }
+    }
+
     fn take(&mut self) -> io::Result<usize> {
         loop {
             if let Some(mut block) = self.partial.first_entry() {
@@ -117,9 +148,8 @@ impl Pool {
             let block = self.ready.pop().map_or_else(|| self.unused_block(), Ok)?;
             self.partial.insert(block, (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES).collect());
             self.blocks_in_use += 1;
-            if self.blocks_in_use > 1 && self.ready.is_empty() && self.touchers < TOUCHERS_MAX {
-                self.touchers +=
-                    usize::from(std::thread::Builder::new().name("touch".into()).spawn(touch_ahead).is_ok());
+            if self.blocks_in_use > 1 && self.ready.is_empty() {
+                self.add_toucher();
             }
             READY_TAKEN.notify_all();
         }

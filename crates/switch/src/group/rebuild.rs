@@ -4,7 +4,7 @@
 //! for it too. The older pages follow in paced chunks. It answers no read until the controller has committed it as
 //! whole, and until then it keeps term zero, so that its disk can never pass for a copy. Any stop starts it again.
 
-use super::transfer::{Job, Moved};
+use super::transfer::Job;
 use super::{Group, Replica};
 use crate::mail::{Commit, Mail};
 use crate::pipeline::Turn;
@@ -18,6 +18,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// How soon to look again while the last step waits for a lagging member.
 const LAG_POLL: Duration = Duration::from_millis(1);
+
+fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+static IMPORTS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_IMPORTS", 2));
+static REST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_REST", 100));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -38,6 +44,8 @@ pub struct Rebuild {
     pub call: Call,
     /// The next chunk. All before it has been copied.
     pub next: Range<u32>,
+    /// Chunks that the newcomer has yet to confirm.
+    imports: u64,
     mark: u64,
     step: Step,
 }
@@ -89,6 +97,7 @@ impl Group {
             newcomer: holder.life,
             call: turn.call(self.id),
             next: 0..0,
+            imports: 0,
             mark: 0,
             step: Step::Idle(turn.now),
         });
@@ -98,6 +107,7 @@ impl Group {
                 rebuild.step = Step::Opening(self.ask_to_open(turn, &holder, rebuild.call));
             }
             Step::Resting(at) if at > turn.now => turn.wake_at(at, self.id),
+            Step::Resting(_) if rebuild.imports >= *IMPORTS => {}
             Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
                 let source = self.replicas.iter().rfind(|replica| replica.whole).expect("a group serves from a member");
                 rebuild.step = Step::Copying(turn.now);
@@ -106,6 +116,7 @@ impl Group {
                     Job { from: source.life, to: holder.life, range: rebuild.next.clone(), rebuilds: true },
                 );
             }
+            Step::Resting(_) if rebuild.imports > 0 => {}
             // The newcomer's tail starts at the mark, so it could not level a member that is still short of that.
             Step::Resting(_) if self.stream.confirmed < rebuild.mark => turn.wake_at(turn.now + LAG_POLL, self.id),
             Step::Resting(_) => {
@@ -124,6 +135,8 @@ impl Group {
         match (rebuild.step, answer) {
             (Step::Opening(link), FromBlade::Opened { .. }) => {
                 turn.io.say(link, &self.adopt(rebuild.call, 0));
+                // That is confirmed like a chunk.
+                rebuild.imports = 1;
                 // Writes before the mark reach it with the copy, and are on its disk once it is sealed.
                 let mark = self.stream.sequenced;
                 let life = rebuild.newcomer;
@@ -131,16 +144,25 @@ impl Group {
                 (rebuild.mark, rebuild.next, rebuild.step) = (mark, 0..0, Step::Resting(turn.now));
             }
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
+            (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {
+                rebuild.imports = rebuild.imports.saturating_sub(1);
+            }
             _ => {}
         }
         self.rebuild = Some(rebuild);
         self.drive_rebuild(turn);
     }
 
-    pub(super) fn chunk_copied(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, moved: Moved) {
+    /// Gives the newcomer a chunk that a member has exported.
+    pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>, next: Range<u32>) {
         let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
-        let nanos = (moved.pages * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
-        (rebuild.next, rebuild.step) = (moved.next, Step::Resting(began + Duration::from_nanos(nanos)));
+        let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
+        let due = (began + Duration::from_nanos(nanos))
+            .max(turn.now + turn.now.since(began) * u32::try_from(*REST).unwrap() / 100);
+        (rebuild.next, rebuild.step) = (next, Step::Resting(due));
+        rebuild.imports += 1;
+        let (newcomer, call) = (rebuild.newcomer, rebuild.call);
+        self.say(turn, newcomer, &ToBlade::Import { call, patch });
         self.drive_rebuild(turn);
     }
 }

@@ -23,18 +23,11 @@ pub struct Job {
     pub rebuilds: bool,
 }
 
-/// What a finished job moved.
-pub struct Moved {
-    pub pages: usize,
-    /// A range that starts where this one ended, and would make about a full chunk.
-    pub next: Range<u32>,
-}
-
 struct Running {
     job: Job,
     call: Call,
-    /// Set once the import has been sent.
-    moved: Option<Moved>,
+    /// A repair's import has been sent. A rebuild counts its own, so that its next export need not wait.
+    imported: bool,
 }
 
 /// One job at a time, and those that wait.
@@ -51,7 +44,7 @@ impl Transfers {
 
     /// Whether a write to these pages must wait.
     pub fn locks(&self, pages: Range<u32>) -> bool {
-        let locked = self.running.as_ref().filter(|running| running.moved.is_none()).map(|running| &running.job.range);
+        let locked = self.running.as_ref().filter(|running| !running.imported).map(|running| &running.job.range);
         locked.is_some_and(|locked| locked.start < pages.end && pages.start < locked.end)
     }
 
@@ -99,7 +92,7 @@ impl Group {
         } else {
             self.say(turn, job.from, &ToBlade::Export { call, range, have: Vec::new() });
         }
-        self.transfers.running = Some(Running { job, call, moved: None });
+        self.transfers.running = Some(Running { job, call, imported: false });
     }
 
     pub(super) fn say(&self, turn: &mut Turn<'_, impl Io<Mail>>, to: Incarnation, message: &ToBlade<'_>) {
@@ -107,26 +100,24 @@ impl Group {
     }
 
     pub(super) fn transfer_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: FromBlade<'_>) {
-        let Some(Running { job, call, moved }) = self.transfers.running.take() else { return };
+        let Some(Running { job, call, imported }) = self.transfers.running.take() else { return };
         self.stalled_rounds = 0;
-        match (answer, moved) {
-            (FromBlade::Digests { digests, .. }, None) => {
+        match (answer, imported) {
+            (FromBlade::Digests { digests, .. }, false) => {
                 self.say(turn, job.from, &ToBlade::Export { call, range: job.range.clone(), have: digests });
-                self.transfers.running = Some(Running { job, call, moved: None });
+                self.transfers.running = Some(Running { job, call, imported });
             }
-            (FromBlade::Patch { end, next_end, patch, .. }, None) => {
-                let moved = Some(Moved { pages: patch.pages.len(), next: end..next_end });
+            (FromBlade::Patch { end, next_end, patch, .. }, false) => {
                 turn.shared.counters.copied += patch.pages.len() as u64;
-                self.say(turn, job.to, &ToBlade::Import { call, patch });
-                self.transfers.running = Some(Running { job, call, moved });
-            }
-            (FromBlade::Done { .. }, Some(moved)) => {
                 if job.rebuilds {
-                    self.chunk_copied(turn, moved);
+                    self.pass_chunk_on(turn, patch, end..next_end);
+                    return self.next_transfer(turn);
                 }
-                self.next_transfer(turn);
+                self.say(turn, job.to, &ToBlade::Import { call, patch });
+                self.transfers.running = Some(Running { job, call, imported: true });
             }
-            (_, moved) => self.transfers.running = Some(Running { job, call, moved }),
+            (FromBlade::Done { .. }, true) => self.next_transfer(turn),
+            _ => self.transfers.running = Some(Running { job, call, imported }),
         }
     }
 }
