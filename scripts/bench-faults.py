@@ -50,9 +50,7 @@ class Witnesses:
         while True:
             time.sleep(WITNESS_SLEEP_SECONDS)
             now = time.monotonic()
-            self.latest[index] = max(
-                self.latest[index], now - last - WITNESS_SLEEP_SECONDS
-            )
+            self.latest[index] = max(self.latest[index], now - last - WITNESS_SLEEP_SECONDS)
             last = now
 
     def take_ms(self) -> float | None:
@@ -65,21 +63,14 @@ class Witnesses:
 class Rack:
     """A running rack, and the load that is offered to it."""
 
-    def __init__(self, binary: str, folder: str, rate: int, size: str) -> None:
+    def __init__(self, binary: str, folder: str, rate: int, size: str, clients: int) -> None:
         self.command = [binary, "--dir", folder]
-        self.load = [
-            "bench",
-            "pages",
-            "--json",
-            f"--size={size}",
-            *([f"--rate={rate}"] if rate else []),
-        ]
+        self.load = ["bench", "pages", "--json", f"--size={size}", *([f"--rate={rate}"] if rate else [])]
+        self.load += [f"--clients={clients}", f"--depth={min(128, 4096 // clients or 1)}"] if clients else []
         self.witnesses: Witnesses | None = None
 
     def run(self, *args: str) -> str:
-        return subprocess.run(
-            [*self.command, *args], check=True, stdout=subprocess.PIPE, text=True
-        ).stdout
+        return subprocess.run([*self.command, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def status(self) -> Json:
         status: Json = json.loads(self.run("status", "--json"))
@@ -92,23 +83,14 @@ class Rack:
     def victim(self, what: str) -> Json:
         """The part with this role, or the memory blade that most tasks use."""
         status = self.status()
-        used = [
-            blade
-            for task in status["tasks"]
-            if task["state"] == "running"
-            for blade in task["blades"]
-        ]
-        parts: list[Json] = [
-            part for part in status["parts"] if what in (part["role"], part["kind"])
-        ]
+        used = [blade for task in status["tasks"] if task["state"] == "running" for blade in task["blades"]]
+        parts: list[Json] = [part for part in status["parts"] if what in (part["role"], part["kind"])]
         return max(parts, key=lambda part: used.count(part["name"]))
 
     def under_load(self, seconds: int, disturb: Callable[[], object]) -> Json:
         """Calls `disturb` as soon as the load is being measured."""
         argv = [*self.command, *self.load, f"--seconds={seconds}"]
-        with subprocess.Popen(
-            argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
-        ) as bench:
+        with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
             assert bench.stderr is not None
             if not (line := bench.stderr.readline()).startswith("measuring"):
                 sys.exit(f"the load did not start: {line}")
@@ -126,9 +108,7 @@ class Rack:
         return {**figures, "machine_ms": machine_ms}
 
     def heal(self) -> None:
-        while dead := [
-            part for part in self.status()["parts"] if part["state"] != "live"
-        ]:
+        while dead := [part for part in self.status()["parts"] if part["state"] != "live"]:
             for part in dead:
                 if not os.path.exists(f"/proc/{part['pid']}/exe"):
                     self.run("start", part["name"])
@@ -160,9 +140,7 @@ def stalls(rack: Rack, args: argparse.Namespace) -> Json:
         for name in filter(lambda name: re.search(args.only, name), cases):
             figures = rack.under_load(3 if name.endswith("pause") else 2, cases[name])
             for key in shown:
-                found.setdefault(name, {}).setdefault(key, []).append(
-                    figures[key] and round(figures[key], 1)
-                )
+                found.setdefault(name, {}).setdefault(key, []).append(figures[key] and round(figures[key], 1))
             rack.heal()
     return found
 
@@ -175,25 +153,15 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
         def drain(moved: Json = moved) -> None:
             blade = rack.victim("memory")
             rack.run("drain", blade["name"])
-            took_ns = (
-                rack.events("rebuilt")[-1]["unix_ns"]
-                - rack.events("rebuilding")[-1]["unix_ns"]
-            )
-            moved.update(
-                gib=round(blade["placed_bytes"] / 2**30, 2),
-                seconds=round(took_ns / 1e9, 2),
-            )
-            moved["gib_per_s"] = round(
-                blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2
-            )
+            took_ns = rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]
+            moved.update(gib=round(blade["placed_bytes"] / 2**30, 2), seconds=round(took_ns / 1e9, 2))
+            moved["gib_per_s"] = round(blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2)
             rack.run("undrain", blade["name"])
 
         # A longer run would dilute the rebuild's share of its requests.
         before = rack.under_load(1, lambda: None)["p99_us"]
         during = rack.under_load(1, drain)["p99_us"]
-        runs.append(
-            {**moved, "p99_us_before": round(before), "p99_us_during": round(during)}
-        )
+        runs.append({**moved, "p99_us_before": round(before), "p99_us_during": round(during)})
     return {"rebuilds": runs}
 
 
@@ -205,59 +173,31 @@ def balance(rack: Rack, args: argparse.Namespace) -> Json:
 
     def pair(fate: str, second: list[str]) -> Json:
         """Regions take the pipelines in turn, so a short run in between brings the second round to the first."""
-        load = [
-            *rack.command,
-            "bench",
-            "pages",
-            "--json",
-            "--clients=1",
-            "--size=64MiB",
-            f"--class={fate}",
-        ]
+        load = [*rack.command, "bench", "pages", "--json", "--clients=1", "--size=64MiB", f"--fate={fate}"]
         load += ["--warm-up=5", "--seconds=2"]
-        with subprocess.Popen(
-            load, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
-        ) as first:
+        with subprocess.Popen(load, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as first:
             assert first.stderr is not None
             first.stderr.readline()
-            argv = [
-                *rack.command,
-                "bench",
-                "pages",
-                f"--clients={CORES - 1}",
-                "--size=1MiB",
-                "--warm-up=0",
-            ]
+            argv = [*rack.command, "bench", "pages", f"--clients={CORES - 1}", "--size=1MiB", "--warm-up=0"]
             subprocess.run([*argv, "--seconds=1ms"], check=True, capture_output=True)
-            other = subprocess.run(
-                [*load, *second], check=True, capture_output=True, text=True
-            ).stdout
+            other = subprocess.run([*load, *second], check=True, capture_output=True, text=True).stdout
             one = first.communicate()[0]
         if first.returncode:
             sys.exit(f"the load failed: {one}")
         figures = json.loads(other)
         total = json.loads(one)["ops_per_s"] + figures["ops_per_s"]
-        return {
-            "total_ops_per_s": total,
-            "p50_us": round(figures["p50_us"]),
-            "p99_us": round(figures["p99_us"]),
-        }
+        return {"total_ops_per_s": total, "p50_us": round(figures["p50_us"]), "p99_us": round(figures["p99_us"])}
 
     found: dict[str, list[Json]] = {}
     for _ in range(args.repeats):
         for name, second in {"quiet": ["--rate=5000"], "busy": []}.items():
             for fate in ["fixed", "mirrored"]:
-                found.setdefault(f"{name}_neighbour_{fate}", []).append(
-                    pair(fate, second)
-                )
+                found.setdefault(f"{name}_neighbour_{fate}", []).append(pair(fate, second))
     return {**found, "moves": len(rack.events("balanced"))}
 
 
 def busy(rack: Rack, args: argparse.Namespace) -> Json:
-    hogs = [
-        subprocess.Popen([sys.executable, "-c", "while True: pass"])
-        for _ in range(args.hogs)
-    ]
+    hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(args.hogs)]
     try:
         figures = rack.under_load(args.seconds, lambda: None)
     finally:
@@ -265,45 +205,25 @@ def busy(rack: Rack, args: argparse.Namespace) -> Json:
             hog.kill()
             hog.wait()
     deaths = [event["cause"] for event in rack.events("declared")]
-    return {
-        "seconds": args.seconds,
-        "false_deaths": deaths,
-        "ops_per_s": figures["ops_per_s"],
-    }
+    return {"seconds": args.seconds, "false_deaths": deaths, "ops_per_s": figures["ops_per_s"]}
 
 
 def main() -> None:
     modes = {"stalls": stalls, "rebuild": rebuild, "balance": balance, "busy": busy}
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("mode", choices=modes)
     parser.add_argument("--binary", default="fatewire")
-    parser.add_argument(
-        "--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second"
-    )
+    parser.add_argument("--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second")
     parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
+    parser.add_argument("--clients", type=int, default=0, help="tasks that share the load, if not one for each core")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument(
-        "--only",
-        default="",
-        help="a pattern for the cases of `stalls`, such as crash or switch",
-    )
-    parser.add_argument(
-        "--seconds", type=int, default=1800, help="how long `busy` lasts"
-    )
-    parser.add_argument(
-        "--hogs",
-        type=int,
-        default=4 * CORES,
-        help="spinning processes that `busy` starts",
-    )
+    parser.add_argument("--only", default="", help="a pattern for the cases of `stalls`, such as crash or switch")
+    parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
+    parser.add_argument("--hogs", type=int, default=4 * CORES, help="spinning processes that `busy` starts")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
-        rack = Rack(args.binary, folder, args.rate, args.size)
-        rack.run(
-            "up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}"
-        )
+        rack = Rack(args.binary, folder, args.rate, args.size, args.clients)
+        rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}")
         try:
             print(json.dumps(modes[args.mode](rack, args)))
         finally:
