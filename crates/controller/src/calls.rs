@@ -12,6 +12,7 @@ use fatewire_wire::{Malformed, RackId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::time::SystemTime;
 
 /// The first byte of a call and of its answer.
 pub const CALL_TAG: u8 = 1;
@@ -31,6 +32,26 @@ pub enum Call {
     Report,
     /// The operator's order to stop waiting for this replica's log.
     Excuse(String),
+    /// Answered with the [`Clocks`] of the replica's host.
+    Clocks,
+}
+
+/// A host's two clocks, read together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// What [`RackReport::declared_at`] is on.
+    pub monotonic: Time,
+    /// What a leader stamps commands with.
+    pub unix_ns: u64,
+}
+
+impl Clocks {
+    /// This host's, now.
+    pub fn read() -> Self {
+        let monotonic = fatewire_net::now();
+        let unix_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |span| span.as_nanos().try_into().unwrap_or(u64::MAX));
+        Self { monotonic, unix_ns }
+    }
 }
 
 /// A replica's account of itself.

@@ -2,7 +2,7 @@
 //!
 //! It asks every replica at once and takes the first good answer, so a dead or paused replica costs no time.
 
-use crate::calls::{self, Call};
+use crate::calls::{self, Call, Clocks};
 use crate::roster::{self, Reports};
 use fatewire_config::Config;
 use fatewire_net::{Credentials, Driver, LinkError, now};
@@ -155,6 +155,12 @@ impl Client {
     pub fn reports(&mut self) -> Reports {
         let heard = self.gather(&Call::Report, self.patience(), false, |_| false);
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
+    }
+
+    /// The clocks of the replica called `name`, as they stood at some moment during this call.
+    pub fn clocks(&mut self, name: &str) -> Option<Clocks> {
+        let index = self.replicas.iter().position(|(endpoint, _)| endpoint.name == name)?;
+        self.gather(&Call::Clocks, self.patience(), false, |heard| heard[index].is_ok()).swap_remove(index).ok()
     }
 
     /// Tells the replicas that are recovering to stop waiting for the log of the one called `name`.

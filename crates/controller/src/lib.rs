@@ -12,7 +12,7 @@ mod roster;
 mod switch;
 mod web;
 
-pub use calls::{RackReport, Report};
+pub use calls::{Clocks, RackReport, Report};
 pub use client::{Client, Reading, Unreached};
 pub use raft::ReplicaId;
 pub use raft::disk::DiskError;

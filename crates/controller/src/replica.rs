@@ -1,6 +1,6 @@
 //! A replica's groups, and who may ask what of them.
 
-use crate::calls::{self, Call, Report};
+use crate::calls::{self, Call, Clocks, Report};
 use crate::front::{Backend, Mail, Outbox, Proposal};
 use crate::raft::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
@@ -254,6 +254,7 @@ impl Replica {
                 calls::frame(serial, &answer.await)
             }
             Call::Report => calls::frame(serial, &Ok::<_, String>(self.report())),
+            Call::Clocks => calls::frame(serial, &Ok::<_, String>(Clocks::read())),
             Call::Excuse(name) if caller == Identity::Operator => calls::frame(serial, &self.excuse(&name)),
             Call::Excuse(_) => calls::frame(serial, &Err::<(), _>("that needs the operator's credential")),
         })

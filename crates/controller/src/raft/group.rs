@@ -19,7 +19,7 @@ use serde::Serialize;
 use std::error::Error;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -229,7 +229,7 @@ impl Group {
         let Ok(_permit) = self.proposals.try_acquire() else {
             return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
         };
-        let unix_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |span| span.as_nanos().try_into().unwrap_or(u64::MAX));
+        let unix_ns = calls::Clocks::read().unix_ns;
         let mut commit = pin!(raft.client_write(Arc::new(Record::Command { sender, id, command, unix_ns })));
         // A leader that has lost its majority stays the leader, so the sender would otherwise wait with no reason.
         let committed = loop {

@@ -1,24 +1,24 @@
 //! What one run comes to.
 
 use super::board::{Board, Field};
+use super::clocks::{self, Declaration, Reading};
 use super::report::{Figures, milliseconds};
 use super::scene::Scene;
 use crate::tasks;
-use anyhow::{Context, bail, ensure};
-use fatewire_controller::{Client, Report};
+use anyhow::{Context, bail};
+use fatewire_controller::Client;
 use fatewire_rack::query::{self, Event, EventKind, Query};
 use fatewire_rack::status::PartHealth;
 use fatewire_wire::Time;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::PartKind;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 /// The moments of one run.
 pub struct Timeline {
     pub killed: Time,
-    /// The wall clock at `killed`, in nanoseconds.
-    pub killed_unix: u64,
+    /// The replicas' clocks, as they were before that.
+    pub clocks: Vec<Reading>,
     pub last_exit: Time,
     pub writes_per_s: u64,
 }
@@ -50,11 +50,11 @@ pub fn judge(
     let declarations = || events.iter().filter(|event| event.event == EventKind::Declared);
     let death = declarations().find(|event| event.part.as_ref() == Some(&scene.victim.name));
     let death = death.context("the blade was killed and never declared dead; see `fatewire status`")?;
-    ensure!(death.unix_ns >= timeline.killed_unix, "the controller's wall clock is behind this host's; set both");
-    // An acknowledgement counts as late from the leader's stamp on, which is earlier than any replica's applying it.
-    let stamped = timeline.killed + Duration::from_nanos(death.unix_ns - timeline.killed_unix);
     let only = declarations().all(|event| event.seq == death.seq);
-    let declared = first_applied(scene, client).filter(|at| only && *at > stamped).unwrap_or(stamped);
+    let placed = clocks::place(&timeline.clocks, &clocks::read(scene, client), timeline.killed, death.unix_ns, only);
+    // An acknowledgement counts as late from the proposal on, which is earlier than any replica's applying it.
+    let Declaration { proposed, ruled: declared, error } =
+        placed.context("no controller replica can say when the blade was declared dead; run it again")?;
 
     let rows = || 0..scene.members();
     let mut strangers: BTreeSet<_> =
@@ -67,12 +67,13 @@ pub fn judge(
     Ok(Figures {
         missed,
         extra: strangers.len(),
-        late_acks: rows().filter(|row| board.time(*row, Field::Alive) > Some(stamped)).count(),
+        late_acks: rows().filter(|row| board.time(*row, Field::Alive) > Some(proposed)).count(),
         kill_to_declared_ms: milliseconds(declared.since(timeline.killed)),
         declared_to_first_notice_ms: milliseconds(notices().min().unwrap_or(declared).since(declared)),
         declared_to_last_notice_ms: milliseconds(last_notice.since(declared)),
         kill_to_last_notice_ms: milliseconds(last_notice.since(timeline.killed)),
         kill_to_last_exit_ms: milliseconds(timeline.last_exit.since(timeline.killed)),
+        clock_error_ms: milliseconds(error),
         writes_per_s: timeline.writes_per_s,
         ..Figures::default()
     })
@@ -83,11 +84,4 @@ pub fn events(scene: &Scene, client: &mut Client, after: u64) -> anyhow::Result<
         query::Answer::Events(events) => Ok(events),
         other => bail!("the controller answered {other:?}"),
     }
-}
-
-/// When the first replica applied the last declaration, if all of them share this host's clock and say.
-fn first_applied(scene: &Scene, client: &mut Client) -> Option<Time> {
-    let local = scene.config.of_kind(PartKind::Controller).all(|part| part.host == scene.config.host);
-    let at = |report: Report| Some(report.racks.iter().find(|it| it.rack == scene.rack)?.declared_at);
-    client.reports().into_values().map(|report| at(report.ok()?)).min().flatten().filter(|_| local)
 }

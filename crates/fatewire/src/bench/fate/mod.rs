@@ -2,6 +2,7 @@
 
 mod board;
 mod bystander;
+mod clocks;
 mod judge;
 pub mod member;
 mod report;
@@ -56,6 +57,9 @@ pub struct Args {
     /// How many times to do it
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
+    /// Kill the blade at this time, such as 2030-01-31T12:00:00Z, so that several racks can fail together
+    #[arg(long, value_name = "TIME", conflicts_with = "runs", value_parser = humantime::parse_rfc3339)]
+    at: Option<SystemTime>,
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
@@ -65,7 +69,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let mut runs = Vec::new();
     for run in 1..=args.runs {
         let mut scene = Scene::plan(config.clone(), rack, &client.status(&[rack], true)?, &args)?;
-        let played = scene.create_regions(&mut client).and_then(|()| play(&scene, &mut client));
+        let played = scene.create_regions(&mut client).and_then(|()| play(&scene, &mut client, args.at));
         let cleared = wait("the scene's regions to be deleted", || Ok(scene.delete_regions(&mut client)));
         if lock::holder(&config.folder, &scene.victim.name)?.is_none() {
             launch::start::revive(&config, &scene.victim.name, PATIENCE)?;
@@ -82,7 +86,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn play(scene: &Scene, client: &mut Client) -> anyhow::Result<Figures> {
+fn play(scene: &Scene, client: &mut Client, at: Option<SystemTime>) -> anyhow::Result<Figures> {
     let (board, file) = Board::create()?;
     let after = events(scene, client, 0)?.last().map_or(0, |event| event.seq);
     let mut cast = Cast { board: &board, children: Vec::new() };
@@ -96,7 +100,7 @@ fn play(scene: &Scene, client: &mut Client) -> anyhow::Result<Figures> {
     let (timeline, witnesses) = thread::scope(|scope| {
         let watch = |(page, task)| scope.spawn(move || bystander::watch(task, page, done));
         let threads: Vec<_> = (scene::MEMBER_PAGES..).zip(&bystanders).map(watch).collect();
-        let timeline = strike(scene, &mut cast);
+        let timeline = strike(scene, client, &mut cast, at);
         done.store(true, SeqCst);
         (timeline, threads.into_iter().map(|thread| thread.join().expect("panics abort")).collect::<Vec<_>>())
     });
@@ -125,20 +129,22 @@ fn await_ready(cast: &mut Cast<'_>, row: usize) -> anyhow::Result<()> {
 }
 
 /// Lets the cast work, kills the blade, and waits for the cast to go.
-fn strike(scene: &Scene, cast: &mut Cast<'_>) -> anyhow::Result<Timeline> {
+fn strike(scene: &Scene, client: &mut Client, cast: &mut Cast<'_>, at: Option<SystemTime>) -> anyhow::Result<Timeline> {
     let pid = lock::holder(&scene.config.folder, &scene.victim.name)?.context("the chosen blade has exited")?;
     let writes = || (0..scene.writers).map(|row| cast.board.word(row, Field::Writes).load(SeqCst)).sum::<u64>();
+    let clocks = clocks::read(scene, client);
+    let steady = at.map_or(Ok(STEADY), |at| at.duration_since(SystemTime::now()));
     let (start, before) = (now(), writes());
-    thread::sleep(STEADY);
-    let writes_per_s = (writes() - before) * 1_000_000 / u64::try_from(now().since(start).as_micros())?;
+    thread::sleep(steady.ok().context("the scene was not ready by the time of --at; name a later one")?);
+    let writes_per_s = (writes() - before) * 1_000_000 / u64::try_from(now().since(start).as_micros())?.max(1);
 
-    // The two clocks are read together, and the kill follows at once, however busy the machine is.
+    // The kill follows the reading of the clock at once, however busy the machine is.
     let kill = || {
         fatewire_net::run_urgently();
-        let clocks = (now(), SystemTime::UNIX_EPOCH.elapsed());
-        kill_process(pid, Signal::KILL).map(|()| clocks)
+        let killed = now();
+        kill_process(pid, Signal::KILL).map(|()| killed)
     };
-    let (killed, unix) = thread::scope(|scope| scope.spawn(kill).join().expect("panics abort"))?;
+    let killed = thread::scope(|scope| scope.spawn(kill).join().expect("panics abort"))?;
     // Those that are still there after this have been missed.
     let _ = wait("the domain to exit", || {
         while cast.children.last_mut().map(|child| child.try_wait()).transpose()?.flatten().is_some() {
@@ -146,7 +152,7 @@ fn strike(scene: &Scene, cast: &mut Cast<'_>) -> anyhow::Result<Timeline> {
         }
         Ok(cast.children.is_empty())
     });
-    Ok(Timeline { killed, killed_unix: unix?.as_nanos().try_into()?, last_exit: now(), writes_per_s })
+    Ok(Timeline { killed, clocks, last_exit: now(), writes_per_s })
 }
 
 fn wait(what: &str, mut holds: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {

@@ -21,6 +21,8 @@ pub struct Figures {
     pub kill_to_last_notice_ms: f64,
     pub kill_to_last_exit_ms: f64,
     pub bystander_stall_ms: f64,
+    /// The most by which the declaration may have been placed too early, if the controller is on other hosts.
+    pub clock_error_ms: f64,
     pub writes_per_s: u64,
 }
 
@@ -50,6 +52,7 @@ impl Report {
             kill_to_last_notice_ms: one.kill_to_last_notice_ms.max(other.kill_to_last_notice_ms),
             kill_to_last_exit_ms: one.kill_to_last_exit_ms.max(other.kill_to_last_exit_ms),
             bystander_stall_ms: one.bystander_stall_ms.max(other.bystander_stall_ms),
+            clock_error_ms: one.clock_error_ms.max(other.clock_error_ms),
             writes_per_s: one.writes_per_s.min(other.writes_per_s),
         };
         Self { tasks, worst: runs.iter().cloned().reduce(worse).unwrap_or_default(), runs }
@@ -82,6 +85,9 @@ impl Report {
         line("kill to last notice", |run| run.kill_to_last_notice_ms);
         line("kill to last exit", |run| run.kill_to_last_exit_ms);
         line("bystanders' longest stall", |run| run.bystander_stall_ms);
+        if self.worst.clock_error_ms > 0.0 {
+            line("declaration placed early by ≤", |run| run.clock_error_ms);
+        }
         text
     }
 }

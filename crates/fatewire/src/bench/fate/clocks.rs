@@ -1,0 +1,141 @@
+//! Places a declaration on this host's clock, though the replicas that made it may have clocks of their own.
+//!
+//! A replica reads its clocks after it is asked and before its answer comes, which bounds their distance from ours.
+//! Every moment is placed as early as those bounds allow, so an error can only make a notice slower and an
+//! acknowledgement later. Readings are taken before the kill and after it, which covers a steady drift between them.
+
+use super::scene::Scene;
+use fatewire_controller::{Client, Clocks};
+use fatewire_net::now;
+use fatewire_wire::Time;
+use std::time::Duration;
+
+/// Questions to each replica. The one that is answered soonest counts.
+const PROBES: usize = 16;
+
+/// What one replica said of the scene's rack, and how its clocks lie against ours.
+pub struct Reading {
+    replica: String,
+    leads: bool,
+    declared_at: Time,
+    theirs: Clocks,
+    /// Our time when they were read is at least this, and later by at most `error`.
+    ours: Time,
+    error: Duration,
+}
+
+/// A declaration, on this host's clock.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Declaration {
+    /// When the leader took the proposal, where that is known, and otherwise `ruled`.
+    pub proposed: Time,
+    /// When the first replica applied it.
+    pub ruled: Time,
+    /// The most by which either may be too early for want of a common clock.
+    pub error: Duration,
+}
+
+/// A reading from each replica that answers.
+pub fn read(scene: &Scene, client: &mut Client) -> Vec<Reading> {
+    let reports = client.reports();
+    let read = |(replica, report): (String, Result<fatewire_controller::Report, _>)| {
+        let rack = report.ok()?.racks.into_iter().find(|it| it.rack == scene.rack)?;
+        let local = scene.config.local().any(|part| part.name == replica);
+        let probe = |_| {
+            let asked = now();
+            let theirs = if local { Clocks::read() } else { client.clocks(&replica)? };
+            Some((now().since(asked), asked, theirs))
+        };
+        let (error, asked, theirs) = (0..PROBES).map_while(probe).min_by_key(|(error, ..)| *error)?;
+        let (ours, error) = if local { (theirs.monotonic, Duration::ZERO) } else { (asked, error) };
+        Some(Reading { replica, leads: rack.leads, declared_at: rack.declared_at, theirs, ours, error })
+    };
+    reports.into_iter().filter_map(read).collect()
+}
+
+impl Reading {
+    /// Our earliest time for `moment` on a clock of the replica's that showed `shown`, unless it lies before `kill`.
+    fn place(&self, moment: u64, shown: u64, kill: Time) -> Option<Time> {
+        let earliest = Time(self.ours.0.checked_add_signed(moment.checked_signed_diff(shown)?)?);
+        (earliest + self.error >= kill).then_some(earliest.max(kill))
+    }
+}
+
+/// Places the declaration that bears the wall-clock `stamp`, from readings `before` the `kill` and `after` it.
+///
+/// Replicas remember only when they last ruled, so unless it was the `last` one, its stamp must stand for it. The same
+/// goes if its leader has been lost, which may have ruled before any other.
+pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last: bool) -> Option<Declaration> {
+    let readings_of = |replica: &str| before.iter().chain(after).filter(|it| it.replica == replica).collect::<Vec<_>>();
+    let rulings = after.iter().filter(|it| it.declared_at != Time(0)).flat_map(|said| {
+        let place = |it: &Reading| Some((it.place(said.declared_at.0, it.theirs.monotonic.0, kill)?, it.error));
+        readings_of(&said.replica).into_iter().filter_map(place)
+    });
+    let (ruled, error) = rulings.min()?;
+
+    // A stamp that falls outside these bounds is from another leader, or from a clock that was set meanwhile.
+    let leader = before.iter().find(|it| it.leads).map(|it| it.replica.as_str());
+    let place = |it: &Reading| Some((it.place(stamp, it.theirs.unix_ns, kill)?, it.error));
+    let stamped = leader.into_iter().flat_map(readings_of).filter_map(place).min().filter(|(at, _)| *at <= ruled);
+    let Some((proposed, stamp_error)) = stamped else {
+        return last.then_some(Declaration { proposed: ruled, ruled, error });
+    };
+    let witnessed = last && after.iter().any(|it| Some(it.replica.as_str()) == leader);
+    Some(Declaration { proposed, ruled: if witnessed { ruled } else { proposed }, error: error.max(stamp_error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: u64 = 1_000_000;
+    const KILL: Time = Time(10_000 * MS);
+    /// The leader's wall clock less our monotonic one.
+    const WALL: u64 = 1_700_000_000_000 * MS;
+    const STAMP: u64 = WALL + 10_010 * MS;
+
+    /// Asked at `asked` ms of our time, and reached a millisecond later. Replica `n` booted `n` hours before us, its
+    /// wall clock is `n` days ahead of the leader's, and it rules at 10,020 + `n` ms.
+    fn reading(n: u64, asked: u64) -> Reading {
+        let (booted, read) = (n * 3_600_000 * MS, (asked + 1) * MS);
+        Reading {
+            replica: format!("ctl{n}"),
+            leads: n == 0,
+            declared_at: Time(booted + (10_020 + n) * MS),
+            theirs: Clocks { monotonic: Time(booted + read), unix_ns: WALL + n * 86_400_000 * MS + read },
+            ours: Time(asked * MS),
+            error: Duration::from_millis(2),
+        }
+    }
+
+    fn placed(after: &[Reading], stamp: u64, last: bool) -> Option<(u64, u64)> {
+        let found = place(&[reading(0, 9_000), reading(1, 9_000)], after, KILL, stamp, last)?;
+        assert_eq!(found.error, Duration::from_millis(2));
+        Some((found.proposed.0 / MS, found.ruled.0 / MS))
+    }
+
+    #[test]
+    fn clocks_that_disagree_cost_only_the_way_to_the_replica() {
+        assert_eq!(placed(&[reading(0, 11_000), reading(1, 11_000)], STAMP, true), Some((10_009, 10_019)));
+    }
+
+    #[test]
+    fn a_replica_that_has_not_ruled_yet_does_not_count() {
+        let behind = Reading { declared_at: Time(3_600_000 * MS + 5_000 * MS), ..reading(1, 11_000) };
+        assert_eq!(placed(&[reading(0, 11_000), behind], STAMP, true), Some((10_009, 10_019)));
+    }
+
+    #[test]
+    fn the_stamp_stands_for_a_ruling_that_nobody_remembers() {
+        assert_eq!(placed(&[reading(1, 11_000)], STAMP, true), Some((10_009, 10_009)));
+        assert_eq!(placed(&[reading(0, 11_000)], STAMP, false), Some((10_009, 10_009)));
+    }
+
+    #[test]
+    fn a_stamp_from_another_clock_is_not_believed() {
+        for stamp in [STAMP + 86_400_000 * MS, STAMP - 3_600_000 * MS] {
+            assert_eq!(placed(&[reading(1, 11_000)], stamp, true), Some((10_020, 10_020)));
+            assert_eq!(placed(&[reading(1, 11_000)], stamp, false), None);
+        }
+    }
+}

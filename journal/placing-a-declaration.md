@@ -1,0 +1,19 @@
+# Placing a declaration on another host's clock
+
+`bench fate` times notices from the first replica's ruling, and calls an acknowledgement late if it follows the leader's stamp on
+the proposal. It used to read that stamp as if the leader's wall clock were its own. On separate machines the clocks differed by
+more than the time being measured, so the first fleet gave no figure from the declaration, and no check for late acknowledgements.
+
+| Option | Error | Verdict |
+| --- | --- | --- |
+| Bracket it between two reads of the events, as `chaos` does | The polling interval and a confirmed read: two round trips at best. Polling also loads the leader at the moment being timed. | Not built. The bracket's start lies before the hold, so an honest acknowledgement could not be told from a late one. |
+| Ask for synchronised clocks | Unknown | It is the assumption to be rid of. |
+| Ask each replica for its clocks, keep the quickest of 16 answers, and place every moment as early as that allows | At most that round trip, and in fact its outward half | Chosen |
+
+Placing early can only make a notice look slower and an acknowledgement later. It does not raise false alarms either: the last
+honest acknowledgement comes before the proposal sets out for the leader, and the error is the quickest such trip.
+
+Replicas on the benchmark's own host have no error, so on one machine the check is as before. Readings are taken before the kill
+and after it, and the earlier placing counts, which covers drift. A stamp that does not land between the kill and the ruling came
+from a clock that was set, or from a new leader, and the ruling stands in for it. If the leader is lost it may have been the first
+to rule, so its stamp stands in for the ruling.
