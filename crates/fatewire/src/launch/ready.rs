@@ -6,6 +6,7 @@ use anyhow::bail;
 use fatewire_config::{Config, Part};
 use fatewire_controller::Client;
 use fatewire_rack::status::{PartHealth, Status};
+use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -21,7 +22,11 @@ pub type Lack = Option<String>;
 
 /// The whole fleet's status, with or without its tasks.
 pub fn status(config: &Config, tasks: bool) -> anyhow::Result<Status> {
-    Ok(Client::new(config, &config.caller(None)?)?.status(&config.racks(), tasks)?)
+    status_of(config, &config.racks(), tasks)
+}
+
+fn status_of(config: &Config, racks: &[RackId], tasks: bool) -> anyhow::Result<Status> {
+    Ok(Client::new(config, &config.caller(None)?)?.status(racks, tasks)?)
 }
 
 /// Calls `look` until it lacks nothing or `patience` runs out, and reports progress meanwhile.
@@ -66,7 +71,10 @@ pub fn joined_and(config: &Config, parts: &[&Part], more: impl FnOnce(&Status) -
         };
         awaited.insert(part.name.as_str(), pid.as_raw_nonzero().get().unsigned_abs());
     }
-    let status = match status(config, false) {
+    // Every host of a fleet may be waiting at once, so each asks only about the racks in which it has a share.
+    let has_share = |rack: &RackId| config.local().any(|part| part.kind == PartKind::Controller || part.rack == *rack);
+    let racks: Vec<_> = config.racks().into_iter().filter(has_share).collect();
+    let status = match status_of(config, &racks, false) {
         Ok(status) => status,
         Err(error) => return Ok(Some(format!("{error:#}"))),
     };
