@@ -120,8 +120,7 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         moved => moved.with_context(|| format!("cannot set {log:?} aside"))?,
     }
-    process::spawn_all(config, &[part])?;
-    drop(turn);
+    super::foreground::start(config, &[part], turn)?;
     let lack = ready::wait(JOIN_PATIENCE, || ready::joined_and(config, &[part], |_| None))?;
     global.print(&result(lack.is_none()), || match &lack {
         None => format!("replaced {name}, and it has caught up"),

@@ -6,6 +6,9 @@ use crate::part::lock;
 use fatewire_config::{Config, Folder};
 use fatewire_wire::view::PartKind;
 
+/// The mark that `down` leaves among the locks. No part's name starts with a dot.
+const STOPPED: &str = ".stopped";
+
 /// Stop this host's parts and their tasks, and keep volumes
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -29,7 +32,18 @@ pub fn stop_everything(folder: &Folder) -> anyhow::Result<usize> {
         return Ok(0);
     }
     let _turn = super::take_turn(folder)?;
+    std::fs::File::create(folder.lock(STOPPED))?;
     stop_in_order(folder, &lock::names(folder)?)
+}
+
+/// Whether the folder's parts were stopped on purpose since the last `up`. Otherwise those that are gone have crashed.
+pub fn happened(folder: &Folder) -> bool {
+    folder.lock(STOPPED).exists()
+}
+
+/// Undoes [`happened`].
+pub fn forget(folder: &Folder) -> std::io::Result<()> {
+    if happened(folder) { std::fs::remove_file(folder.lock(STOPPED)) } else { Ok(()) }
 }
 
 /// Processors go first, while the rack can still take their tasks' last writes. Switches and controllers go

@@ -5,6 +5,7 @@
 pub mod bundle;
 pub mod controller;
 pub mod down;
+mod foreground;
 mod loopback;
 pub mod process;
 pub mod ready;

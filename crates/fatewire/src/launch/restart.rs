@@ -69,8 +69,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 fn replace_process(config: &Config, part: &Part) -> anyhow::Result<()> {
     let turn = super::take_turn(&config.folder)?;
     process::stop_all(&config.folder, [part.name.as_str()])?;
-    process::spawn_all(config, &[part])?;
-    drop(turn);
+    super::foreground::start(config, &[part], turn)?;
     match ready::wait(ready::PATIENCE, || ready::serving(config, &[part]))? {
         None => Ok(()),
         Some(lack) => bail!("{} was started again, but {lack}; `fatewire status` shows why", part.name),

@@ -1,6 +1,6 @@
 //! `fatewire start`.
 
-use super::{process, ready};
+use super::{foreground, ready};
 use crate::cli::Global;
 use crate::part::lock;
 use anyhow::bail;
@@ -38,8 +38,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             bail!("{} is already running, as process {pid}; `fatewire restart` starts it afresh", part.name);
         }
     }
-    let children = process::spawn_all(&config, &parts)?;
-    drop(turn);
+    foreground::start(&config, &parts, turn)?;
 
     let lack = match args.no_wait {
         true => Some("not waiting for them to join".to_owned()),
@@ -48,8 +47,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     if let (Some(lack), Some(wait)) = (&lack, args.wait) {
         bail!("started, but not joined after {wait:?}: {lack}");
     }
-    let started = children.iter().map(|(part, child)| serde_json::json!({ "name": part.name, "pid": child.id() }));
-    let result = serde_json::json!({ "started": started.collect::<Vec<_>>(), "joined": lack.is_none() });
+    let mut started = Vec::new();
+    for part in &parts {
+        let pid = lock::holder(&config.folder, &part.name)?.map_or(0, |pid| pid.as_raw_pid());
+        started.push(serde_json::json!({ "name": part.name, "pid": pid }));
+    }
+    let result = serde_json::json!({ "started": started, "joined": lack.is_none() });
     let lack = lack.map(|lack| format!("; {lack}")).unwrap_or_default();
     global.print(&result, || format!("started {}{lack}", args.parts.join(", ")))
 }
@@ -57,7 +60,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 /// Starts one part again and waits until it has joined, for a command that has killed it.
 pub fn revive(config: &fatewire_config::Config, name: &str, patience: Duration) -> anyhow::Result<()> {
     let parts = [config.part(name)?];
-    super::take_turn(&config.folder).and_then(|_turn| process::spawn_all(config, &parts))?;
+    foreground::start(config, &parts, super::take_turn(&config.folder)?)?;
     match ready::wait(patience, || ready::joined_and(config, &parts, |_| None))? {
         Some(lack) => bail!("after {patience:?}, {lack}"),
         None => Ok(()),

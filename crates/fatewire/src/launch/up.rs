@@ -2,14 +2,13 @@
 
 use super::loopback::{self, Counts};
 use super::topology::Topology;
-use super::{bundle, down, process, ready};
+use super::{bundle, down, foreground, process, ready};
 use crate::cli::{self, Global};
 use crate::part::lock;
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use fatewire_config::{Config, Folder, Links, Part};
 use fatewire_wire::view::PartKind;
-use rustix::process::WaitOptions;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
@@ -23,9 +22,6 @@ use std::time::{Duration, Instant};
 const OTHER_HOSTS_PATIENCE: Duration = Duration::from_secs(15);
 /// How long the cluster gets to serve without a part that exited as it started.
 const EXIT_PATIENCE: Duration = Duration::from_secs(10);
-const WATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// This bounds how often a part that cannot start is tried.
-const RESPAWN_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Start a cluster, bring a stopped one back, or add parts to one
 ///
@@ -78,7 +74,7 @@ struct Summary<'a> {
 }
 
 /// The parts that this process started, by pid.
-type Children = BTreeMap<u32, String>;
+pub type Children = BTreeMap<u32, String>;
 
 /// What [`bring_up`] did.
 pub struct Launched {
@@ -109,7 +105,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         let stop = if args.detach { "`fatewire down`" } else { "Ctrl-C" };
         format!("{}: {state}\nfolder    {}\n{web}stop with {stop}", shape(&config), summary.dir)
     })?;
-    if args.detach { Ok(()) } else { watch(&config.folder, children, args.respawn, &interrupted) }
+    if args.detach { Ok(()) } else { foreground::stay(&config.folder, children, args.respawn, &interrupted) }
 }
 
 /// A flag that is set, in place of ending the process, by Ctrl-C and its kin.
@@ -144,6 +140,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     config.save()?;
+    down::forget(&folder)?;
 
     let mut parts = super::local_parts(&config, &idle)?;
     parts.sort_by_key(|part| std::cmp::Reverse(part.kind));
@@ -228,52 +225,8 @@ pub fn shape(config: &Config) -> String {
     )
 }
 
-/// Stays in the foreground until no part runs, and stops them all if interrupted.
-fn watch(folder: &Folder, mut children: Children, respawn: bool, interrupted: &AtomicBool) -> anyhow::Result<()> {
-    let mut respawned = Instant::now();
-    while !interrupted.load(Ordering::Relaxed) {
-        while let Ok(Some((pid, status))) = rustix::process::wait(WaitOptions::NOHANG) {
-            let Some(name) = children.remove(&pid.as_raw_nonzero().get().unsigned_abs()) else { continue };
-            let why = match (status.terminating_signal(), status.exit_status()) {
-                (Some(SIGTERM), _) | (_, Some(0)) => continue,
-                (Some(signal), _) => format!("signal {signal}"),
-                (None, _) => process::last_words(folder, &name),
-            };
-            let advice = if respawn { String::new() } else { format!("; `fatewire start {name}` starts it again") };
-            cli::complain(&format!("{name} stopped ({why}){advice}"));
-        }
-        let due = respawn && respawned.elapsed() >= RESPAWN_INTERVAL;
-        if due || children.is_empty() {
-            respawned = if due { Instant::now() } else { respawned };
-            match tend(folder, due.then_some(&mut children)) {
-                Ok(true) => {}
-                Ok(false) => return Ok(()),
-                // A service manager would take the running parts down with this process.
-                Err(error) if due => cli::complain(&format!("{error:#}")),
-                Err(_) if respawn => {}
-                Err(error) => return Err(error),
-            }
-        }
-        std::thread::sleep(WATCH_INTERVAL);
-    }
-    down::stop_everything(folder).map(drop)
-}
-
-/// Says whether any part runs. If so, and given `children`, it starts the parts that do not, and adds them.
-fn tend(folder: &Folder, children: Option<&mut Children>) -> anyhow::Result<bool> {
-    // Taking a turn waits out a `down` or a `restart`, so that neither is mistaken for crashes.
-    let _turn = super::take_turn(folder)?;
-    let config = Config::load(folder.root())?;
-    let idle = idle(&config)?;
-    let any_runs = idle.len() < config.local().count();
-    if let Some(children) = children.filter(|_| any_runs) {
-        children.extend(by_pid(process::spawn_all(&config, &super::local_parts(&config, &idle)?)?));
-    }
-    Ok(any_runs)
-}
-
 /// The names of this host's parts that are not running.
-fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
+pub fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
     let mut idle = Vec::new();
     for part in config.local() {
         if lock::holder(&config.folder, &part.name)?.is_none() {
@@ -283,6 +236,6 @@ fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
     Ok(idle)
 }
 
-fn by_pid(spawned: Vec<(&Part, Child)>) -> Children {
+pub fn by_pid(spawned: Vec<(&Part, Child)>) -> Children {
     spawned.into_iter().map(|(part, child)| (child.id(), part.name.clone())).collect()
 }

@@ -170,6 +170,31 @@ fn a_foreground_up_ends_with_its_cluster() {
 }
 
 #[test]
+fn a_service_says_when_it_serves_and_starts_every_part_itself() {
+    let cluster = Cluster::unstarted("cluster");
+    let manager = std::os::unix::net::UnixDatagram::bind(cluster.scratch("notify")).unwrap();
+    manager.set_nonblocking(true).unwrap();
+    let up = Background::spawn(cluster.command(&["up", "--respawn"]).env("NOTIFY_SOCKET", cluster.scratch("notify")));
+    let mut message = [0; 64];
+    let length = wait_for("word that it serves", || manager.recv(&mut message).ok());
+    assert!(message[..length].starts_with(b"READY=1") && cluster.status().racks[0].serving);
+
+    cluster.ok(&["restart", "r0-mem0"]);
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid("r0-mem0").unwrap())).unwrap();
+    assert!(status.contains(&format!("PPid:\t{}\n", up.pid())), "{status}");
+
+    // With nothing left running, only `down` is a reason to end.
+    let names: Vec<_> = cluster.status().parts.into_iter().map(|part| part.name).collect();
+    signal(up.pid(), Signal::STOP);
+    wait_until("the service to stand still", || process_state(up.pid()) == Some('T'));
+    cluster.kill_all(&names);
+    signal(up.pid(), Signal::CONT);
+    wait_until("every part to be started again", || names.iter().all(|name| cluster.pid(name).is_some()));
+    cluster.ok(&["down"]);
+    assert!(up.finish().status.success());
+}
+
+#[test]
 fn blades_and_racks_join_a_running_cluster() {
     let cluster = Cluster::up_with(&["--memory", "2", "--storage", "0", "--blade-size", "64MiB"]);
     let create = ["region", "create", "big", "--size", "1GiB"];
@@ -265,6 +290,11 @@ fn a_rack_spans_hosts_and_outlives_one() {
     assert_eq!(read(b, "shared", 3), b"far");
     a.ok(&up("a"));
     assert_eq!(read(a, "shared", 3), b"far");
+
+    // Only one replica is known to share this host's clocks.
+    b.wait_region("shared", RegionHealth::Healthy);
+    let report: Value = b.json(&["bench", "fate", "--tasks", "40", "--rate", "2000"]);
+    assert!(report["declared_to_last_notice_ms"].as_f64() > Some(0.0), "{report}");
 }
 
 #[test]
