@@ -11,6 +11,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { PAGE = 4096, WORDS = PAGE / 8, MIB = 1 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
@@ -35,6 +36,14 @@ static inline void expect(const void *page, uint64_t tag, const char *when) {
         if (word != tag * (2 * i + 1)) WRONG("%s: %p word %d is %lx in a page tagged %lx", when, page, i, word, tag);
     }
 }
+
+static inline double micros(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1e6 + now.tv_nsec / 1e3;
+}
+
+static inline int ascending(const void *a, const void *b) { return (*(float *)a > *(float *)b) - (*(float *)a < *(float *)b); }
 
 static inline char *map(size_t bytes, int flags) {
     char *memory = mmap(NULL, bytes, RW, ANON | flags, -1, 0);

@@ -1,15 +1,6 @@
 /* Times single remote faults as the faulting thread sees them, and checks each page. Run it with far less local
  * memory than MIB. Usage: fault_time MIB FAULTS [PAUSE_MICROSECONDS] */
 #include "check.h"
-#include <time.h>
-
-static double micros(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec * 1e6 + now.tv_nsec / 1e3;
-}
-
-static int ascending(const void *a, const void *b) { return (*(float *)a > *(float *)b) - (*(float *)a < *(float *)b); }
 
 int main(int count, char **arguments) {
     MUST(count >= 3);

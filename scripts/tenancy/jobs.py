@@ -1,0 +1,193 @@
+"""Ordinary programs whose output depends only on their size. At scale 1 each takes seconds and hundreds of MiB."""
+
+import base64
+import random
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+PROGRAMS = Path(__file__).with_name("programs")
+SELF_CHECKING = Path(__file__).resolve().parents[2] / "crates/fatewire/tests/tenants"
+
+
+class Failed(Exception):
+    """A run gave no answer, or a wrong one."""
+
+
+def call(folder: Path, *command: object) -> str:
+    done = subprocess.run(list(map(str, command)), cwd=folder, capture_output=True, text=True, check=False)
+    if done.returncode:
+        raise Failed(f"{Path(str(command[0])).name} ended with {done.returncode}: {done.stderr.strip()[-300:]}")
+    return done.stdout
+
+
+def compile_c(inputs: Path, name: str) -> str:
+    call(inputs, "cc", "-O2", "-pthread", "-o", name, SELF_CHECKING / f"{name}.c")
+    return str(inputs / name)
+
+
+@dataclass
+class Job:
+    """Each run has a fresh folder. Its answer is the command's output, with what the two functions return."""
+
+    command: list[str]
+    client: Callable[[Path], str] | None = None
+    """Drives a server that listens on `socket`, which then gets a SIGTERM. It is timed, and is not confined."""
+    afterwards: Callable[[Path], str] = lambda _: ""
+    """Reads what the command left. It is not timed."""
+
+
+REDIS = "redis-server --port 0 --unixsocket socket --save '' --logfile log --enable-debug-command yes"
+
+
+def ask_redis(folder: Path, *words: str) -> str:
+    return call(folder, "redis-cli", "-s", "socket", *words)
+
+
+class Cache:
+    """Half of each Redis value is random. memcached's are wholly random, so its memory cannot be compressed."""
+
+    def __init__(self, name: str, inputs: Path, scale: float) -> None:
+        self.keys = int({"redis": 600_000, "memcached": 350_000}[name] * scale)
+        value = {"redis": (700, 50), "memcached": (1800, 100)}[name]
+        self.load = [compile_c(inputs, "cache_load"), name, "socket", self.keys, *value]
+        server = {"redis": REDIS, "memcached": "memcached -u root -s socket -t 4 -M -m 65536"}[name]
+        self.command = ["sh", "-c", f"exec {server}"]
+
+    def job(self, between: Callable[[Path], object] = lambda _: None) -> Job:
+        def client(folder: Path) -> str:
+            call(folder, *self.load)
+            between(folder)
+            call(folder, *self.load, self.keys)
+            return ""
+
+        return Job(self.command, client)
+
+
+def redis_saving(inputs: Path, scale: float) -> Job:
+    """A fork saves the data while the requests change it. A native server then reads what was saved."""
+    plain = Cache("redis", inputs, scale).job(lambda folder: ask_redis(folder, "bgsave"))
+
+    def client(folder: Path) -> str:
+        assert plain.client
+        plain.client(folder)
+        while "rdb_bgsave_in_progress:1" in ask_redis(folder, "info", "persistence"):
+            time.sleep(0.05)
+        return ask_redis(folder, "dbsize")
+
+    def read_dump(folder: Path) -> str:
+        call(folder, "redis-check-rdb", "dump.rdb")
+        with subprocess.Popen(plain.command, cwd=folder) as server:
+            try:
+                while server.poll() is None and "\nloading:0" not in call(
+                    folder, "sh", "-c", "redis-cli -s socket info; :"
+                ):
+                    time.sleep(0.05)
+                return ask_redis(folder, "debug", "digest")
+            finally:
+                server.kill()
+
+    return Job(plain.command, client, read_dump)
+
+
+def make(inputs: Path, source: str, recipe: str) -> Job:
+    (inputs / "unit").write_text(source)
+    rules = f"all: 1.o 2.o 3.o 4.o\n\tcksum $^\n%.o:\n\t{recipe} - -o $@ < {inputs}/unit\n"
+    (inputs / "Makefile").write_text(rules)
+    return Job(["make", "-sj4", "-f", str(inputs / "Makefile")])
+
+
+def gcc(inputs: Path, scale: float) -> Job:
+    unit = """auto f{0}(std::vector<std::array<long, {0}>> rows) {{
+        std::stable_sort(rows.begin(), rows.end());
+        return std::set(rows.begin(), rows.end());
+    }}"""
+    headers = [f"#include <{name}>" for name in ("algorithm", "array", "set", "vector")]
+    source = "\n".join(headers + [unit.format(i + 1) for i in range(int(24 * scale) + 1)])
+    return make(inputs, source, "g++ -std=c++20 -O1 -g -frandom-seed=1 -fdebug-prefix-map=$(CURDIR)=. -c -x c++")
+
+
+def rustc(inputs: Path, scale: float) -> Job:
+    unit = """pub fn f{0}(rows: Vec<[u64; {0}]>) -> String {{
+        format!("{{:?}}", rows.into_iter().collect::<std::collections::BTreeSet<_>>())
+    }}"""
+    source = "\n".join(unit.format(i + 1) for i in range(int(40 * scale) + 1))
+    flags = "--edition 2021 --crate-type lib --emit obj -C codegen-units=1 -g --remap-path-prefix $(CURDIR)=."
+    return make(inputs, source, f"rustc {flags}")
+
+
+def duckdb(_: Path, scale: float) -> Job:
+    script = f"""
+import duckdb
+db = duckdb.connect(config={{"threads": 4}})
+db.sql("SET enable_progress_bar = false")
+db.sql('''CREATE TABLE sales AS SELECT i AS id, hash(i) % 50000 AS shop, hash(i + 1) % 365 AS day,
+          hash(i + 2) % 100000 AS cents, md5(i::TEXT) AS receipt FROM range({int(8_000_000 * scale)}) AS t(i)''')
+for month in range(6):
+    print(db.sql(f'''SELECT day % 7, sum(cents), max(receipt) FROM sales WHERE day // 30 <> {{month}}
+                     GROUP BY ALL ORDER BY ALL''').fetchall())
+    print(db.sql(f'''SELECT count(*), sum(id) FROM sales
+                     JOIN (SELECT shop, max(cents) AS cents FROM sales WHERE day > {{month}} GROUP BY shop)
+                     USING (shop, cents)''').fetchall())
+"""
+    return Job([sys.executable, "-c", script])
+
+
+def java(inputs: Path, scale: float) -> Job:
+    call(inputs, "javac", "-d", ".", PROGRAMS / "Records.java")
+    heap = f"-Xmx{int(32 + 800 * scale)}m"
+    return Job(["java", heap, "-XX:ActiveProcessorCount=4", "-cp", str(inputs), "Records", str(int(300_000 * scale))])
+
+
+def go(inputs: Path, scale: float) -> Job:
+    shutil.copy(PROGRAMS / "records.go", inputs)
+    call(inputs, "env", f"GOCACHE={inputs}/cache", "go", "build", "records.go")
+    return Job(["env", "GOMAXPROCS=4", str(inputs / "records"), str(int(200_000 * scale))])
+
+
+def sqlite(_: Path, scale: float) -> Job:
+    script = f"""
+CREATE TABLE t(id INTEGER PRIMARY KEY, k, v);
+WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {int(2_000_000 * scale)})
+INSERT INTO t SELECT i, i * 7919 % 1000, printf('%0100d', i) FROM n;
+SELECT k % 7, count(*), max(v) FROM t GROUP BY k % 7;
+SELECT sum(length(v)) FROM t WHERE v LIKE '%77%';
+"""
+    return Job(["sqlite3", ":memory:", script])
+
+
+def python(_: Path, scale: float) -> Job:
+    script = f"""
+import collections, random
+random.seed(1)
+rows = [str(i) * 40 for i in range({int(1_500_000 * scale)})]
+print(collections.Counter(rows[int(len(rows) * random.random() ** 12)][-1] for _ in range(len(rows) // 5)))
+print(sum(map(len, rows)))
+"""
+    return Job([sys.executable, "-c", script])
+
+
+def sort(inputs: Path, scale: float) -> Job:
+    """Random lines, which no fast compressor shrinks, merged in an order that no read-ahead can guess."""
+    draw = random.Random(1)
+    with (inputs / "lines").open("wb") as file:
+        file.writelines(base64.b64encode(draw.randbytes(1500)) + b"\n" for _ in range(int(150_000 * scale)))
+    return Job(["sh", "-c", f"LC_ALL=C sort -S 4G --parallel=4 {inputs}/lines | sha256sum"])
+
+
+JOBS: dict[str, Callable[[Path, float], Job]] = {
+    "redis": lambda inputs, scale: Cache("redis", inputs, scale).job(),
+    "redis-bgsave": redis_saving,
+    "memcached": lambda inputs, scale: Cache("memcached", inputs, scale).job(),
+    **{job.__name__: job for job in (gcc, rustc, duckdb, java, go, sqlite, python, sort)},
+}
+
+
+def prepare(name: str, scratch: Path, scale: float) -> Job:
+    """Builds what a job needs, once for all of its runs."""
+    (scratch / name).mkdir()
+    return JOBS[name](scratch / name, scale)
