@@ -126,6 +126,9 @@ impl<P: Pages> Replica<P> {
         if let (0, Ok(image)) = (offset, <&Page>::try_from(body)) {
             return Ok(self.pages.commit(&[Edit::Write(page, image)], position)?);
         }
+        if body.is_empty() {
+            return Ok(self.pages.commit(&[], position)?);
+        }
         let mut image = match self.pages.read(page)? {
             Content::Hole => [0; PAGE_SIZE],
             Content::Data(image) => *image,

@@ -52,7 +52,7 @@ impl<Mail> Mailbox<Mail> {
     pub fn wake(&self) {
         // The receiver sets `asleep` and then reads `filled`, so one side sees the other.
         self.0.filled.store(true, SeqCst);
-        if self.0.asleep.swap(false, SeqCst) {
+        if self.0.asleep.load(SeqCst) && self.0.asleep.swap(false, SeqCst) {
             rustix::io::write(&self.0.bell, &1u64.to_ne_bytes()).expect("a 64-bit count does not overflow");
         }
     }

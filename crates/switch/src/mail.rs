@@ -1,5 +1,6 @@
 //! What the lanes of a switch post to each other.
 
+use crate::pipeline::batch::Batch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::page::{Reply, Request};
 use fatewire_wire::switch::{Counters, Scrubbed};
@@ -47,31 +48,6 @@ pub(crate) struct Origin {
     pub pipeline: PipelineId,
     pub link: LinkId,
     pub port: PortId,
-}
-
-/// Frames that cross together, in two allocations.
-#[derive(Debug)]
-pub(crate) struct Batch<Head> {
-    heads: Vec<(Head, usize)>,
-    bodies: Vec<u8>,
-}
-
-impl<Head> Default for Batch<Head> {
-    fn default() -> Self {
-        Self { heads: Vec::new(), bodies: Vec::new() }
-    }
-}
-
-impl<Head: Copy> Batch<Head> {
-    pub fn push(&mut self, head: Head, body: &[u8]) {
-        self.heads.push((head, body.len()));
-        self.bodies.extend_from_slice(body);
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (Head, &[u8])> {
-        let mut rest = self.bodies.as_slice();
-        self.heads.iter().map(move |(head, length)| (*head, rest.split_off(..*length).expect("pushed together")))
-    }
 }
 
 /// How to reach one life of one blade.

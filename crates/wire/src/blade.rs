@@ -23,7 +23,7 @@ pub const DIGEST_PAGES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Tag {
-    /// An [`Apply`] whose body goes at byte `arg` of the page.
+    /// An [`Apply`] whose body goes at byte `arg` of the page. With no body it only adds to the ledger.
     Write = 1,
     /// An [`Apply`] that turns `arg` pages into holes.
     Discard,

@@ -33,6 +33,37 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
     });
 }
 
+/// `AbsorbAfterDeath`
+#[test]
+fn a_dead_task_s_write_absorbs_no_later_one() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::Crash(it.p0));
+        it.await_death(it.p0);
+        it.stuck(it.t1, Write, 0);
+        it.lift(&slow);
+        it.answered(it.t1);
+        it.complete(it.t1, Read, 0);
+    });
+}
+
+#[test]
+fn an_absorbed_write_is_not_applied_when_it_is_sent_again() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.stuck(it.t1, Write, 0);
+        it.fault(Fault::ResetPageLinks(it.s0, it.b));
+        it.lift(&slow);
+        it.answered(it.t0);
+        it.complete(it.t0, Read, 0);
+        it.answered(it.t1);
+        it.fail_over();
+        it.complete(it.t1, Read, 0);
+    });
+}
+
 /// `NoCommitWait`
 #[test]
 fn a_write_waits_until_a_dead_replica_s_removal_is_committed() {

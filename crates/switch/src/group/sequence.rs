@@ -6,15 +6,22 @@
 //!
 //! A read of a page that is already being fetched shares that answer, unless the page has been written since. Even an
 //! unconfirmed write counts: its task may have been declared dead, and nothing of a dead task may appear later.
+//!
+//! A write that meets another task's unconfirmed write of the whole page is *absorbed*. No one can have seen that other
+//! write yet, so this one counts as having come just before it, and only its retry record goes to the replicas. The
+//! record follows the other write in the sequence, so no replica has it without the page. A hot page so costs one
+//! write and one fetch for each round trip, however many tasks use it.
 
 use super::{Group, Past};
 use crate::Map;
 use crate::mail::{Commit, Mail};
+use crate::pipeline::batch::Body;
 use crate::pipeline::share::{self, Share};
 use crate::pipeline::{Caller, Turn};
+use crate::tables::{Standing, Tables};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::page::{Op, Request, Status};
-use fatewire_wire::{Incarnation, Io, MapId, Position, Time};
+use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, Position, Time};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
@@ -23,6 +30,8 @@ struct Write {
     caller: Caller,
     seq: u64,
     page: u32,
+    /// It replaces all of the page.
+    whole: bool,
 }
 
 /// Those who get one answer. Nearly always there is one, and that takes no allocation.
@@ -38,6 +47,14 @@ impl Audience {
 
     fn iter(&self) -> impl Iterator<Item = &Caller> {
         std::iter::once(&self.first).chain(&self.others)
+    }
+
+    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, body: &[u8]) {
+        if self.others.is_empty() {
+            return turn.acknowledge(&self.first, body);
+        }
+        let common = body.into();
+        self.iter().for_each(|caller| turn.acknowledge_with(caller, Body::Common(&common)));
     }
 }
 
@@ -87,6 +104,15 @@ impl Stream {
             .chain(self.reads.values().flat_map(|read| read.audience.iter()))
             .chain(self.gated.iter().flat_map(|(_, audience, _)| audience.iter()))
             .chain(self.flushes.iter().map(|(_, caller)| caller))
+    }
+
+    /// Whether a write by `caller` can count as having come just before the last write to its page.
+    ///
+    /// That one's task must not be dead, or its write would appear after one that began later than the death.
+    fn absorbs(&self, tables: &Tables, caller: &Caller, page: u32) -> bool {
+        let Some(&seq) = self.dirty.get(&page).filter(|seq| **seq > self.last_discard) else { return false };
+        let last = &self.writes[self.writes.partition_point(|write| write.seq < seq)];
+        last.whole && last.caller.task.id != caller.task.id && tables.standing(last.caller.task) == Standing::Admitted
     }
 
     pub fn past(&self, last_mapping: MapId) -> Past {
@@ -153,6 +179,9 @@ impl Group {
 
     fn write(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller, request: &Request, page: u32, body: &[u8]) {
         turn.shared.counters.writes += 1;
+        let absorbed =
+            request.op == Op::Write && !self.durable() && self.stream.absorbs(&turn.shared.tables, &caller, page);
+        let body = if absorbed { &[] } else { body };
         let stream = &mut self.stream;
         stream.sequenced += 1;
         let seq = stream.sequenced;
@@ -160,6 +189,8 @@ impl Group {
             stream.last_discard = seq;
             stream.fetching.clear();
             Tag::Discard
+        } else if absorbed {
+            Tag::Write
         } else {
             stream.dirty.insert(page, seq);
             stream.fetching.remove(&page);
@@ -180,7 +211,7 @@ impl Group {
             generation: caller.generation.0.into(),
         };
         self.ledger.record(&apply);
-        stream.writes.push_back(Write { caller, seq, page });
+        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE });
         for replica in &mut self.replicas {
             replica.operations += 1;
             turn.io.send(replica.link, apply.as_bytes(), body);
@@ -234,7 +265,7 @@ impl Group {
 
     fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {
         if gate <= self.stream.confirmed {
-            audience.iter().for_each(|caller| turn.acknowledge(caller, body));
+            audience.acknowledge(turn, body);
         } else {
             self.stream.gated.push((gate, audience, body.to_vec()));
         }
@@ -291,7 +322,7 @@ impl Group {
                 turn.acknowledge(&write.caller, &[]);
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
-                audience.iter().for_each(|caller| turn.acknowledge(caller, &body));
+                audience.acknowledge(turn, &body);
             }
         }
         stream.flushed = stream.flushed.max(synced);

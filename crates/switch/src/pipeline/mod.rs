@@ -1,5 +1,6 @@
 //! A pipeline: admit, translate and protect, check for taint, record the touch, then sequence and mirror.
 
+pub(crate) mod batch;
 mod blades;
 mod ports;
 pub(crate) mod share;
@@ -11,6 +12,7 @@ pub(crate) use ports::{Caller, Ports};
 use crate::group::Group;
 use crate::mail::{Letter, Mail, Origin, Report};
 use crate::{Map, Tables};
+use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{Op, Request, Status};
@@ -83,16 +85,20 @@ impl<I: Io<Mail>> Turn<'_, I> {
 
     /// Acknowledges, if the lease and the task still allow it. Otherwise the port asks again, and admission decides.
     pub fn acknowledge(&mut self, caller: &Caller, body: &[u8]) {
+        self.acknowledge_with(caller, Body::Own(body));
+    }
+
+    pub fn acknowledge_with(&mut self, caller: &Caller, body: Body<'_>) {
         let tables = &self.shared.tables;
         if tables.leased(self.now) && tables.standing(caller.task) == crate::tables::Standing::Admitted {
-            self.answer(caller, Status::Ok, body);
+            self.shared.ports.reply(caller.origin, caller.reply(Status::Ok), body, self.io);
         } else {
             self.answer(caller, Status::Retry, &[]);
         }
     }
 
     pub fn answer(&mut self, caller: &Caller, status: Status, body: &[u8]) {
-        self.shared.ports.reply(caller.origin, caller.reply(status), body, self.io);
+        self.shared.ports.reply(caller.origin, caller.reply(status), Body::Own(body), self.io);
     }
 }
 
@@ -271,9 +277,11 @@ impl Pipeline {
         match letter {
             Letter::Requests(batch) => {
                 batch.iter().for_each(|((origin, request), body)| self.arrive(now, origin, request, body, io));
+                self.shared.ports.requests.recycle(batch);
             }
             Letter::Replies(batch) => {
                 batch.iter().for_each(|((link, reply), body)| self.shared.ports.deliver(link, reply, body, io));
+                self.shared.ports.replies.recycle(batch);
             }
             Letter::HungUp(pipeline, link) => self.forget_link(pipeline, link),
             Letter::Assign(assignments) => {
@@ -316,6 +324,8 @@ impl Pipeline {
         busy |= !waiting.is_empty();
         self.retry(now, waiting, true, io);
         self.stages.trim();
+        self.shared.ports.requests.trim();
+        self.shared.ports.replies.trim();
         busy |= self.shared.blades.round(&used, &mut report, io);
         report.counters = self.shared.counters;
         io.post(Lane::Control, Mail(Letter::Report(self.id, report)));

@@ -1,7 +1,8 @@
 //! A pipeline's links from ports, their credits, and the crossing to other pipelines.
 
+use super::batch::{Batches, Body};
 use crate::Map;
-use crate::mail::{Batch, Letter, Mail, Origin};
+use crate::mail::{Letter, Mail, Origin};
 use crate::tables::TaskKey;
 use fatewire_wire::page::{Greeting, PORTS_PER_TASK_MAX, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::{
@@ -39,8 +40,8 @@ pub struct Ports {
     rack: RackId,
     pipeline: PipelineId,
     links: Map<LinkId, Link>,
-    requests: Map<PipelineId, Batch<(Origin, Request)>>,
-    replies: Map<PipelineId, Batch<(LinkId, Reply)>>,
+    pub requests: Batches<(Origin, Request)>,
+    pub replies: Batches<(LinkId, Reply)>,
     /// Pipelines where requests from these links may be waiting.
     crossed_to: BTreeSet<PipelineId>,
 }
@@ -85,23 +86,23 @@ impl Ports {
     /// Passes a request to the pipeline that owns its group.
     pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8], io: &mut impl Io<Mail>) {
         if request.serial.get().is_multiple_of(CROSSINGS_PER_HINT) {
-            self.reply(origin, Reply::crossing(request.slot, request.serial, owner), &[], io);
+            self.reply(origin, Reply::crossing(request.slot, request.serial, owner), Body::Own(&[]), io);
         }
-        self.requests.entry(owner).or_default().push((origin, *request), body);
+        self.requests.push(owner, (origin, *request), Body::Own(body));
     }
 
-    pub fn reply(&mut self, origin: Origin, reply: Reply, body: &[u8], io: &mut impl Io<Mail>) {
+    pub fn reply(&mut self, origin: Origin, reply: Reply, body: Body<'_>, io: &mut impl Io<Mail>) {
         if origin.pipeline == self.pipeline {
-            self.deliver(origin.link, reply, body, io);
+            self.deliver(origin.link, reply, body.bytes(), io);
         } else {
-            self.replies.entry(origin.pipeline).or_default().push((origin.link, reply), body);
+            self.replies.push(origin.pipeline, (origin.link, reply), body);
         }
     }
 
     /// Answers a request that has not been admitted, with a reason.
     pub fn tell(&mut self, origin: Origin, request: &Request, status: Status, reason: &str, io: &mut impl Io<Mail>) {
         let reply = Reply { status, slot: request.slot, serial: request.serial, generation: 0.into() };
-        self.reply(origin, reply, &reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)], io);
+        self.reply(origin, reply, Body::Own(&reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)]), io);
     }
 
     /// Sends a reply on one of this pipeline's own links, and returns its credit.
