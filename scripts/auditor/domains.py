@@ -17,6 +17,7 @@ from .ledger import Ledger
 from .nbd import Disk, Refused
 from .oracle import TASK_CLASSES, Region, Task, domain
 from .rack import EDGES, MEMORY, PROCESSORS, SIZE, Rack, send, wait_for
+from .watcher import watching
 
 REGION_CLASSES = ["tainted", "tainted", "tainted", "mirrored", "unmirrored", "triple"]
 TASKS, REGIONS, ROUNDS = 8, 5, 4
@@ -97,19 +98,13 @@ class Graph:
         guess = rack.what_if(*(["--task"] if cause == "crash" else []), *dead)
         switch = [rack.having("active")] if failover == "during" else []
 
-        stop, closed = threading.Event(), dict[str, int]()
+        stop = threading.Event()
         idle = {name: Disk(next(iter(self.uris[name].values()))) for name in tasks}
-
-        def watch(name: str) -> None:
-            idle[name].socket.settimeout(0.2)
-            while not stop.is_set() and name not in closed:
-                if idle[name].has_closed():
-                    closed[name] = time.time_ns()
-
-        with ThreadPoolExecutor(4 * TASKS) as threads:
+        with (
+            watching({name: disk.socket for name, disk in idle.items()}) as closed,
+            ThreadPoolExecutor(4 * TASKS) as threads,
+        ):
             try:
-                for name in tasks:
-                    threads.submit(watch, name)
                 edges = [(name, region) for name, task in tasks.items() for region in sorted(task.read | task.wrote)]
                 # Only some edges are busy: a retry would tell a new switch of an edge that it had failed to rebuild.
                 busy = [

@@ -61,14 +61,5 @@ class Disk:
         except (Refused, ConnectionError):
             return None
 
-    def has_closed(self) -> bool:
-        """Waits, as long as the socket's timeout, for an idle connection to end."""
-        try:
-            return not self.socket.recv(1)
-        except TimeoutError:
-            return False
-        except ConnectionError:
-            return True
-
     def __del__(self) -> None:
         self.socket.close()

@@ -1,12 +1,15 @@
 """Gives each checker a right record and wrong ones."""
 
 import math
+import socket
 import subprocess
+import time
 
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .oracle import Region, Task, domain
-from .rack import PROGRAM
+from .rack import PROGRAM, wait_for
 from .surface import REGION, misfits
+from .watcher import watching
 
 
 def write(value: int, start: float, end: float, task: str = "a") -> Op:
@@ -15,6 +18,19 @@ def write(value: int, start: float, end: float, task: str = "a") -> Op:
 
 def read(value: int, start: float, end: float) -> Op:
     return Op("b", "r", 0, False, value, start, end)
+
+
+def notice_ms(delay: float | None) -> float:
+    """What the watcher makes of a connection that gets a stray byte at once, and ends after `delay` seconds or never."""
+    near, far = socket.socketpair()
+    with near, far, watching({"task": near}) as ended:
+        declared = time.time_ns()
+        far.send(b"x")
+        time.sleep(delay or 0.01)
+        if delay:
+            far.close()
+            wait_for(lambda: ended)
+    return (ended.get("task", math.inf) - declared) / 1e6
 
 
 def run() -> int:
@@ -44,6 +60,8 @@ def run() -> int:
         "a late acknowledgement": late_acks([write(1, 6, 7, "dead")], {"dead": 5}),
         "a dead task's write that lands late": unfenced(landed_late, {"dead": 5}),
         "a dead task's new write": unfenced([unanswered, read(2, 8, 9)], {"dead": 2}),
+        "a late notice": 51 <= notice_ms(0.051) < math.inf,
+        "a missing notice": notice_ms(None) == math.inf,
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
         "a program's zeroed page": b"WRONG"
