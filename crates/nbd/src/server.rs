@@ -6,11 +6,12 @@ use fatewire_client::{Error, Event, Task};
 use fatewire_net::Mailbox;
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
 use rustix::event::{PollFd, PollFlags};
+use rustix::process::Pid;
 use socket2::Socket;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::Scope;
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ struct Worker {
     arrivals: Option<mpsc::Sender<Arrival>>,
     waker: Mailbox<()>,
     token: Arc<()>,
+    thread: Arc<OnceLock<Pid>>,
 }
 
 impl Worker {
@@ -40,9 +42,14 @@ impl Worker {
         let mut port = task.port()?;
         catalog.exports.iter().try_for_each(|export| port.pipelined().attach(&export.attachment))?;
         let (waker, (arrivals, queue)) = (port.pipelined().waker(), mpsc::channel());
-        let work = move || worker::work(port.pipelined(), task.gate(), catalog, crowds, &queue);
+        let thread = Arc::new(OnceLock::new());
+        let own = thread.clone();
+        let work = move || {
+            own.get_or_init(rustix::thread::gettid);
+            worker::work(port.pipelined(), task.gate(), catalog, crowds, &queue);
+        };
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
-        Ok(Self { arrivals: Some(arrivals), waker, token: Arc::default() })
+        Ok(Self { arrivals: Some(arrivals), waker, token: Arc::default(), thread })
     }
 
     fn connections(&self) -> usize {
@@ -73,10 +80,16 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
         // One worker always exists, so that a connection has a place even if no other can be started.
         let mut workers = vec![Worker::start(scope, task, catalog, &crowds)?];
         let listener = listener;
+        fatewire_net::run_urgently();
         loop {
             while let Some(event) = events.try_next() {
                 match event {
-                    Event::Failed(cause) => return Err(Error::Failed(cause)),
+                    Event::Failed(cause) => {
+                        // The workers give the notice, and on a busy machine each might wait long for a core.
+                        workers.iter().filter_map(|worker| worker.thread.get().copied()).for_each(fatewire_net::hasten);
+                        fatewire_net::run_ordinarily();
+                        return Err(Error::Failed(cause));
+                    }
                     Event::Ended => return Err(Error::Ended),
                     Event::Stop => return Ok(()),
                     Event::Advice(_) | Event::Held(_) | Event::Released => {}

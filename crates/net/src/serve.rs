@@ -7,7 +7,7 @@ use crate::mail::Mailbox;
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Lane, Machine, PipelineId, Time};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -39,10 +39,21 @@ pub fn raise_descriptor_limit() {
 /// Runs the calling thread ahead of ordinary ones, where permitted, so that a busy machine does not delay its
 /// leases and heartbeats. Threads and processes that it starts are ordinary.
 pub fn run_urgently() {
-    if let Err(error) = priority::set(Priority::RealTime) {
+    hasten(rustix::thread::gettid());
+}
+
+/// Makes the calling thread an ordinary one again.
+pub fn run_ordinarily() {
+    // A slice of zero is the kernel's own choice, and giving up priority needs no privilege.
+    let _ = priority::set(Priority::Prompt(Duration::ZERO));
+}
+
+/// Does as [`run_urgently`] to any thread of this process.
+pub fn hasten(thread: Pid) {
+    if let Err(error) = priority::set_for(thread, Priority::RealTime) {
         tracing::debug!("no real-time priority: {error}");
         // Short slices need no privilege. They are only a hint, so a refusal changes nothing.
-        let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
+        let _ = priority::set_for(thread, Priority::Prompt(Duration::from_micros(100)));
     }
 }
 

@@ -1,5 +1,6 @@
-//! How the kernel schedules the calling thread. Threads and processes that it starts inherit none of it.
+//! How the kernel schedules a thread. Threads and processes that it starts inherit none of it.
 
+use rustix::process::Pid;
 use std::io;
 use std::time::Duration;
 
@@ -16,10 +17,15 @@ pub enum Priority {
 
 /// Applies `priority` to the calling thread.
 pub fn set(priority: Priority) -> io::Result<()> {
+    set_for(rustix::thread::gettid(), priority)
+}
+
+/// Applies `priority` to a thread of this process.
+pub fn set_for(thread: Pid, priority: Priority) -> io::Result<()> {
     let (policy, sched_priority, sched_nice, slice) = match priority {
         Priority::RealTime => (libc::SCHED_RR, 1, 0, Duration::ZERO),
         Priority::Nice(nice) => (libc::SCHED_OTHER, 0, nice, Duration::ZERO),
-        Priority::Prompt(slice) => (libc::SCHED_OTHER, 0, rustix::process::getpriority_process(None)?, slice),
+        Priority::Prompt(slice) => (libc::SCHED_OTHER, 0, rustix::process::getpriority_process(Some(thread))?, slice),
     };
     let attributes = libc::sched_attr {
         size: u32::try_from(size_of::<libc::sched_attr>()).expect("a small struct"),
@@ -32,7 +38,7 @@ pub fn set(priority: Priority) -> io::Result<()> {
         sched_period: 0,
     };
     // SAFETY: neither libc nor rustix wraps this call. It only reads `attributes`, whose size it is told.
-    match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } {
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, thread.as_raw_pid(), &raw const attributes, 0) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
