@@ -25,20 +25,34 @@ the refusal, directly.
 For the log, a smaller limit at the processor would not do: 5,000 honest detached tasks with 13 KiB of environment each
 reach the same size. Copying the log in pieces would remove the limit, but changes the recovery protocol.
 
+## Fixed later
+
+Each of these has a test that failed first, except the ledger's and the pidfd's, which test calls that are new.
+
+| Finding | Fix | Passed over |
+| --- | --- | --- |
+| A burst could outrun compaction, and leave a log that no frame could carry to a recovering replica. | The log is copied in pieces. Each names the entry that it follows, so a source that has changed is noticed. | Refusing commands while the log is long. It bounds only the leader's log, and followers compact by their own timers. |
+| A ledger travels in one frame, and 400 tasks with 64 full ports each could pass it. | It holds four million serials, under 48 MiB. A write from a new slot is then refused by name. | Counting ports, which would refuse many small writers to stop a few large ones. |
+| A tenant without a quota could fill a table for all. | A tenant holds at most three rows for each that it leaves free. | Fixed default quotas. They would stop a lone tenant far below the rack's size, and a few tenants would still fill it. |
+| Requests for a page past the end waited without bound, and so did those for a made-up mapping. 200 links parked 51,200. | A pipeline keeps 2,048. The rest go back to their ports with the reason. | Refusing them. The switch cannot tell a made-up row from one that is on its way. |
+| A program that never confirmed its hold froze its processor's other programs, for good if no majority answered. | The switch goes on granting leases, and the processor passes none to a held task. See [leases](leases.md). | Killing the laggard, whose hold may yet be lifted. |
+| A client's pidfd was opened from its pid. | It comes from the socket. | |
+| A tenant could fill a processor with connections whose admission it had refused. | They count as strangers again, and the oldest goes. | |
+| A mounted volume could be exported or mapped, around ext4's cache. | The controller refuses both orders. | A check in each client, which cannot tell a mount from an export. |
+
+A new refusal changes the state machine, and the first release's logs must replay as they ran. A command that turns the
+rule on would stop an old replica, which cannot decode it. So a replica joins with its edition in the field for a blade's
+capacity, which every release stores, and the rule holds once all replicas have.
+
 ## Left
 
-- **A burst can outrun compaction.** It is checked every half second. A replica that recovers meanwhile tries again, but
-  if every replica stops during such a burst, one that is behind cannot copy the best log.
-- **A ledger travels in one frame too.** Some hundreds of tasks that each use every slot of 64 ports, with huge serials, on
-  one extent would pass 64 MiB. That group could not open, and its attempts would close links that others share.
-- **Tenants have no quota until the operator sets one**, and none on mappings or extents. One can fill a table for all.
-- **A request for a page past a region's end waits**, since the region may have grown. Only a task's credits and links
-  bound how many, and the pipeline tries them all again at each renewal of its lease.
-- **A `run` task that never confirms a hold** makes the switch wait out its processor's lease, which freezes that
-  processor's other programs until the declaration.
-- **The processor opens a client's pidfd from the pid that the socket reports.** If the client exits and the pid is
-  reused before the accept, signals go to the wrong process. `SO_PEERPIDFD` closes that gap, and needs Linux 6.5.
-- **A ticket outlives a controller that loses every log.** Task ids then start again under the same secret.
+- **A ticket outlives a controller that loses every log.** Task ids then start again under the same secret, so the manual
+  says to replace it. Starting ids at random would close this, but the switch would then take every group on the old
+  disks for a deleted one and drop it, just when an operator may want to restore a log. A salt in the ticket needs a
+  new handshake, which released programs do not speak.
+- **A program that never confirms delays its domain's declaration** by one lease, 0.5 s by default. Survivors with a copy
+  on the dead blade wait too.
+- **Memory and storage have no default share.** One tenant may rent a whole rack, so that is for the operator's quota.
 - **`status` shows a tenant each part's totals** of tasks and bytes, which count other tenants' too. It shows no names.
 
 Two likenesses stay on purpose. The NBD clients in `chaos` and in the tests are written from the protocol's text, so that

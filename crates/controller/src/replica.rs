@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Queries that are being answered at once. More are refused, and their clients ask again.
 const READS_MAX: usize = 64;
-/// Even a refused command takes room in the log, all of which must fit in the one frame that a recovery copies.
+/// Even a refused command takes room in the log, which every replica keeps in memory.
 const TENANT_COMMAND_BYTES_MAX: usize = 4096;
 const SWITCH_REST: Duration = Duration::from_millis(20);
 const JOIN_RETRY: Duration = Duration::from_millis(20);
@@ -58,7 +58,7 @@ impl Replica {
         let replica = Arc::new(Self {
             config: config.clone(),
             credentials: credentials.clone(),
-            join: config.join(part, part.bind),
+            join: Join { capacity: fatewire_rack::CAPACITY_OF_A_REPLICA, ..config.join(part, part.bind) },
             disk: Disk::open(&path, peers.count()).map_err(unusable)?,
             peers,
             outbox,

@@ -35,7 +35,10 @@ pub fn complete(
                     None => (PartHealth::Joining, None),
                 }
             }
-            Some(Err(Unreached::Down(_))) => (PartHealth::Dead, None),
+            Some(Err(Unreached::Down(_))) => {
+                row.pid = 0;
+                (PartHealth::Dead, None)
+            }
             _ => (PartHealth::Suspect, None),
         };
         status.parts.push(row);

@@ -56,6 +56,7 @@ impl<H: Host> Processor<H> {
         self.unfrozen.remove(&id);
         if let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
         {
+            task.gate.set_lease(self.lease);
             task.gate.set_state(State::Open);
             task.chase = None;
             self.to_ring.push(id);
@@ -118,7 +119,7 @@ impl<H: Host> Processor<H> {
         // A pager sleeps until its lease runs out, so it needs waking only if it may have frozen its program.
         let lapsed = self.lease < now + length / 2;
         self.lease = self.lease.max(asked.min(now) + length);
-        for (id, task) in self.tasks.iter().filter(|(_, task)| task.runs_program()) {
+        for (id, task) in self.tasks.iter().filter(|(id, task)| task.runs_program() && !self.held.contains(id)) {
             task.gate.set_lease(self.lease);
             self.to_ring.extend(lapsed.then_some(id));
         }

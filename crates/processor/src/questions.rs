@@ -69,9 +69,10 @@ impl<H: Host> Processor<H> {
         } else {
             task.gate.waiting().map(|text| text.replace(char::is_control, " "))
         };
+        let program = u32::try_from(gauge(Gauge::Pid)).ok().filter(|_| task.stage == Stage::Running);
         Some(Usage {
             task: id,
-            pid: u32::try_from(gauge(Gauge::Pid)).ok().filter(|pid| *pid != 0).unwrap_or(opener),
+            pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
             local_bytes: gauge(Gauge::LocalBytes),
             remote_bytes: gauge(Gauge::RemoteBytes),
             pinned_bytes: gauge(Gauge::PinnedBytes),

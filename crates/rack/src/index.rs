@@ -122,6 +122,10 @@ pub(crate) struct Index {
     /// The groups behind each link from a pipeline to a blade.
     pub links: Tally<(PipelineId, PartId)>,
     pub tenant_tasks: Tally<String>,
+    /// Private ones included.
+    pub tenant_regions: Tally<String>,
+    pub tenant_mappings: Tally<String>,
+    pub tenant_groups: Tally<String>,
     pub tenant_memory: Tally<String>,
     pub tenant_storage: Tally<String>,
     /// The classes of the tasks or groups on each part.
@@ -145,7 +149,7 @@ impl Index {
         let mut index = Self::default();
         state.regions.iter().for_each(|(id, info)| index.region(Way::In, *id, info));
         state.view.tasks.iter().for_each(|(id, row)| index.task(Way::In, *id, row, state.tasks.get(id)));
-        state.view.mappings.iter().for_each(|(id, row)| index.mapping(Way::In, *id, row));
+        state.view.mappings.iter().for_each(|(id, row)| index.mapping(Way::In, state, *id, row));
         state.view.groups.keys().for_each(|id| index.group(Way::In, state, *id));
         index.reclassed.clear();
         index
@@ -167,6 +171,7 @@ impl Index {
         }
         let usage = if info.shelf == Shelf::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
         usage.count(way, &info.tenant, info.pages);
+        self.tenant_regions.count(way, &info.tenant, 1);
     }
 
     fn task(&mut self, way: Way, id: TaskId, row: &TaskRow, info: Option<&TaskInfo>) {
@@ -182,7 +187,8 @@ impl Index {
         }
     }
 
-    fn mapping(&mut self, way: Way, id: MapId, row: &MappingRow) {
+    fn mapping(&mut self, way: Way, state: &State, id: MapId, row: &MappingRow) {
+        self.tenant_mappings.count(way, &state.regions[&row.region].tenant, 1);
         self.maps_of_task.link(way, row.task, id);
         self.maps_of_region.link(way, row.region, id);
     }
@@ -196,6 +202,7 @@ impl Index {
             self.links.count(way, &(row.pipeline, part), 1);
             self.class_on(way, part, &region.class);
         }
+        self.tenant_groups.count(way, &region.tenant, 1);
         self.pages_wanted.count(way, &region.shelf.blades(), u64::from(row.pages) * u64::from(row.replicas));
         self.rebuilding.count(way, &row.pipeline, row.newcomer.is_some().into());
         self.need(way, state, id);
@@ -269,10 +276,10 @@ impl Rack {
 
     pub(crate) fn put_mapping(&mut self, id: MapId, row: Option<MappingRow>) {
         if let Some(old) = self.state.view.mappings.get(&id) {
-            self.index.mapping(Way::Out, id, old);
+            self.index.mapping(Way::Out, &self.state, id, old);
         }
         if let Some(row) = &row {
-            self.index.mapping(Way::In, id, row);
+            self.index.mapping(Way::In, &self.state, id, row);
         }
         self.record(Change::Mapping(id, row));
     }

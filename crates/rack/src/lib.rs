@@ -18,6 +18,7 @@ mod rebuild;
 mod regions;
 mod report;
 mod services;
+mod shares;
 mod state;
 pub mod status;
 mod story;
@@ -26,7 +27,7 @@ mod tasks;
 use balance::Pins;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Change, TableSizes, Update, View};
+use fatewire_wire::view::{Change, PartKind, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId};
 use index::Index;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -39,6 +40,12 @@ pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 /// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
 /// time stamps, so a jump of the wall clock changes none of them.
 pub const TICK: Duration = Duration::from_millis(500);
+
+/// The rules that this release knows, where the first release's were 0. See [`Rack::upgraded`].
+const EDITION: u64 = 1;
+
+/// What a controller replica, which holds no pages, gives as its capacity when it joins. Every release stores that.
+pub const CAPACITY_OF_A_REPLICA: u64 = EDITION * fatewire_wire::PAGE_SIZE as u64;
 
 /// What is fixed for a rack's lifetime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +188,15 @@ impl Rack {
             Command::Balance { shift, .. } => self.balance(shift)?,
         }
         Ok(None)
+    }
+
+    /// Whether every controller replica has joined with this release's rules.
+    ///
+    /// Until then a new rule must not apply, and a new command must not be proposed. Replicas would otherwise disagree
+    /// during an upgrade, and an old log would not replay as it first ran.
+    pub fn upgraded(&self) -> bool {
+        let replicas = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Controller);
+        replicas.map(|(id, _)| self.state.parts[id].capacity_pages).min() >= Some(EDITION)
     }
 
     /// Whether something is waiting for time to pass.

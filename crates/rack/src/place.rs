@@ -5,6 +5,7 @@
 //! blades unless those are gone or much fuller than the rest. Dead blades keep their places on the ring, so a death
 //! moves no other pipeline's home.
 
+use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, count, kind_noun, show};
 use crate::{Rack, Step, invalid};
 use fatewire_wire::command::Refusal;
@@ -198,7 +199,7 @@ impl Rack {
                 stripes.push(Planned { pages, pipeline: *pipeline, blades: blades.clone() });
             }
         }
-        self.check_table("translation", self.view().groups.len() + stripes.len(), self.state.settings.tables.groups)?;
+        self.check_table(Table::Translation, &region.tenant, stripes.len())?;
         Ok(stripes)
     }
 
@@ -236,11 +237,7 @@ impl Rack {
         let mut plan = Vec::new();
         let mut left = pages;
         while left > 0 {
-            self.check_table(
-                "translation",
-                self.view().groups.len() + plan.len() + 1,
-                self.state.settings.tables.groups,
-            )?;
+            self.check_table(Table::Translation, &region.tenant, plan.len() + 1)?;
             let (pipeline, prefer) = match &last {
                 None => (PipelineId(self.state.cursors[region.shelf as usize]), &[][..]),
                 Some((pipeline, _)) if region.spread => (PipelineId((pipeline.0 + 1) % pipelines), &[][..]),

@@ -32,14 +32,6 @@ impl Rack {
         invalid(format!("there is no fate class named {name}; use one of: {}", known.join(", ")))
     }
 
-    pub(crate) fn check_table(&self, table: &str, rows: usize, size: u32) -> Step {
-        if rows <= size as usize {
-            return Ok(());
-        }
-        let fix = "end some tasks, delete some regions, or use another rack";
-        Err(Refusal::Full(format!("the switch's {table} table is full at {size} rows; {fix}")))
-    }
-
     pub(crate) fn quota(&self, tenant: &str) -> Quota {
         self.state.quotas.get(tenant).copied().unwrap_or_default()
     }

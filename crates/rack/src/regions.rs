@@ -1,5 +1,6 @@
 //! The lives of regions and volumes.
 
+use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, count, show};
 use crate::{Rack, Step, check_name, invalid};
 use fatewire_wire::class::Placement;
@@ -32,7 +33,7 @@ impl Rack {
 
     /// The info of a region that has no extents yet. Fails if the protection table has no row for it.
     pub(crate) fn blank_region(&self, shelf: Shelf, tenant: &str, name: &str, class: &str) -> Step<RegionInfo> {
-        self.check_table("protection", self.view().regions.len() + 1, self.state.settings.tables.regions)?;
+        self.check_table(Table::Protection, tenant, 1)?;
         let spread = self.state.class(class).placement == Placement::Spread;
         Ok(RegionInfo { name: name.into(), tenant: tenant.into(), class: class.into(), shelf, pages: 0, spread })
     }

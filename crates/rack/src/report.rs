@@ -8,6 +8,7 @@ use crate::rebuild::present;
 use crate::state::{Shelf, TaskInfo, bytes};
 use crate::status::*;
 use crate::story::Story;
+use fatewire_wire::command::TaskKind;
 use fatewire_wire::domain::{Break, Cause, Domain, Seeds, Verdict};
 use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, RegionState};
 use fatewire_wire::*;
@@ -75,13 +76,13 @@ impl Rack {
             },
             epoch: row.epoch,
             host: info.host.clone(),
-            pid: info.pid,
+            pid: if row.state == PartState::Dead { 0 } else { info.pid },
             data_dir: info.data_dir.clone(),
             role: (row.kind == PartKind::Switch && row.state != PartState::Dead).then_some(role),
             id,
             address: row.address,
             drained: row.drained,
-            capacity_bytes: bytes(info.capacity_pages),
+            capacity_bytes: if row.kind == PartKind::Controller { 0 } else { bytes(info.capacity_pages) },
             placed_bytes: bytes(self.index.pages_on.of(&id)),
             groups: self.index.groups_on.of(id).count() as u64,
             tasks: self.index.tasks_on.of(id).count() as u64,
@@ -206,7 +207,7 @@ impl Rack {
             pinned_bytes: 0,
             rack: self.state.settings.rack,
             id,
-            kind,
+            kind: if kind == TaskKind::Mount { TaskKind::Export } else { kind },
             group,
             exit_status: None,
             waiting: None,

@@ -89,7 +89,8 @@ pub struct PartStatus {
     pub epoch: Epoch,
     /// Its machine.
     pub host: String,
-    /// Its process.
+    /// Its process. Zero if it is dead or has never joined, and then null in JSON, where nobody can signal it by mistake.
+    #[serde(with = "zero_as_null")]
     pub pid: u32,
     /// Its folder.
     pub data_dir: String,
@@ -299,6 +300,22 @@ impl Status {
                 }
             }
             region.extents = extents;
+        }
+    }
+}
+
+mod zero_as_null {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(number: &u32, to: S) -> Result<S::Ok, S::Error> {
+        if *number == 0 && to.is_human_readable() { to.serialize_none() } else { number.serialize(to) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+        if from.is_human_readable() {
+            Option::deserialize(from).map(Option::unwrap_or_default)
+        } else {
+            u32::deserialize(from)
         }
     }
 }

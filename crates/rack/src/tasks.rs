@@ -2,11 +2,12 @@
 
 use crate::place::Planned;
 use crate::regions::empty_row;
+use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
 use crate::{Notices, Rack, Step, check_name, invalid};
 use fatewire_spec::compile;
 use fatewire_wire::class::DependsOn;
-use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal};
+use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::view::{MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
 use fatewire_wire::*;
@@ -27,8 +28,7 @@ impl Rack {
         let name = self.task_name(&tenant, name)?;
         let team = group.as_ref().map(|group| self.team(&tenant, group)).transpose()?;
         let info = TaskInfo { name, tenant, class: self.class_named(class)?, group, kind, private: None };
-        let tables = self.state.settings.tables;
-        self.check_table("admission", self.view().tasks.len() + 1, tables.tasks)?;
+        self.check_table(Table::Admission, &info.tenant, 1)?;
         self.check_mappings(&info, maps.len() + usize::from(private_pages > 0))?;
         self.check_task_quota(&info.tenant)?;
         let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
@@ -86,7 +86,7 @@ impl Rack {
     }
 
     fn check_mappings(&self, task: &TaskInfo, more: usize) -> Step {
-        let checked = self.check_table("touch", self.view().mappings.len() + more, self.state.settings.tables.mappings);
+        let checked = if more == 0 { Ok(()) } else { self.check_table(Table::Touch, &task.tenant, more) };
         checked.map_err(|full| Refusal::Full(format!("task {} cannot map: {full}", task.name)))
     }
 
@@ -94,6 +94,9 @@ impl Rack {
         let id = self.region(&task.tenant, name)?;
         self.check_uncontested(id)?;
         let (class, region) = (self.state.class(&task.class), &self.state.regions[&id]);
+        if region.shelf == Shelf::Volume {
+            self.check_unmounted(task, id)?;
+        }
         // Such a task would belong to a domain that has been declared already.
         if let RegionState::Tainted(why) | RegionState::Lost(why) = &self.view().regions[&id].state
             && class.depends_on == DependsOn::Mapped
@@ -101,6 +104,22 @@ impl Rack {
             return invalid(format!("a task of class {} cannot map it: {why}", task.class));
         }
         Ok((id, compile::shared(class, self.state.class(&region.class), region.shelf == Shelf::Volume)))
+    }
+
+    /// A file system caches its volume's pages, so a mount shares them with no one. It is then the only mapping.
+    fn check_unmounted(&self, task: &TaskInfo, volume: RegionId) -> Step {
+        let Some(mapping) = self.index.maps_of_region.of(volume).next() else { return Ok(()) };
+        let TaskInfo { name, kind, .. } = &self.state.tasks[&self.view().mappings[&mapping].task];
+        let title = self.state.regions[&volume].title();
+        match (kind, task.kind) {
+            (_, TaskKind::Mount) => {
+                invalid(format!("cannot mount {title}: task {name} is using it; end that with `fatewire stop {name}`"))
+            }
+            (TaskKind::Mount, _) => {
+                invalid(format!("task {name} has {title} mounted, and caches its pages; `fatewire stop {name}` first"))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn plan_private(&self, task: &TaskInfo, pages: u64, on: &[String]) -> Step<(RegionInfo, Vec<Planned>)> {

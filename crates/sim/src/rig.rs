@@ -336,6 +336,11 @@ impl Rig {
         self.world.is_alive(self.tasks[task].process)
     }
 
+    /// Whether the threads of the task's program may be running.
+    pub fn program_runs(&self, task: TaskIndex) -> bool {
+        self.tasks[task].client.borrow().program_runs()
+    }
+
     /// Whether the task has done all that it was told to, or has gone.
     pub fn task_idle(&self, task: TaskIndex) -> bool {
         !self.task_lives(task) || self.tasks[task].client.borrow().is_idle()

@@ -3,7 +3,7 @@
 use rustix::fs::Mode;
 use std::ffi::CString;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -20,6 +20,16 @@ pub fn peer_groups(socket: impl AsFd) -> io::Result<Vec<u32>> {
     // SAFETY: rustix does not wrap this option. The kernel writes at most `bytes` to `buffer`, which has that many.
     check(unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, buffer, &raw mut bytes) })?;
     Ok(groups[..bytes as usize / size_of::<u32>()].to_vec())
+}
+
+/// A pidfd of the process that connected a Unix socket. It never names a later process with the same pid.
+pub fn peer_process(socket: impl AsFd) -> io::Result<OwnedFd> {
+    let (mut pidfd, socket): (libc::c_int, _) = (-1, socket.as_fd().as_raw_fd());
+    let (mut bytes, buffer) =
+        (libc::socklen_t::try_from(size_of_val(&pidfd)).expect("an int"), (&raw mut pidfd).cast());
+    // SAFETY: rustix does not wrap this option. The kernel writes one new descriptor to `buffer`, which holds one.
+    check(unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERPIDFD, buffer, &raw mut bytes) })?;
+    crate::raw::new_fd(pidfd)
 }
 
 /// Makes `command` become this user for good, with exactly these groups. Only root can.

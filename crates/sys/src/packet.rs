@@ -126,6 +126,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_peer_is_named_by_its_socket_and_not_by_its_pid() {
+        let (near, _far) = std::os::unix::net::UnixStream::pair().unwrap();
+        let pidfd = crate::account::peer_process(&near).unwrap();
+        let about = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", std::os::fd::AsRawFd::as_raw_fd(&pidfd)));
+        assert!(about.unwrap().contains(&format!("Pid:\t{}\n", std::process::id())));
+    }
+
+    #[test]
     fn last_words_arrive_even_if_the_speaker_left_packets_unread() {
         let folder = tempfile::tempdir().unwrap();
         let listener = PacketListener::bind(&folder.path().join("socket")).unwrap();

@@ -42,6 +42,8 @@ pub enum TaskKind {
     Library,
     /// An NBD export or a mounted volume.
     Export,
+    /// A mounted volume, which no other task may map meanwhile. `status` shows it as an export.
+    Mount,
 }
 
 /// A task to admit.
@@ -317,3 +319,10 @@ pub type Outcome = Result<Reply, Refusal>;
 
 /// The status with which a processor blade confirms a notice, or ends a task that never reached its client.
 pub const FAILED_STATUS: i32 = 123;
+
+impl Command {
+    /// Whether a controller replica of the first release could not read it.
+    pub fn needs_upgrade(&self) -> bool {
+        matches!(self, Self::Balance { .. } | Self::AddTask { task: NewTask { kind: TaskKind::Mount, .. }, .. })
+    }
+}

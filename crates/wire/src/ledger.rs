@@ -9,21 +9,50 @@ use crate::{Generation, MapId, PortId, TaskId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// The serials in one ledger. At ten bytes each, they leave room in its frame for the writers and a tail of writes.
+const SERIALS_MAX: usize = 4 << 20;
+
+/// What a port's name and count take, in serials.
+const PORT_WEIGHT: usize = 2;
+
 /// A group's retry records and writer set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Sent")]
 pub struct Ledger {
     /// For each slot of each port, one more than the serial of the last write applied. A port reuses a slot only
     /// once it has the answer, so one number a slot names every write that may still come again.
     serials: BTreeMap<PortId, Vec<u64>>,
     writers: BTreeMap<MapId, Generation>,
+    /// What `serials` counts for against [`SERIALS_MAX`].
+    #[serde(skip)]
+    weight: usize,
+}
+
+#[derive(Deserialize)]
+struct Sent(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>);
+
+impl From<Sent> for Ledger {
+    fn from(Sent(serials, writers): Sent) -> Self {
+        Self { weight: weigh(&serials), serials, writers }
+    }
+}
+
+fn weigh(serials: &BTreeMap<PortId, Vec<u64>>) -> usize {
+    serials.values().map(|slots| PORT_WEIGHT + slots.len()).sum()
 }
 
 impl Ledger {
+    /// Whether a write from this slot can be recorded. A full ledger still takes those that it has a place for.
+    pub fn has_room(&self, port: PortId, slot: u16) -> bool {
+        self.weight < SERIALS_MAX || self.serials.get(&port).is_some_and(|slots| usize::from(slot) < slots.len())
+    }
+
     /// Notes a write that has been sequenced.
     pub fn record(&mut self, apply: &Apply) {
         let port = PortId { task: TaskId(apply.task.get()), index: apply.port.get() };
         let (slots, slot) = (self.serials.entry(port).or_default(), usize::from(apply.slot.get()));
         if slots.len() <= slot {
+            self.weight += slot + 1 - slots.len() + if slots.is_empty() { PORT_WEIGHT } else { 0 };
             slots.resize(slot + 1, 0);
         }
         slots[slot] = apply.serial.get().saturating_add(1);
@@ -61,5 +90,6 @@ impl Ledger {
     pub fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) {
         self.serials.retain(|port, _| tasks.binary_search(&port.task).is_err());
         self.writers.retain(|mapping, _| mappings.binary_search(mapping).is_err());
+        self.weight = weigh(&self.serials);
     }
 }

@@ -62,7 +62,7 @@ pub enum Answer {
 pub struct Usage {
     /// The task.
     pub task: TaskId,
-    /// A `run` task's first process, or else the process that opened it.
+    /// A `run` task's first process, or zero while it has none. For another task, the process that opened it.
     pub pid: u32,
     /// Bytes of its memory that are local.
     pub local_bytes: u64,

@@ -48,6 +48,23 @@ fn a_revoked_write_applies_again_and_its_predecessor_does_not() {
 }
 
 #[test]
+fn a_full_ledger_fits_a_frame_serves_its_own_writers_and_has_room_again_when_a_task_ends() {
+    let (mut ledger, huge) = (Ledger::default(), u64::MAX / 2);
+    let port = |number: u64| PortId { task: TaskId(huge + number), index: 1 };
+    for (number, slot) in (0..30_000).flat_map(|number| (0..256).map(move |slot| (number, slot))) {
+        if ledger.has_room(port(number), slot) {
+            ledger.record(&Apply { task: port(number).task.0.into(), ..write(slot, u64::MAX - 1) });
+        }
+    }
+    let frame = encode(&ledger);
+    assert!((32 << 20..48 << 20).contains(&frame.len()), "{} bytes", frame.len());
+    assert!(decode::<Ledger>(&frame).unwrap() == ledger);
+    assert!(ledger.has_room(port(0), 255) && !ledger.has_room(port(30_000), 0));
+    ledger.forget(&[port(0).task], &[]);
+    assert!(ledger.has_room(port(30_000), 0));
+}
+
+#[test]
 fn a_page_is_found_in_its_extent_and_nowhere_past_the_end() {
     let extent = |first, pages, group| Extent { first, pages, group: GroupId(group), pipeline: PipelineId(0) };
     let extents = [extent(0, 4, 1), extent(4, 2, 2)];

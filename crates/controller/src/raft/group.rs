@@ -38,7 +38,7 @@ const SNAPSHOT_ENTRIES: u64 = 4000;
 /// Entries kept behind a snapshot, for a follower that lags a little.
 const KEPT_ENTRIES: u64 = 1000;
 
-/// Bytes of entries after which the log is compacted, however few they are. A recovery copies it in one frame.
+/// Bytes of entries after which the log is compacted, however few they are.
 const COMPACTION_BYTES: usize = 16 << 20;
 /// Commands that wait for their commit. More are refused as busy.
 const PROPOSALS_MAX: usize = 16_384;
@@ -226,6 +226,10 @@ impl Group {
         if let Some(refusal) = refusal {
             return Ok(Err(refusal));
         }
+        if command.needs_upgrade() && !self.reader.wishes().upgraded {
+            let text = "a controller replica has yet to join with this release; `fatewire restart` it";
+            return Ok(Err(Refusal::Busy(text.into())));
+        }
         let Ok(_permit) = self.proposals.try_acquire() else {
             return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
         };
@@ -325,7 +329,11 @@ impl Group {
             (PeerCall::Standing, _) => frame(serial, Ok::<_, String>(self.standing())),
             (PeerCall::Image, _) => {
                 let image = self.log.image().clone();
-                frame(serial, Ok::<_, String>(image))
+                frame(serial, Ok::<_, String>(image.first_piece()))
+            }
+            (PeerCall::EntriesAfter(last), _) => {
+                let image = self.log.image().clone();
+                frame(serial, image.piece_after(last).ok_or("the log has changed"))
             }
             (_, Err(reason)) => frame(serial, Err::<(), _>(reason)),
             (PeerCall::Append(rpc), Ok(raft)) => {

@@ -15,6 +15,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::sync::oneshot;
 
+/// The entries that a recovering replica gets in one answer. It is more than a log has unless compaction lags.
+const PIECE_BYTES: usize = 24 << 20;
+
 /// All that a replica stores about one rack. A replica that recovers adopts another's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
@@ -32,6 +35,27 @@ impl Image {
 
     fn last_entry(&self) -> Option<LogId> {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    /// The entries that follow `last`, as far as one piece goes. None if this log lacks `last`, or has nothing after it.
+    pub fn piece_after(&self, last: LogId) -> Option<BTreeMap<u64, Entry>> {
+        let has_it = self.entries.get(&last.index).map(|entry| entry.log_id).or(self.purged) == Some(last);
+        Some(self.piece(last.index + 1)).filter(|piece| has_it && !piece.is_empty())
+    }
+
+    /// A copy that fits in one frame, however far a burst of commands has outrun compaction.
+    pub fn first_piece(&self) -> Self {
+        Self { entries: self.piece(0), snapshot: self.snapshot.clone(), ..*self }
+    }
+
+    fn piece(&self, from: u64) -> BTreeMap<u64, Entry> {
+        let mut bytes = 0;
+        let fits = |(_, entry): &(_, &Entry)| {
+            let before = bytes;
+            bytes += fatewire_wire::encode(entry).len();
+            before < PIECE_BYTES
+        };
+        self.entries.range(from..).take_while(fits).map(|(index, entry)| (*index, entry.clone())).collect()
     }
 
     /// Drops entries that a snapshot has overtaken, so that [`Image::last`] can be appended to.

@@ -54,12 +54,15 @@ pub struct Wishes {
     pub tick: bool,
     /// Replicas that should not lead.
     pub drained: Vec<String>,
+    /// Every replica can read this release's commands.
+    pub upgraded: bool,
 }
 
 impl Wishes {
     fn of(rack: &Rack) -> Self {
         let drained = rack.view().parts.values().filter(|row| row.drained && row.kind == PartKind::Controller);
-        Self { tick: rack.wants_tick(), drained: drained.map(|row| row.name.clone()).collect() }
+        let drained = drained.map(|row| row.name.clone()).collect();
+        Self { tick: rack.wants_tick(), drained, upgraded: rack.upgraded() }
     }
 }
 

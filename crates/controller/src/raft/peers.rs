@@ -34,8 +34,10 @@ pub enum PeerCall {
     HandOver(TransferLeaderRequest<Types>),
     /// How far its log reaches.
     Standing,
-    /// All of its log.
+    /// Its log, but no more than a piece of its entries.
     Image,
+    /// The next piece of entries, if it has this one.
+    EntriesAfter(LogId),
 }
 
 /// Why a follower turned entries down. The library's own type cannot be sent.

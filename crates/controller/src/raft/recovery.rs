@@ -137,10 +137,8 @@ impl Recovery {
                 Plan::Adopt { from, leap } => {
                     self.silent.lock().clear();
                     if from != peers.me {
-                        match peers.call_in_turn::<Image>(from, rack, PeerCall::Image).await {
-                            Ok(copy) if copy.last() >= round.heard[&from].last => image = copy,
-                            _ => continue,
-                        }
+                        let Some(copy) = copy_log(peers, from, rack, round.heard[&from].last).await else { continue };
+                        image = copy;
                     }
                     image.vote = later(image.vote, round.vote());
                     complete(&mut image, peers, leap);
@@ -151,6 +149,18 @@ impl Recovery {
             sleep(ROUND_GAP).await;
         }
     }
+}
+
+/// Another replica's log, at least as far as `last`. Each piece follows an entry that the source still has, and two
+/// logs that share an entry share all before it.
+async fn copy_log(peers: &Peers, from: ReplicaId, rack: RackId, last: Option<LogId>) -> Option<Image> {
+    let mut copy: Image = peers.call_in_turn(from, rack, PeerCall::Image).await.ok()?;
+    while copy.last() < last {
+        copy.trim();
+        let mut piece = peers.call_in_turn(from, rack, PeerCall::EntriesAfter(copy.last()?)).await.ok()?;
+        copy.entries.append(&mut piece);
+    }
+    Some(copy)
 }
 
 async fn ask_around(peers: &Peers, rack: RackId) -> BTreeMap<ReplicaId, Standing> {

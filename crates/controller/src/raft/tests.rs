@@ -5,7 +5,9 @@ use super::group::Group;
 use super::log::{Image, Log};
 use super::machine::{Reader, StateMachine};
 use super::peers::{PeerCall, Peers};
-use super::{Entry, LogId, Types, Vote};
+use super::{Entry, LogId, Record, Types, Vote};
+use crate::calls::{self, Call};
+use crate::front::{Mail, Outbox};
 use fatewire_rack::{Rack, Settings};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
@@ -122,4 +124,47 @@ async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
         }
     };
     tokio::time::timeout(Duration::from_secs(120), scene).await.expect("the log stays large");
+}
+
+/// A replica whose only peer is `source`, on a link that carries frames of the usual limit.
+fn replica_beside(source: Arc<Group>, disk: &Disk) -> Arc<Group> {
+    let (calls, mut queue) = tokio::sync::mpsc::unbounded_channel();
+    let outbox: Outbox = Arc::new(move |mail| drop(calls.send(mail)));
+    let peers = Arc::new(Peers::new(1, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, outbox));
+    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+    let group = Group::start(RACK, rack, peers.clone(), disk, Arc::new(drop)).unwrap();
+    tokio::spawn(async move {
+        while let Some(Mail::Call(_, frame)) = queue.recv().await {
+            let (serial, body) = calls::split(&frame).unwrap();
+            let Ok(Call::Peer(_, call)) = postcard::from_bytes(body) else { continue };
+            let answer = source.answer(serial, call).await;
+            assert!(answer.len() <= 64 << 20, "a link cannot carry {} bytes", answer.len());
+            peers.answered(0, &answer);
+        }
+    });
+    group
+}
+
+#[tokio::test]
+async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
+    let ((_dir, full), (_other, empty), mut burst) = (disk(), disk(), image(1, 70));
+    for (serial, entry) in burst.entries.iter_mut().skip(1) {
+        let (id, command) =
+            (RequestId { client: 1, serial: *serial }, Command::SetUser { tenant: "x".repeat(1 << 20), user: None });
+        let record = Record::Command { sender: Identity::Operator, id, command, unix_ns: 0 };
+        entry.payload = EntryPayload::Normal(Arc::new(record));
+    }
+    Log::load(&full, RACK).unwrap().adopt(burst.clone()).await.unwrap();
+    // Its own calls go nowhere, so it never recovers, and so never compacts.
+    let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+    let behind = replica_beside(Group::start(RACK, rack, peers, &full, Arc::new(drop)).unwrap(), &empty);
+    let recovery = async {
+        while behind.report().recovering {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), recovery).await.expect("it never recovers");
+    let copy = Log::load(&empty, RACK).unwrap().image().clone();
+    assert_eq!((copy.last(), copy.entries.len()), (burst.last(), 70));
 }

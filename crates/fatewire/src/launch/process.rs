@@ -5,7 +5,7 @@ use anyhow::{Context, bail};
 use fatewire_config::{Config, Folder, Part};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
-use rustix::process::{PidfdFlags, Signal};
+use rustix::process::{Pid, PidfdFlags, Signal};
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
@@ -101,6 +101,30 @@ impl<'a> Running<'a> {
         };
         rustix::io::retry_on_intr(poll) == Ok(1)
     }
+}
+
+/// The process that runs a part, once one that is on its way out has had the time to go.
+///
+/// A signal's sender does not wait for its effect, and nothing shows that a process has yet to act on SIGTERM. So any
+/// process gets until `patience`.
+pub fn lasting_holder(folder: &Folder, name: &str, patience: Instant) -> anyhow::Result<Option<Pid>> {
+    if let Some(part) = Running::find(folder, name)?
+        && !part.ends_by(patience)
+        && lock::holder(folder, name)?.is_some_and(is_exiting)
+    {
+        part.ends_by(Instant::now() + KILL_WAIT);
+    }
+    lock::holder(folder, name)
+}
+
+/// Whether the kernel is tearing the process down, which may wait for its disk or take seconds to free its memory.
+fn is_exiting(pid: Pid) -> bool {
+    const PF_EXITING: u64 = 4;
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    // The fields after the name, which is the second.
+    let field = |nth: usize| stat.rsplit_once(") ")?.1.split(' ').nth(nth - 3)?.parse::<u64>().ok();
+    let (flags, pending) = (field(9).unwrap_or(0), field(31).unwrap_or(0));
+    flags & PF_EXITING != 0 || pending >> (Signal::KILL.as_raw() - 1) & 1 == 1
 }
 
 /// Stops those of the parts that run, all at once, and returns their names when they have gone.

@@ -2,12 +2,14 @@
 
 use super::{foreground, ready};
 use crate::cli::Global;
-use crate::part::lock;
 use anyhow::bail;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long `start` waits. A part may be unable to join until others are started, by the next command.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a part that still runs has to show that it is leaving.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Start parts whose processes have exited
 ///
@@ -33,8 +35,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let parts = super::local_parts(&config, &args.parts)?;
     config.folder.create()?;
     let turn = super::take_turn(&config.folder)?;
+    let patience = Instant::now() + EXIT_PATIENCE;
     for part in &parts {
-        if let Some(pid) = lock::holder(&config.folder, &part.name)? {
+        if let Some(pid) = process::lasting_holder(&config.folder, &part.name, patience)? {
             bail!("{} is already running, as process {pid}; `fatewire restart` starts it afresh", part.name);
         }
     }

@@ -4,7 +4,6 @@ use super::loopback::{self, Counts};
 use super::topology::Topology;
 use super::{bundle, down, foreground, process, ready};
 use crate::cli::{self, Global};
-use crate::part::lock;
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use fatewire_config::{Config, Folder, Links, Part};
@@ -229,7 +228,7 @@ pub fn shape(config: &Config) -> String {
 pub fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
     let mut idle = Vec::new();
     for part in config.local() {
-        if lock::holder(&config.folder, &part.name)?.is_none() {
+        if process::lasting_holder(&config.folder, &part.name, std::time::Instant::now())?.is_none() {
             idle.push(part.name.clone());
         }
     }

@@ -2,11 +2,9 @@
 
 use crate::background::{self, Caller};
 use crate::cli::{Global, TaskArgs};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use fatewire_client::{Event, Task, TaskKind};
-use fatewire_config::Config;
 use fatewire_files::{Mounted, Place, Remote};
-use fatewire_rack::status::TaskHealth;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -38,18 +36,16 @@ pub struct Args {
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     background::detach(|caller| {
-        let config = global.config()?;
-        let task = Task::open_in(&config, &args.task.options(global, TaskKind::Export, vec![args.volume.clone()]))?;
-        let served = serve(global, &config, &args, &task, caller);
+        let task = Task::open(&global.dir, &args.task.options(global, TaskKind::Mount, vec![args.volume.clone()]))?;
+        let served = serve(global, &args, &task, caller);
         let closed = task.close(served.is_err().into());
         served.with_context(|| format!("cannot mount {}", args.volume)).and(Ok(closed?))
     })
 }
 
-fn serve(global: &Global, config: &Config, args: &Args, task: &Task, caller: Caller) -> anyhow::Result<()> {
+fn serve(global: &Global, args: &Args, task: &Task, caller: Caller) -> anyhow::Result<()> {
     let volume = &task.maps()[0];
     ensure!(volume.durable, "it is a region; make a volume with `fatewire volume create`");
-    check_alone(global, config, task, &args.volume)?;
     let signalled = Arc::new(AtomicBool::new(false));
     for signal in [SIGHUP, SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, signalled.clone())?;
@@ -61,6 +57,7 @@ fn serve(global: &Global, config: &Config, args: &Args, task: &Task, caller: Cal
     let text = || format!("mounted {0} on {1:?}; `fatewire stop {2}` unmounts it", args.volume, args.path, task.name());
     let guard = Guard::start(mounted.place());
     let announced = guard.and_then(|guard| global.print(&report, text).and_then(|()| caller.release()).map(|()| guard));
+    fatewire_net::run_urgently();
     while announced.is_ok() && !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
         match events.next(Some(LOOK_INTERVAL)) {
             Some(Event::Stop) => break,
@@ -101,18 +98,4 @@ pub struct GuardArgs {
 pub fn guard(GuardArgs { path, device_number }: GuardArgs) -> anyhow::Result<()> {
     std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
     Ok(Place { path, device_number }.fail()?)
-}
-
-/// Two writers would wreck the file system. Each asks only after it has mapped the volume, so one sees the other.
-fn check_alone(global: &Global, config: &Config, task: &Task, volume: &str) -> anyhow::Result<()> {
-    let (tenant, credentials) = config.tenant(global.tenant.as_deref())?;
-    let status = fatewire_controller::Client::new(config, &credentials)?.status(&[task.rack()], true)?;
-    ensure!(!status.stale, "without a controller majority, nobody can say whether it is in use; see `fatewire status`");
-    let others = status.tasks.iter().filter(|other| other.tenant == tenant && other.name != task.name());
-    for other in others.filter(|other| other.state == TaskHealth::Running) {
-        if other.maps.iter().any(|(_, name)| name == volume) {
-            bail!("task {0} is using it; end that with `fatewire stop {0}`", other.name);
-        }
-    }
-    Ok(())
 }

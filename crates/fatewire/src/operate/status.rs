@@ -66,7 +66,7 @@ fn add_usage(session: &Session, status: &mut Status) -> anyhow::Result<()> {
         if let Some(usage) = usages.remove(&(task.rack, task.id)) {
             let Usage { pid, local_bytes, remote_bytes, pinned_bytes, waiting, .. } = usage;
             (task.local_bytes, task.remote_bytes, task.pinned_bytes) = (local_bytes, remote_bytes, pinned_bytes);
-            (task.pid, task.waiting) = (Some(pid), waiting.or(task.waiting.take()));
+            (task.pid, task.waiting) = (Some(pid).filter(|pid| *pid != 0), waiting.or(task.waiting.take()));
         }
     }
     Ok(())

@@ -190,6 +190,9 @@ fn mount_refuses_whatever_could_destroy_data() {
 
     let _mount = Mount::new(&cluster);
     mount("data", "elsewhere").refused("task mount is using it");
+    // ext4 keeps pages in its cache, so another reader would miss writes, and another writer's would be missed.
+    cluster.run(&["export", "data"]).refused("task mount has volume data mounted");
+    mapped(&cluster, "true").refused("task mount has volume data mounted");
     cluster.ok(&["volume", "create", "small", "--size", "1MiB"]);
     cluster.ok(&["region", "create", "memory", "--size", "64MiB"]);
     mount("small", "mnt").refused("already mounted");

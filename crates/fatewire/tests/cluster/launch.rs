@@ -131,6 +131,29 @@ fn a_part_runs_once_even_if_its_folder_is_wiped() {
 }
 
 #[test]
+fn a_part_can_be_started_the_moment_that_it_is_signalled_and_a_dead_one_shows_no_pid() {
+    let cluster = Cluster::up();
+    // The processor outlives SIGTERM for as long as this program takes to leave.
+    let script = "trap 'sleep 0.3; exit' TERM; echo ready; while :; do sleep 0.01; done";
+    let program = cluster.spawn(&["run", "--local", "8M", "--on", "r0-proc0", "--", "sh", "-c", script]);
+    wait_until("the program to run", || !program.stdout().is_empty());
+    for (part, how) in [("r0-proc0", Signal::TERM), ("r0-mem0", Signal::KILL), ("ctl0", Signal::KILL)] {
+        signal(cluster.pid(part).unwrap(), how);
+        cluster.start(part);
+    }
+
+    for part in ["r0-mem1", "ctl1"] {
+        cluster.kill(part);
+        cluster.wait_part(part, PartHealth::Dead);
+        let status: Value = cluster.json(&["status"]);
+        assert_eq!(
+            status["parts"].as_array().unwrap().iter().find(|it| it["name"] == part).unwrap()["pid"],
+            Value::Null
+        );
+    }
+}
+
+#[test]
 fn a_damaged_description_is_never_replaced_and_does_not_block_down() {
     let cluster = Cluster::up();
     let path = cluster.dir().join("cluster.json");

@@ -71,8 +71,7 @@ fn killing_its_pager_never_gives_a_wrong_read() {
 fn the_tenants_own_memory_holds_its_userfaultfd_open() {
     let cluster = Cluster::up_with(SMALL);
     let run = cluster.spawn(&["run", "--local", "1MiB", "--name", "anchored", "--", "sleep", "1000"]);
-    // `status` shows the pager's pid until the tenant is anchored.
-    let tenant = cluster.wait_task("anchored", |task| task.pid.is_some_and(|pid| pid != run.pid())).pid.unwrap();
+    let tenant = cluster.wait_task("anchored", |task| task.pid.is_some()).pid.unwrap();
     let maps = std::fs::read_to_string(format!("/proc/{tenant}/maps")).unwrap();
     let ring = maps.lines().find(|line| line.ends_with("[io_uring]")).unwrap().split_whitespace().nth(4).unwrap();
     let descriptors = std::fs::read_dir(format!("/proc/{}/fdinfo", run.pid())).unwrap();

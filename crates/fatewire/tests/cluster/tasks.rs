@@ -1,9 +1,11 @@
 //! Tasks of the library and their processor blades: memory, notices, crashes, pauses and refusals.
 
 use crate::harness::{Cluster, PATIENCE, process_state, signal, wait_for, wait_until};
-use fatewire_client::{Error, Event, Options, Refusal, Task};
+use fatewire_client::{Error, Event, Options, Refusal, Task, TaskKind};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use fatewire_sys::packet::{PacketSocket, Received};
+use fatewire_wire::command::NewTask;
+use fatewire_wire::local::{Call, FromTask};
 use rustix::process::Signal;
 
 fn options(name: &str, class: &str, maps: &[&str]) -> Options {
@@ -162,11 +164,20 @@ fn a_stopped_pager_does_not_shield_its_program_from_its_fate() {
     let cluster = Cluster::up();
     let args = "run --local 8M --fate process --name job --memory-on r0-mem0 -- sleep 1000";
     let program = cluster.spawn(&args.split(' ').collect::<Vec<_>>());
-    let pid = cluster.wait_task("job", |task| task.pid.is_some_and(|pid| pid != program.pid())).pid.unwrap();
+    let pid = cluster.wait_task("job", |task| task.pid.is_some()).pid.unwrap();
     signal(program.pid(), Signal::STOP);
     cluster.kill("r0-mem0");
     assert_eq!(program.finish().status.code(), Some(123));
     assert_eq!(process_state(pid), None);
+}
+
+#[test]
+fn a_run_task_has_no_pid_until_its_program_has_begun() {
+    let cluster = Cluster::up();
+    let _pager = open(&cluster, Options { kind: TaskKind::Run, ..options("early", "mirrored", &[]) });
+    let _library = open(&cluster, options("library", "mirrored", &[]));
+    assert_eq!(cluster.wait_task("library", |task| task.pid.is_some()).pid, Some(std::process::id()));
+    assert_eq!(cluster.wait_task("early", |_| true).pid, None);
 }
 
 #[test]
@@ -186,6 +197,22 @@ fn without_a_majority_new_tasks_are_refused_and_old_ones_go_on() {
     followers.for_each(|name| cluster.resume(name));
     wait_for("the refused name to be free", || Task::open(cluster.dir(), &options("new", "mirrored", &["data"])).ok());
     write(&old).unwrap();
+}
+
+#[test]
+fn connections_that_were_refused_a_task_cannot_crowd_a_processor() {
+    fatewire_net::raise_descriptor_limit();
+    let cluster = Cluster::up_with(&["--processors", "1"]);
+    let (tenant, credentials) = fatewire_config::Config::load(cluster.dir()).unwrap().tenant(None).unwrap();
+    let (name, kind, maps) = (None, TaskKind::Library, vec!["missing".into()]);
+    let task = NewTask { name, tenant, class: None, group: None, kind, private_pages: 0, memory_on: vec![], maps };
+    let call = Call::Open { version: fatewire_wire::PROTOCOL_VERSION, credential: credentials.token().into(), task };
+    let connect = || PacketSocket::connect(&cluster.dir().join("sockets/r0-proc0")).unwrap();
+    let refused = connect();
+    refused.send(&fatewire_wire::encode(&FromTask::Call(call)), None).unwrap();
+    wait_until("the refusal", || matches!(refused.receive(&mut [0; 512]), Received::Packet(..)));
+    let _crowd: Vec<_> = (0..1024).map(|_| connect()).collect();
+    wait_until("the oldest to be pushed out", || matches!(refused.receive(&mut [0; 512]), Received::End));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
 use fatewire_port::gate::Gate;
-use fatewire_sys::account::peer_groups;
+use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::uffd::{Uffd, open_device};
 use fatewire_wire::command::Refusal;
@@ -11,13 +11,13 @@ use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_M
 use fatewire_wire::service::Account;
 use fatewire_wire::{Identity, RackId, TaskId, Time, decode, encode};
 use rustix::net::UCred;
-use rustix::process::{self, PidfdFlags, Resource};
+use rustix::process::{self, Resource};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-/// Connections that have yet to show a credential. Beyond this the oldest is closed, so strangers lock nobody out.
+/// Connections that have no task, and await none. Beyond this the oldest is closed, so strangers lock nobody out.
 const STRANGERS_MAX: usize = 1024;
 
 /// Descriptors that are kept for links, and those that each client may need: its socket, its process and its gate.
@@ -30,10 +30,12 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(10);
 struct Client {
     socket: PacketSocket,
     peer: UCred,
-    /// Signals go through this, so that they never reach a later process with the same pid.
-    process: OwnedFd,
+    /// Signals go through this, so that they never reach a later process with the same pid. Before Linux 6.5
+    /// there is none, and no `run` either, whose pagers are what needs chasing.
+    process: Option<OwnedFd>,
     /// Its gate, until that has been sent.
     gate: Option<OwnedFd>,
+    has_task: bool,
 }
 
 impl Client {
@@ -92,10 +94,10 @@ impl Clients {
             return socket.send(&encode(&FromProcessor::Answer(Err(Refusal::Fenced(text)))), None);
         }
         let peer = rustix::net::sockopt::socket_peercred(&socket)?;
-        let process = process::pidfd_open(peer.pid, PidfdFlags::empty())?;
+        let process = peer_process(&socket).ok();
         self.last.0 += 1;
         driver.watch(&socket, self.last.0, Interest::Read)?;
-        self.clients.insert(self.last, Client { socket, peer, process, gate: None });
+        self.clients.insert(self.last, Client { socket, peer, process, gate: None, has_task: false });
         self.strangers.insert(self.last);
         Ok(())
     }
@@ -172,15 +174,19 @@ impl Host for Clients {
             (Err(error), FromProcessor::Answer(_)) if error.kind() != io::ErrorKind::BrokenPipe => {
                 self.unsent.insert(id, message);
             }
-            (_, FromProcessor::Answer(_)) => client.gate = None,
+            (_, FromProcessor::Answer(_)) => {
+                (client.gate, client.has_task) = (None, client.has_task || welcomes);
+                // No quota counts a connection without a task, so a credential alone must not keep its place.
+                self.strangers.extend((!client.has_task).then_some(id));
+            }
             _ => {}
         }
     }
 
     fn signal(&mut self, id: ClientId, signal: Signal) {
-        let Some(client) = self.clients.get(&id) else { return };
+        let Some(pidfd) = self.clients.get(&id).and_then(|client| client.process.as_ref()) else { return };
         let number = if signal == Signal::Kill { process::Signal::KILL } else { process::Signal::CONT };
-        if let Err(error) = process::pidfd_send_signal(&client.process, number) {
+        if let Err(error) = process::pidfd_send_signal(pidfd, number) {
             tracing::debug!(%error, pid = self.pid(id), ?signal, "cannot signal a task");
         } else if signal == Signal::Kill {
             tracing::warn!(pid = self.pid(id), "killed a task's process, which did not do as it was told");

@@ -8,5 +8,6 @@ mod policy;
 mod rebuilds;
 mod rig;
 mod services;
+mod shares;
 mod stored;
 mod walk;

@@ -132,6 +132,7 @@ impl Rig {
             "s" => PartKind::Switch,
             "p" => PartKind::Processor,
             "m" => PartKind::Memory,
+            "c" => PartKind::Controller,
             _ => PartKind::Storage,
         };
         let host = format!("h{}", name[1..].parse::<usize>().unwrap() / self.shape.blades_per_host);

@@ -193,3 +193,37 @@ fn an_answer_that_was_on_its_way_when_the_hold_came_is_not_handed_over() {
         assert!(!it.rig.task_idle(victim));
     });
 }
+
+#[test]
+fn a_program_that_never_confirms_its_hold_freezes_no_neighbour() {
+    play(|it| {
+        let laggard = it.visitor(TaskWish { program: true, ..process(it) }, Read, 0);
+        let neighbour = it.rig.start_task(TaskWish { program: true, ..TaskWish::on(it.p1, &[]) });
+        it.rig.run_for(200 * MILLISECOND);
+        it.fault(Fault::PauseTask(laggard));
+        it.fault(Fault::Crash(it.a));
+        // With no controller to declare anything, the hold lasts.
+        it.controllers().into_iter().for_each(|replica| _ = it.fault(Fault::Pause(replica)));
+        it.rig.run_for(2 * SECOND);
+        assert!(it.rig.run_until(20 * MILLISECOND, |rig| rig.program_runs(neighbour)), "the neighbour is frozen");
+        assert!(!it.rig.program_runs(laggard));
+    });
+}
+
+#[test]
+fn a_stream_of_programs_that_never_confirm_does_not_put_off_a_declaration() {
+    play(|it| {
+        let pairs = [1, 2, 3, 4, 5, 6, 7, 8].map(|group| {
+            let wish = |program| TaskWish { program, group: Some(format!("g{group}")), ..TaskWish::on(it.p1, &[]) };
+            [false, true].map(wish).map(|wish| it.rig.start_task(wish))
+        });
+        it.rig.run_for(200 * MILLISECOND);
+        pairs.iter().for_each(|[_, laggard]| _ = it.fault(Fault::PauseTask(*laggard)));
+        for (nth, [mate, _]) in pairs.into_iter().enumerate() {
+            it.rig.crash_task(mate);
+            (nth == 0).then(|| it.fault(Fault::Crash(it.c)));
+            it.rig.run_for(200 * MILLISECOND);
+        }
+        assert!(it.is_dead(it.c));
+    });
+}

@@ -161,6 +161,10 @@ impl Group {
                 turn.shared.counters.duplicates += 1;
                 self.release_at(turn, self.stream.sequenced, Audience::of(caller), &[]);
             }
+            Op::Write | Op::Discard if !self.ledger.has_room(caller.origin.port, caller.slot.get()) => {
+                let reason = "too many ports have written this extent; end some of their tasks, or use more regions";
+                turn.answer(&caller, Status::Invalid, reason.as_bytes());
+            }
             Op::Write | Op::Discard => self.write(turn, caller, request, page, body),
             Op::Read | Op::Probe => {
                 turn.shared.counters.reads += 1;

@@ -32,6 +32,9 @@ pub(crate) const ROUND: Duration = Duration::from_millis(250);
 /// A request that has waited for this many rounds is told why, and again after as many more.
 pub(crate) const ROUNDS_PER_EXCUSE: u32 = 4;
 
+/// Requests that wait for rows which may never come. Any more go back to their ports, to be sent again.
+const UNHEARD_MAX: usize = 2048;
+
 /// A request that waits its turn. Ports' credits bound how many there are.
 #[derive(Debug)]
 pub(crate) struct Parked {
@@ -111,6 +114,8 @@ pub struct Pipeline {
     shared: Shared,
     /// Requests that wait for a lease, a rule or the end of a hold.
     parked: VecDeque<Parked>,
+    /// At most this many of them wait for rows that the switch has not heard of.
+    unheard: usize,
     /// The tables' stamp when the parked requests were last tried. `None` forces another try.
     tried_at: Option<u64>,
     next_round: Time,
@@ -135,6 +140,7 @@ impl Pipeline {
             groups,
             shared,
             parked,
+            unheard: 0,
             tried_at: None,
             next_round: Time::NEVER,
         }
@@ -152,6 +158,15 @@ impl Pipeline {
         let (mapping, extent) = match self.stages.route(now, origin.port.task, request) {
             Ok(route) => route,
             Err(Stop::Wait(reason)) => return Some(Wait::Tables(reason)),
+            Err(Stop::Unheard(reason)) if self.unheard < UNHEARD_MAX => {
+                self.unheard += 1;
+                return Some(Wait::Tables(reason));
+            }
+            Err(Stop::Unheard(reason)) => {
+                self.shared.ports.tell(origin, request, Status::Waiting, reason, io);
+                self.shared.ports.tell(origin, request, Status::Retry, "", io);
+                return None;
+            }
             Err(Stop::Refuse(status, reason)) => {
                 self.shared.counters.refused += 1;
                 self.shared.ports.tell(origin, request, status, &reason, io);
@@ -194,6 +209,11 @@ impl Pipeline {
             Wait::Tables(_) => self.parked.push_back(parked),
             Wait::Group(id) => self.groups.get_mut(id).expect("just looked up").backlog.push_back(parked),
         }
+    }
+
+    fn unpark(&mut self) -> VecDeque<Parked> {
+        self.unheard = 0;
+        std::mem::take(&mut self.parked)
     }
 
     /// Tries requests again. With `round`, those that have waited long are told why.
@@ -314,7 +334,7 @@ impl Pipeline {
 
     /// Explains long waits, watches the blades, trims what has ended, and reports. Returns whether work remains.
     fn round(&mut self, now: Time, io: &mut impl Io<Mail>) -> bool {
-        let mut waiting = std::mem::take(&mut self.parked);
+        let mut waiting = self.unpark();
         let (mut report, mut used, mut busy) = (Report::default(), BTreeSet::new(), false);
         for group in self.groups.values_mut() {
             busy |= group.round(&mut Turn { now, io, shared: &mut self.shared }, &mut report);
@@ -367,7 +387,7 @@ impl Machine for Pipeline {
         // Read before the requests are tried, so that a change meanwhile leads to another try.
         let stamp = Some(self.shared.tables.stamp());
         if std::mem::replace(&mut self.tried_at, stamp) != stamp {
-            let parked = std::mem::take(&mut self.parked);
+            let parked = self.unpark();
             self.retry(now, parked, false, io);
         }
         if self.next_round <= now {
@@ -379,3 +399,6 @@ impl Machine for Pipeline {
         timer.min(poll).min(self.next_round)
     }
 }
+
+#[cfg(test)]
+mod tests;

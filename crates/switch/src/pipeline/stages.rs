@@ -16,6 +16,8 @@ const UNKNOWN: &str = "the switch has yet to hear of this mapping from the contr
 /// Why a request goes no further.
 pub enum Stop {
     Wait(&'static str),
+    /// It names a row that the switch has not heard of, and that a hostile port may have made up.
+    Unheard(&'static str),
     Refuse(Status, String),
 }
 
@@ -57,7 +59,7 @@ impl Stages {
                 drop(index);
                 match found {
                     Some(mapping) => vacant.insert(mapping),
-                    None if id.0 > complete_through => return Err(Stop::Wait(UNKNOWN)),
+                    None if id.0 > complete_through => return Err(Stop::Unheard(UNKNOWN)),
                     None => return Err(unmapped(tables, task, id)),
                 }
             }
@@ -78,7 +80,7 @@ impl Stages {
             Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent)),
             Some(_) => Err(Stop::Refuse(Status::Invalid, format!("{pages} pages from page {page} leave their extent"))),
             // Ports check their bounds, so the region has grown and this switch has yet to hear of it.
-            None => Err(Stop::Wait("the page lies past the end of the region, as far as the switch has heard")),
+            None => Err(Stop::Unheard("the page lies past the end of the region, as far as the switch has heard")),
         }
     }
 

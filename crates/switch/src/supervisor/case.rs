@@ -52,6 +52,11 @@ impl Case {
         &self.seeds
     }
 
+    /// Whether it has seeds that have not been put to the controller yet.
+    pub fn is_unproposed(&self) -> bool {
+        self.seeds != self.proposed_seeds
+    }
+
     /// Whether it rests on a silence that has not been put to the controller yet.
     pub fn rests_on_silence(&self) -> bool {
         let mut new = self.seeds.parts.iter().filter(|(life, _)| !self.proposed_seeds.parts.contains_key(life));

@@ -83,9 +83,11 @@ impl Processors {
     }
 
     /// Answers the heartbeats that have come. Only a switch that holds its own lease may.
+    ///
+    /// A lease follows every earlier hold on its link, and a processor extends no held task's. So a program that does
+    /// not confirm its hold runs out of lease alone.
     pub fn grant(&mut self, now: Time, view: &View, slack: Duration, io: &mut impl Io<Mail>) {
-        // A hold that counts on the end of a lease must not be undone by another.
-        for (life, processor) in self.processors.iter_mut().filter(|(_, it)| it.unconfirmed.is_none()) {
+        for (life, processor) in &mut self.processors {
             let (Some(asked), Some(link)) = (processor.beat.take(), processor.link) else { continue };
             let length = lease_length(view.parts[&life.part].detect, slack);
             processor.leased_until = processor.leased_until.max(now + outlast(length));
@@ -128,13 +130,18 @@ impl Processors {
             }
             self.hold_serial += 1;
             let grows = tasks.iter().any(|task| processor.held.binary_search(task).is_err());
-            let awaited = !tasks.is_empty() && (grows || processor.unconfirmed.is_some());
-            processor.unconfirmed = awaited.then_some((self.hold_serial, processor.leased_until));
+            let binds_at = if grows { Some(processor.leased_until) } else { processor.unconfirmed.map(|(_, at)| at) };
+            processor.unconfirmed = binds_at.filter(|_| !tasks.is_empty()).map(|at| (self.hold_serial, at));
             processor.held.clone_from(&tasks);
             if let Some(link) = processor.link {
                 io.say(link, &ToProcessor::Hold { serial: self.hold_serial, tasks });
             }
         }
+    }
+
+    /// Whether some processor has yet to confirm its hold.
+    pub fn are_awaited(&self) -> bool {
+        self.processors.values().any(|processor| processor.unconfirmed.is_some())
     }
 
     /// When every held task is certain to be gated or frozen.

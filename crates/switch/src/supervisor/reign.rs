@@ -210,7 +210,13 @@ impl Reign {
         }
         let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
         self.doubted = suspects.doubted;
-        let seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
+        let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
+        // Each crash may bring a program that has a whole lease in which to freeze, so a stream of them could put a
+        // declaration off for ever. They wait for the next.
+        if self.processors.are_awaited() && self.case.is_unproposed() {
+            let known = &self.case.seeds().tasks;
+            seeds.tasks.retain(|id, cause| known.contains_key(id) || matches!(cause, Cause::LostWrites(_)));
+        }
 
         let view = base.uplink.view();
         let unreported: BTreeSet<_> = self.processors.unreported().map(|life| life.part).collect();

@@ -1,0 +1,42 @@
+//! The switch's tables, which tenants share.
+//!
+//! A tenant may hold at most three times as many rows of a table as it leaves free. So one alone can take three
+//! quarters, and however many are greedy, the next finds room. The default tenant is the operator's own, and has no share.
+
+use crate::{Rack, Step};
+use fatewire_wire::command::{DEFAULT_TENANT, Refusal};
+
+const HELD_PER_FREE_MAX: u64 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Table {
+    Admission,
+    Protection,
+    Touch,
+    Translation,
+}
+
+impl Rack {
+    /// Checks that `tenant` may have this many more rows.
+    pub(crate) fn check_table(&self, table: Table, tenant: &str, more: usize) -> Step {
+        let (view, sizes, index) = (self.view(), self.state.settings.tables, &self.index);
+        let (name, rows, size, tally) = match table {
+            Table::Admission => ("admission", view.tasks.len(), sizes.tasks, &index.tenant_tasks),
+            Table::Protection => ("protection", view.regions.len(), sizes.regions, &index.tenant_regions),
+            Table::Touch => ("touch", view.mappings.len(), sizes.mappings, &index.tenant_mappings),
+            Table::Translation => ("translation", view.groups.len(), sizes.groups, &index.tenant_groups),
+        };
+        let fix = "end some tasks, delete some regions, or use another rack";
+        let Some(free) = u64::from(size).checked_sub((rows + more) as u64) else {
+            return Err(Refusal::Full(format!("the switch's {name} table is full at {size} rows; {fix}")));
+        };
+        let exempt = tenant == DEFAULT_TENANT || (table == Table::Admission && self.quota(tenant).tasks.is_some());
+        let held = tally.of(tenant);
+        if exempt || held + more as u64 <= free * HELD_PER_FREE_MAX || !self.upgraded() {
+            return Ok(());
+        }
+        Err(Refusal::Full(format!(
+            "tenant {tenant} has its share of the switch's {name} table, with {held} of {size} rows; {fix}"
+        )))
+    }
+}
