@@ -1,7 +1,8 @@
 //! `fatewire start`.
 
-use super::{foreground, ready};
+use super::{foreground, process, ready};
 use crate::cli::Global;
+use crate::part::lock;
 use anyhow::bail;
 use std::time::{Duration, Instant};
 
