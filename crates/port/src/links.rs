@@ -19,9 +19,12 @@ const REDIAL_REFUSED: Duration = Duration::from_millis(20);
 /// A link that has been unused for this long gives way to a pipeline in demand.
 const STALE: Duration = Duration::from_secs(1);
 
-/// A pipeline earns a link with one request in this many. The hottest of 32 gets one in ten under Zipf 0.99, and it
-/// is the last that should have to serve a link from everyone.
+/// A pipeline earns a link with one request in this many.
 const SHARE: u32 = 6;
+
+/// The same for a port that uses more pipelines than it could dial. The one with the hottest page gets a sixth of all
+/// requests on a small switch, and it is the last that should have to serve a link from everyone.
+const SHARE_WHEN_SCATTERED: u32 = 2;
 
 struct Link {
     id: LinkId,
@@ -91,8 +94,9 @@ impl Links {
             if self.crossed[index] <= options.direct_after {
                 return None;
             }
-            self.crossed[index] = 0;
-            if self.links.len() >= options.links_max {
+            let scattered = self.crossed.iter().filter(|count| **count > 0).count() > options.links_max;
+            let needed = if scattered { self.routed / SHARE_WHEN_SCATTERED } else { 0 };
+            if std::mem::take(&mut self.crossed[index]) < needed || self.links.len() >= options.links_max {
                 return None;
             }
         }

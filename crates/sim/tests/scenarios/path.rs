@@ -33,7 +33,6 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
     });
 }
 
-/// `AbsorbAfterDeath`
 #[test]
 fn a_dead_task_s_write_absorbs_no_later_one() {
     play(|it| {
