@@ -15,3 +15,4 @@ pub mod ptrace;
 mod raw;
 pub mod tenant;
 pub mod uffd;
+pub mod uring;
