@@ -12,7 +12,6 @@ use crate::queue::{Queue, Spares, next_frame};
 use crate::serve::Outbox;
 use crate::stream::{Input, Scratch, Stream};
 use crate::{now, tls};
-use fatewire_sys::uring::Uring;
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use std::collections::VecDeque;
@@ -67,7 +66,6 @@ pub struct Driver<Mail = ()> {
     scratch: Scratch,
     idle: Idle,
     links: Table<Link>,
-    uring: Option<Uring>,
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
@@ -102,7 +100,6 @@ impl<Mail> Driver<Mail> {
             scratch: Scratch::new(),
             idle: Idle::default(),
             links: Table::new(),
-            uring: None,
             polled: Polled::default(),
             offers_rings: false,
             asked_kernel: Time::default(),
@@ -217,7 +214,6 @@ impl<Mail> Driver<Mail> {
             outbox.deliver();
         }
         let mut dirty = mem::take(&mut self.dirty);
-        self.send_together(&mut dirty);
         dirty.drain(..).for_each(|id| self.write(id));
         self.dirty = dirty;
     }
@@ -227,11 +223,7 @@ impl<Mail> Driver<Mail> {
         self.send_queued();
         self.ready.clear();
         let until = until.min(self.link_deadline());
-        if self.uring.is_some() {
-            self.complete(until, handle)
-        } else {
-            self.await_events(until)
-        }
+        self.await_events(until);
         if self.mailbox.is_filled() {
             self.read_post(handle);
         }
@@ -270,61 +262,6 @@ impl<Mail> Driver<Mail> {
             let refused = error.refused();
             self.last_failure = Some(error);
             handle(now(), Event::Closed { link, refused }, self);
-        }
-    }
-
-    /// Moves the open plain links of the calling thread from epoll to io_uring.
-    pub(crate) fn use_uring(&mut self) -> io::Result<()> {
-        self.uring.insert(Uring::new()?).poll(self.poller.as_fd(), WATCHED);
-        Ok(())
-    }
-
-    fn send_together(&mut self, dirty: &mut Vec<LinkId>) {
-        let Some(uring) = &mut self.uring else { return };
-        dirty.sort_unstable();
-        dirty.dedup();
-        let streams = dirty.iter().filter_map(|id| Some((*id, &self.links.peek(*id)?.stream)));
-        let streams = streams.filter(|(_, stream)| stream.posted && !stream.output.unsent().is_empty());
-        let (ids, sends): (Vec<_>, Vec<_>) =
-            streams.map(|(id, it)| (id, (it.socket().as_fd(), it.output.unsent()))).unzip();
-        for (id, count) in ids.into_iter().zip(uring.send_all(&sends)) {
-            // An ordinary write then meets any error.
-            self.links.get(id).expect("just seen").stream.output.advance(count.try_into().unwrap_or(0));
-        }
-    }
-
-    fn complete(&mut self, until: Time, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
-        let Self { idle, mailbox, uring: Some(uring), .. } = self else { return };
-        let start = now();
-        if !idle.poll(start, until, |_| uring.wait(Some(Duration::ZERO)) || mailbox.is_filled()) {
-            mailbox.set_asleep(true);
-            let until = if mailbox.is_filled() { start } else { until };
-            uring.wait((until != Time::NEVER).then(|| until.since(now())));
-            mailbox.set_asleep(false);
-            idle.slept(start, now());
-        }
-        let (buffers, outcomes, time) = (uring.buffers(), uring.take(), now());
-        for done in outcomes {
-            let (id, mut bytes) = (LinkId(done.token), buffers.bytes(&done));
-            if done.token == WATCHED {
-                wait(&self.poller, &mut self.events, Some(Duration::ZERO));
-            } else if done.result <= 0 && done.result != -libc::ENOBUFS {
-                self.fail(id, LinkError::Ended);
-            } else if let Some(link) = self.links.get(id) {
-                let held = link.stream.complete_held(&mut bytes);
-                self.deliver(time, id, held, handle);
-                if !bytes.is_empty() {
-                    self.deliver(time, id, Input::Scratch(bytes), handle);
-                }
-            }
-            let uring = self.uring.as_mut().expect("it stays");
-            let (token, more) = (done.token, done.more);
-            uring.release(done);
-            match self.links.peek(id) {
-                _ if token == WATCHED => uring.poll(self.poller.as_fd(), WATCHED),
-                Some(link) if !more => uring.receive(link.stream.socket().as_fd(), token),
-                _ => {}
-            }
         }
     }
 
@@ -382,15 +319,6 @@ impl<Mail> Driver<Mail> {
         handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
     ) {
         let Some(link) = self.links.get(id) else { return };
-        if link.stream.posted {
-            return;
-        } else if let (Some(uring), Phase::Open, false) = (&mut self.uring, &link.phase, link.stream.is_encrypted()) {
-            link.stream.posted = true;
-            link.stream.await_room(&self.poller, id.0, true);
-            link.stream.await_room(&self.poller, id.0, false);
-            self.dirty.push(id);
-            return uring.receive(link.stream.socket().as_fd(), id.0);
-        }
         if link.stream.is_encrypted() {
             // TLS may have something to say in return.
             self.dirty.push(id);
@@ -484,7 +412,6 @@ impl<Mail> Driver<Mail> {
 
     fn remove(&mut self, id: LinkId) -> Option<Link> {
         self.polled.forget(id);
-        self.uring.iter_mut().for_each(|uring| uring.cancel(id.0));
         self.links.remove(id).inspect(|link| link.stream.deregister(&self.poller))
     }
 

@@ -84,9 +84,6 @@ where
             run: Box::new(move |pipeline, mut driver| {
                 settle(options.lane_cores[usize::from(pipeline.0)]);
                 driver.offers_rings = options.shared_memory;
-                if !options.shared_memory && std::env::var_os("FATEWIRE_IO_URING").is_some() {
-                    driver.use_uring().expect("io_uring was asked for");
-                }
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }

@@ -26,8 +26,6 @@ pub struct Stream {
     held: Vec<u8>,
     pub output: Queue,
     awaits_room: bool,
-    /// Its input comes through io_uring.
-    pub posted: bool,
     /// Counts the link against its peer's share for as long as it lives.
     pub seat: Option<Seat>,
 }
@@ -74,7 +72,7 @@ impl Input<'_> {
 impl Stream {
     fn new(socket: Socket, unix: bool) -> Self {
         let (carrier, output) = (Carrier::new(socket), Queue::default());
-        Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, posted: false, seat: None }
+        Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, seat: None }
     }
 
     /// The next connection to a listening socket of either kind, and where it is from unless that is a Unix socket.
@@ -149,18 +147,6 @@ impl Stream {
         Ok(Input::Gathered(held))
     }
 
-    /// Completes a held frame from the front of `bytes`. If that is not enough for it, all is held.
-    pub fn complete_held(&mut self, bytes: &mut &[u8]) -> Input<'static> {
-        while !self.held.is_empty() && !bytes.is_empty() {
-            let whole = self.held.first_chunk().map_or(4, |prefix| 4 + u32::from_be_bytes(*prefix) as usize);
-            if self.held.len() >= whole {
-                break;
-            }
-            self.held.extend_from_slice(bytes.split_off(..bytes.len().min(whole - self.held.len())).expect("in range"));
-        }
-        self.take_held()
-    }
-
     /// What is held, without reading.
     pub fn take_held(&mut self) -> Input<'static> {
         Input::Gathered(mem::take(&mut self.held))
@@ -220,7 +206,6 @@ impl Stream {
         let wanted = wanted && self.carrier.sends_on_socket();
         if mem::replace(&mut self.awaits_room, wanted) != wanted {
             let flags = if wanted { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
-            let flags = if self.posted { flags - EventFlags::IN } else { flags };
             epoll::modify(poller, self.socket(), EventData::new_u64(token), flags).expect("the socket is registered");
         }
     }

@@ -15,4 +15,3 @@ pub mod ptrace;
 mod raw;
 pub mod tenant;
 pub mod uffd;
-pub mod uring;
