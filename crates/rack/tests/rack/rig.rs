@@ -1,7 +1,7 @@
 //! A rack with a stand-in for everything around it.
 
 use fatewire_rack::query::{Event, EventKind};
-use fatewire_rack::status::{RegionStatus, Status};
+use fatewire_rack::status::{RegionStatus, Status, TaskHealth};
 use fatewire_rack::{Notices, Rack, Settings};
 use fatewire_wire::command::*;
 use fatewire_wire::controller::RequestId;
@@ -40,7 +40,6 @@ pub struct Rig {
     pub touches: Vec<Touch>,
     /// The notices that the last command sent of earlier failures.
     pub repeated: Vec<(TaskId, String)>,
-    failed: Vec<TaskId>,
     shape: Shape,
     serial: u64,
 }
@@ -84,8 +83,8 @@ impl Rig {
 
     /// Carries on with a rack that another rig made.
     pub fn around(rack: Rack) -> Self {
-        let (follower, (touches, repeated, failed)) = (rack.view().clone(), Default::default());
-        Self { follower, rack, touches, repeated, failed, shape: Shape::default(), serial: 1 << 32 }
+        let (follower, (touches, repeated)) = (rack.view().clone(), Default::default());
+        Self { follower, rack, touches, repeated, shape: Shape::default(), serial: 1 << 32 }
     }
 
     pub fn send_as(&mut self, sender: &Identity, command: Command) -> Outcome {
@@ -95,11 +94,11 @@ impl Rig {
         for change in &update.changes {
             if let Change::Task(id, Some(TaskRow { processor, state: TaskState::Failed(cause), .. })) = change {
                 assert_eq!(notices.get_mut(processor).unwrap().remove(0), (*id, cause.clone()));
-                self.failed.push(*id);
             }
         }
         for (task, _) in notices.values().flatten() {
-            assert!(self.failed.contains(task), "a notice has no failure behind it");
+            let failed = self.status().tasks.iter().any(|it| it.id == *task && it.state == TaskHealth::Failed);
+            assert!(failed, "a notice has no failure behind it");
         }
         self.repeated = notices.into_values().flatten().collect();
         assert_eq!(update.version.0, self.follower.version.0 + u64::from(!update.changes.is_empty()));

@@ -221,7 +221,7 @@ fn a_stream_of_programs_that_never_confirm_does_not_put_off_a_declaration() {
         pairs.iter().for_each(|[_, laggard]| _ = it.fault(Fault::PauseTask(*laggard)));
         for (nth, [mate, _]) in pairs.into_iter().enumerate() {
             it.rig.crash_task(mate);
-            (nth == 0).then(|| it.fault(Fault::Crash(it.c)));
+            (nth == 1).then(|| it.fault(Fault::Crash(it.c)));
             it.rig.run_for(200 * MILLISECOND);
         }
         assert!(it.is_dead(it.c));
