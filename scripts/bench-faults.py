@@ -88,8 +88,8 @@ class Rack:
         return max(parts, key=lambda part: used.count(part["name"]))
 
     def under_load(self, seconds: int, disturb: Callable[[], object]) -> Json:
-        """Calls `disturb` as soon as the load is being measured."""
-        argv = [*self.command, *self.load, f"--seconds={seconds}"]
+        """Calls `disturb` as soon as the load is being measured. With no `seconds`, the load ends when that returns."""
+        argv = [*self.command, *self.load, f"--seconds={seconds or 600}"]
         with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
             assert bench.stderr is not None
             if not (line := bench.stderr.readline()).startswith("measuring"):
@@ -101,6 +101,8 @@ class Rack:
             disturb()
             time.sleep(max(0, end - time.monotonic() - 0.05))
             machine_ms = self.witnesses and self.witnesses.take_ms()
+            if not seconds:
+                bench.send_signal(signal.SIGINT)
             output, errors = bench.communicate()
         if bench.returncode:
             sys.exit(f"the load failed: {output}{errors}")
@@ -158,9 +160,8 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
             moved["gib_per_s"] = round(blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2)
             rack.run("undrain", blade["name"])
 
-        # A longer run would dilute the rebuild's share of its requests.
         before = rack.under_load(1, lambda: None)["p99_us"]
-        during = rack.under_load(1, drain)["p99_us"]
+        during = rack.under_load(0, drain)["p99_us"]
         runs.append({**moved, "p99_us_before": round(before), "p99_us_during": round(during)})
     return {"rebuilds": runs}
 

@@ -4,7 +4,7 @@ use crate::Mail;
 use crate::blade::{Blade, SharedShelf, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
-use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Mark, Tag, ToBlade};
+use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Mark, Patch, Tag, ToBlade};
 use fatewire_wire::{Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -129,7 +129,13 @@ impl<S: Store> Server<S> {
             }),
             ToBlade::Export { call, range, have } => self.with(link, call.group, |copy| {
                 let (export, next) = copy.export(range, &have)?;
-                say(FromBlade::Patch { call, end: next.start, next_end: next.end, patch: export.patch() })
+                let (whole, end, next_end) = (export.patch(), next.start, next.end);
+                io.say_with(
+                    link,
+                    &FromBlade::Patch { call, end, next_end, patch: Patch { data: &[], ..whole } },
+                    whole.data,
+                );
+                Ok(())
             }),
             ToBlade::Import { call, patch } => {
                 let kept = self.with(link, call.group, |copy| copy.import(&patch, copy.position()))?.is_some();

@@ -9,6 +9,7 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::{Lane, Machine, PipelineId, Time};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_setaffinity};
+use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
@@ -26,6 +27,8 @@ pub struct Options {
     pub spin: bool,
     /// Busy links from this host to the data lanes move to shared memory.
     pub shared_memory: bool,
+    /// The descriptors that it may need all at once. Each costs the kernel 8 bytes until then.
+    pub descriptors: u64,
 }
 
 /// Lets the process open as many descriptors as its hard limit allows.
@@ -34,6 +37,14 @@ pub fn raise_descriptor_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!("the limit on open files stays at {:?}: {error}", limit.current);
     }
+}
+
+/// Makes room for `count` descriptors now. Once a process has threads, each doubling of its table stops whoever opens
+/// one for an RCU grace period, which is tens of milliseconds.
+fn reserve_descriptors(count: u64, any: impl AsFd) {
+    let last = count.min(getrlimit(Resource::Nofile).current.unwrap_or(count)).saturating_sub(1);
+    // The table never shrinks, and without this it grows when it must.
+    let _ = rustix::io::fcntl_dupfd_cloexec(any, last.try_into().unwrap_or(0));
 }
 
 /// Runs the calling thread ahead of ordinary ones, where permitted, so that a busy machine does not delay its
@@ -76,6 +87,7 @@ where
     let start = || {
         let pipelines = u16::try_from(options.lane_cores.len()).map_err(io::Error::other)?;
         let mut driver = Driver::new(credentials)?;
+        reserve_descriptors(options.descriptors, &driver);
         let lanes = Arc::new(Lanes {
             credentials: credentials.clone(),
             control: driver.mailbox(),

@@ -71,7 +71,8 @@ impl Part {
         let (address, credentials) = (listener.address(), authority.part("echo"));
         let listener = if near == Near::Tcp { listener } else { listener.with_local(address).unwrap() };
         let echo = move |lane| Echo { lane, closed: sender.clone() };
-        let options = Options { lane_cores: vec![None; 2], spin: true, shared_memory: near == Near::Shared };
+        let options =
+            Options { lane_cores: vec![None; 2], spin: true, shared_memory: near == Near::Shared, descriptors: 256 };
         thread::spawn(move || {
             serve(listener, &credentials, echo(Lane::Control), move |p| echo(Lane::Data(p)), options)
         });

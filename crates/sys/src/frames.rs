@@ -16,8 +16,8 @@ use std::time::Duration;
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
 const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
-/// Blocks reserved with one system call.
-const BLOCKS_PER_RESERVATION: usize = 64;
+/// Blocks reserved with one system call, which may have to wait for a first touch.
+const BLOCKS_PER_RESERVATION: usize = 512;
 
 /// A huge page's first touch takes milliseconds in a virtual machine, so other threads touch blocks ahead of need.
 /// One more starts whenever they have fallen behind, up to this many, and each keeps a few blocks ready.
@@ -85,8 +85,11 @@ fn touch_ahead() {
         let Some(Ok(block)) = (!wait.timed_out()).then(|| pool.unused_block()) else { break pool };
         pool.being_touched += 1;
         drop(pool);
-        // SAFETY: the advice changes no contents. If it fails, the block's user takes the faults.
-        let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxPopulateWrite) };
+        // Asking the kernel to populate it would lock the whole address space against every lane's allocator.
+        for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
+            // SAFETY: the block is mapped, and out of the pool, so nobody else uses it.
+            unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
+        }
         let mut pool = Pool::lock();
         pool.being_touched -= 1;
         pool.ready.push(block);

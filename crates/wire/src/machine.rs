@@ -87,6 +87,14 @@ pub trait Io<Mail> {
     fn say(&mut self, link: LinkId, message: &impl Serialize) {
         self.send(link, &encode(message), &[]);
     }
+
+    /// Sends a control message whose last field is a run of bytes, and has been left empty, with `bytes` in that place.
+    /// It spares a copy of them, and a buffer so large that the allocator would give it back to the kernel each time.
+    fn say_with(&mut self, link: LinkId, message: &impl Serialize, bytes: &[u8]) {
+        let mut head = encode(message);
+        assert_eq!(head.pop(), Some(0), "the message ends with the length of an empty field");
+        self.send(link, &postcard::to_extend(&bytes.len(), head).expect("a length is a number"), bytes);
+    }
 }
 
 /// Protocol logic with no sockets, threads or clocks inside.

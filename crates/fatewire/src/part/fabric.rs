@@ -24,11 +24,20 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
     let join = config.join(part, listener.address());
     let lane_cores = (0..config.pipelines).map(|lane| Some(config.lane_core(part.rack, PipelineId(lane)))).collect();
     let boot = join.boot;
+    // At a failover every port dials the new switch, and each of its pipelines may dial a blade.
+    let descriptors =
+        if part.kind == PartKind::Switch { 2 * config.tables.tasks } else { 8 * u32::from(config.pipelines) };
+    let descriptors = descriptors.into();
     Ok((
         listener,
         Uplink::new(part.rack, config.controllers(), config.timing, join),
         boot,
-        Options { lane_cores, spin: part.kind == PartKind::Switch, shared_memory: config.links == Links::Shared },
+        Options {
+            lane_cores,
+            spin: part.kind == PartKind::Switch,
+            shared_memory: config.links == Links::Shared,
+            descriptors,
+        },
     ))
 }
 

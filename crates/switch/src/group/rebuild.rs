@@ -23,6 +23,7 @@ fn knob(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 static IMPORTS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_IMPORTS", 2));
+static SLACK: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_SLACK", 200));
 static REST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_REST", 100));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,8 @@ pub struct Rebuild {
     pub next: Range<u32>,
     /// Chunks that the newcomer has yet to confirm.
     imports: u64,
+    /// The least time that a full chunk has taken to export.
+    quickest: Duration,
     mark: u64,
     step: Step,
 }
@@ -98,6 +101,7 @@ impl Group {
             call: turn.call(self.id),
             next: 0..0,
             imports: 0,
+            quickest: Duration::MAX,
             mark: 0,
             step: Step::Idle(turn.now),
         });
@@ -157,12 +161,18 @@ impl Group {
     pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>, next: Range<u32>) {
         let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
         let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
-        let due = (began + Duration::from_nanos(nanos))
-            .max(turn.now + turn.now.since(began) * u32::try_from(*REST).unwrap() / 100);
+        let took = turn.now.since(began);
+        if patch.pages.len() >= 14 {
+            rebuild.quickest = rebuild.quickest.min(took);
+        }
+        let delay = took.saturating_sub(rebuild.quickest.min(took) * u32::try_from(*SLACK).unwrap() / 100);
+        let rest = (delay * u32::try_from(*REST).unwrap() / 100).min(Duration::from_millis(10));
+        let due = (began + Duration::from_nanos(nanos)).max(turn.now + rest);
         (rebuild.next, rebuild.step) = (next, Step::Resting(due));
         rebuild.imports += 1;
         let (newcomer, call) = (rebuild.newcomer, rebuild.call);
-        self.say(turn, newcomer, &ToBlade::Import { call, patch });
+        let link = self.replica(newcomer).expect("a job ends when its replica leaves").link;
+        turn.io.say_with(link, &ToBlade::Import { call, patch: Patch { data: &[], ..patch } }, patch.data);
         self.drive_rebuild(turn);
     }
 }
