@@ -1,4 +1,4 @@
-//! The thread that accepts connections and checks who they are from, so that no lane ever waits for a stranger.
+//! The threads that accept connections and check who they are from, so that no lane ever waits for a stranger.
 
 use crate::credentials::Credentials;
 use crate::error::LinkError;
@@ -16,11 +16,12 @@ use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-/// Handshakes under way. One more pushes out the oldest, so that silent connections cannot lock anyone out.
+/// Handshakes under way, in equal shares for the threads. One more pushes out its thread's oldest,
+/// so that silent connections cannot lock anyone out.
 const VISITORS_MAX: usize = 4096;
 
 /// Connections accepted in one turn, so that handshakes under way finish during a storm.
@@ -70,48 +71,57 @@ impl Listener {
     }
 }
 
-/// The running thread. Dropping this ends it and closes the listener.
+/// The running threads. Dropping this ends them and closes the listener.
 pub(crate) struct Door {
     stop: Mailbox<()>,
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Door {
-    /// Starts to answer, and gives `admit` each link whose peer has proved itself.
+    /// Starts to answer on `keepers` threads, and gives `admit` each link whose peer has proved itself.
     pub fn open(
         listener: Listener,
         credentials: &Credentials,
         pipelines: u16,
-        admit: impl FnMut(Lane, Identity, Stream) + Send + 'static,
+        keepers: usize,
+        admit: impl FnMut(Lane, Identity, Stream) + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let (Identity::Part(name), Some(authority)) = (credentials.identity(), credentials.authority()) else {
             return Err(io::Error::other("only a part's credentials can accept links"));
         };
-        let (stop, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
-        epoll::add(&poller, &listener.socket, EventData::new_u64(LISTENER), EventFlags::IN)?;
-        if let Some((socket, _)) = &listener.local {
-            epoll::add(&poller, socket, EventData::new_u64(LOCAL_LISTENER), EventFlags::IN)?;
+        let mut door = Self { stop: Mailbox::new()?, threads: Vec::new() };
+        let (listener, tls, seats) = (Arc::new(listener), tls::server(authority), Arc::<Mutex<Seats>>::default());
+        for _ in 0..keepers {
+            let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+            // A connection wakes one keeper, and one that is not busy.
+            let one = EventFlags::IN | EventFlags::EXCLUSIVE;
+            epoll::add(&poller, &listener.socket, EventData::new_u64(LISTENER), one)?;
+            if let Some((socket, _)) = &listener.local {
+                epoll::add(&poller, socket, EventData::new_u64(LOCAL_LISTENER), one)?;
+            }
+            epoll::add(&poller, door.stop.bell(), EventData::new_u64(STOP), EventFlags::IN)?;
+            let keeper = Keeper {
+                listener: listener.clone(),
+                poller,
+                host: Host { authority: authority.clone(), name: name.clone(), pipelines },
+                tls: tls.clone(),
+                visitors: Table::new(),
+                visitors_max: VISITORS_MAX / keepers,
+                deadlines: Deadlines::default(),
+                seats: seats.clone(),
+                next_warning: Time::default(),
+            };
+            let admit = admit.clone();
+            door.threads.push(thread::Builder::new().name("door".into()).spawn(move || keeper.run(admit))?);
         }
-        epoll::add(&poller, stop.bell(), EventData::new_u64(STOP), EventFlags::IN)?;
-        let keeper = Keeper {
-            listener,
-            poller,
-            host: Host { authority: authority.clone(), name: name.clone(), pipelines },
-            tls: tls::server(authority),
-            visitors: Table::new(),
-            deadlines: Deadlines::default(),
-            seats: Seats::default(),
-            next_warning: Time::default(),
-        };
-        let thread = thread::Builder::new().name("door".into()).spawn(move || keeper.run(admit))?;
-        Ok(Self { stop, thread: Some(thread) })
+        Ok(door)
     }
 }
 
 impl Drop for Door {
     fn drop(&mut self) {
         self.stop.wake();
-        self.thread.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
@@ -129,13 +139,14 @@ struct Visitor {
 }
 
 struct Keeper {
-    listener: Listener,
+    listener: Arc<Listener>,
     poller: OwnedFd,
     host: Host,
     tls: Arc<rustls::ServerConfig>,
     visitors: Table<Visitor>,
+    visitors_max: usize,
     deadlines: Deadlines,
-    seats: Seats,
+    seats: Arc<Mutex<Seats>>,
     next_warning: Time,
 }
 
@@ -185,7 +196,7 @@ impl Keeper {
             _ => (&self.listener.socket, self.listener.address),
         };
         let (stream, from) = Stream::accept(socket)?;
-        if let Some((_, oldest)) = self.oldest().filter(|_| self.visitors.len() >= VISITORS_MAX) {
+        if let Some((_, oldest)) = self.oldest().filter(|_| self.visitors.len() >= self.visitors_max) {
             self.release(oldest);
         }
         let (id, visitor) =
@@ -213,7 +224,8 @@ impl Keeper {
             outcome = match std::mem::replace(step, Step::Hello) {
                 Step::Proof(challenged) => {
                     let (peer, lane) = challenged.finish(frame)?;
-                    stream.seat = Some(self.seats.take(&peer).ok_or(LinkError::TooManyLinks)?);
+                    let seat = self.seats.lock().expect("nothing panics under the lock").take(&peer);
+                    stream.seat = Some(seat.ok_or(LinkError::TooManyLinks)?);
                     Ok(Some((peer, lane)))
                 }
                 // A dialler waits for the answer, so a stranger gets no more than one small frame held for it.

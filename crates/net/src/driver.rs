@@ -125,7 +125,7 @@ impl<Mail> Driver<Mail> {
     {
         let mailbox = self.mailbox();
         let admit = move |_, peer, stream| mailbox.hand_over(peer, stream);
-        self.door = Some(Door::open(listener, &self.credentials, 0, admit)?);
+        self.door = Some(Door::open(listener, &self.credentials, 0, 1, admit)?);
         Ok(())
     }
 

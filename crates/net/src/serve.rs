@@ -18,6 +18,11 @@ use std::{io, thread};
 /// that lane, given that its memory is spread over several.
 const LANE_SPIN: Duration = Duration::from_millis(1);
 
+/// One thread finishes about 12,000 handshakes a second. A part that may get thousands of links at once has a thread
+/// for each so many of them, if it has the cores.
+const DESCRIPTORS_PER_KEEPER: u64 = 4096;
+const PIPELINES_PER_KEEPER: usize = 4;
+
 /// How a part runs its data lanes.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -107,7 +112,9 @@ where
         });
         driver.outbox = Some(Outbox::new(lanes.clone()));
         let routes = lanes.clone();
-        let door = Door::open(listener, credentials, pipelines, move |lane, peer, stream| {
+        let keepers = usize::try_from(options.descriptors.div_ceil(DESCRIPTORS_PER_KEEPER)).unwrap_or(usize::MAX);
+        let keepers = keepers.min(usize::from(pipelines) / PIPELINES_PER_KEEPER).max(1);
+        let door = Door::open(listener, credentials, pipelines, keepers, move |lane, peer, stream| {
             if let Some(mailbox) = routes.mailbox(lane) {
                 mailbox.hand_over(peer, stream);
             }

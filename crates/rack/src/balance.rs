@@ -20,7 +20,7 @@ const GROUPS_MAX: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pins {
     /// Pins are kept for regions with a later id. The first release kept none, so any of its regions may have one.
-    /// A command in the log sets this, so that replicas agree whichever release wrote their snapshots.
+    /// It is set once the rack is upgraded, so that replicas agree whichever release wrote their snapshots.
     since: Option<u64>,
     blades: BTreeSet<RegionId>,
     pipelines: BTreeSet<RegionId>,
@@ -42,9 +42,15 @@ impl Pins {
 }
 
 impl Rack {
-    pub(crate) fn balance(&mut self, shift: Option<Shift>) -> Step {
-        let since = *self.state.pins.since.get_or_insert(self.state.view.last_id);
-        let Some(Shift { region, neighbours, way }) = shift else { return Ok(()) };
+    /// Runs after every command.
+    pub(crate) fn begin_pins(&mut self) {
+        if self.state.pins.since.is_none() && self.upgraded() {
+            self.state.pins.since = Some(self.state.view.last_id);
+        }
+    }
+
+    pub(crate) fn balance(&mut self, Shift { region, neighbours, way }: Shift) -> Step {
+        let since = self.state.pins.since.unwrap_or(u64::MAX);
         let Some(info) = self.state.regions.get(&region) else { return invalid("the region has gone") };
         // A volume waits for its disks, and its pipeline remembers what a restarted disk must have.
         if info.shelf == Shelf::Volume || info.spread || self.state.class(&info.class).placement != Placement::Packed {

@@ -139,6 +139,7 @@ impl Rack {
     fn commit(&mut self, sender: &Identity, command: Command, notify: impl FnOnce(Notices)) -> Outcome {
         self.authorise(sender, &command)?;
         let reply = self.execute(command, notify);
+        self.begin_pins();
         self.start_rebuilds();
         self.settle_services();
         self.refresh_detect();

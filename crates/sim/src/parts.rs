@@ -7,6 +7,7 @@ use crate::{RACK, Rig};
 use fatewire_blade::{Blade, Keeper, Server};
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
+use fatewire_rack::CAPACITY_OF_A_REPLICA;
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
@@ -159,6 +160,14 @@ impl Rig {
         let identity = share(Identity::Part(name.clone()));
         self.world.spawn(Launch { name, site, identity, address: Some(address), control, lanes });
         self.consensus.disturb();
+    }
+
+    /// Real replicas join, which tells the rack that they know this release's rules. One stands for all here.
+    pub(crate) fn replica_joining(&self) -> Join {
+        let part = &self.parts[self.leader()];
+        let (name, host) = (part.name.clone(), part.name.clone());
+        let (kind, boot, address, capacity) = (part.kind, part.boot, part.address(1), CAPACITY_OF_A_REPLICA);
+        Join { name, kind, boot, host, address, pid: 0, data_dir: String::new(), capacity }
     }
 
     /// Tells a processor's clients that its process has gone.

@@ -114,6 +114,7 @@ impl Rig {
         };
         (0..rig.parts.len()).for_each(|part| rig.launch(part));
         rig.command(Command::ApplySpec { spec: rig.spec(), dry_run: false }).expect("the specification is valid");
+        rig.command(Command::Join(rig.replica_joining())).expect("a replica has no earlier life");
         rig.require("the rack to come up", |rig| rig.unwell().is_none());
         // Processors admit no task until they have heard of their own join.
         rig.run_for(SECOND / 200);

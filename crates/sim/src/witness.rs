@@ -73,7 +73,7 @@ impl Rig {
                 self.witness_restart(*group, !lost_writes.is_empty());
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
-            (Command::Balance { shift: Some(Shift { way: Way::Pipeline { .. }, .. }), .. }, _) => {
+            (Command::Balance { shift: Shift { way: Way::Pipeline { .. }, .. }, .. }, _) => {
                 self.cover("regions moved off a busy pipeline");
             }
             (Command::Balance { .. }, _) => self.cover("regions moved off a busy blade"),

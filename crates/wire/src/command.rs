@@ -272,8 +272,8 @@ pub enum Command {
     DeclareDead { part: String, epoch: Epoch },
     /// Moves a mirror group, after which the rack leaves that side of its region's placement alone.
     Move { group: GroupId, to: Destination },
-    /// The switch balances the rack, and may have a region to move. That is refused as invalid if it was placed on purpose.
-    Balance { switch: SwitchEpoch, shift: Option<Shift> },
+    /// Moves a region away from busy neighbours. Refused as invalid if it was placed on purpose.
+    Balance { switch: SwitchEpoch, shift: Shift },
 }
 
 /// What a command yields.

@@ -6,6 +6,7 @@ mod harness;
 mod tenant;
 mod witness;
 
+mod balance;
 mod bench_pages;
 mod controller;
 mod docs;

@@ -1,22 +1,25 @@
 //! The switch asks to move regions, and the controller refuses what would overrule someone.
 
 use crate::rig::*;
-use fatewire_rack::Rack;
 use fatewire_rack::query::EventKind;
+use fatewire_rack::{CAPACITY_OF_A_REPLICA, Rack};
 use fatewire_wire::class::Placement;
 use fatewire_wire::command::*;
+use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
 
 fn balancing(shape: Shape) -> Rig {
     let mut rig = Rig::shaped(shape);
-    rig.ok(Command::Balance { switch: rig.reign(), shift: None });
+    let replica =
+        Join { name: "c0".into(), kind: PartKind::Controller, capacity: CAPACITY_OF_A_REPLICA, ..rig.joining("s0") };
+    rig.ok(Command::Join(replica));
     rig
 }
 
 /// Asks for the newest region to go this way.
 fn shift(rig: &Rig, way: Way) -> Command {
     let region = *rig.rack.view().regions.keys().last().unwrap();
-    Command::Balance { switch: rig.reign(), shift: Some(Shift { region, neighbours: 90_000, way }) }
+    Command::Balance { switch: rig.reign(), shift: Shift { region, neighbours: 90_000, way } }
 }
 
 fn newest(rig: &Rig) -> &[view::Extent] {

@@ -114,8 +114,6 @@ impl<Place: Copy + Ord> Scale<Place> {
 pub struct Balancer {
     settings: Balancing,
     reign: SwitchEpoch,
-    /// The controller has been told to keep track of what is placed by name.
-    announced: bool,
     window_ends: Time,
     requests: Map<GroupId, u64>,
     pipelines: Scale<PipelineId>,
@@ -128,7 +126,6 @@ impl Balancer {
         Self {
             settings,
             reign,
-            announced: false,
             window_ends: now + window,
             requests: Map::default(),
             pipelines: Scale::new(window, busy, patience),
@@ -142,15 +139,12 @@ impl Balancer {
 
     /// Closes the window if it is over. Load that was measured while the rack was not `calm` says little.
     pub fn tick(&mut self, now: Time, base: &mut Base, calm: bool) {
-        if !std::mem::replace(&mut self.announced, true) {
-            base.uplink.propose(now, Command::Balance { switch: self.reign, shift: None });
-        }
         if now < self.window_ends {
             return;
         }
         self.window_ends = now + self.settings.window;
         let requests = Some(std::mem::take(&mut self.requests)).filter(|_| calm).unwrap_or_default();
-        if let shift @ Some(_) = self.choose(now, base.uplink.view(), &requests) {
+        if let Some(shift) = self.choose(now, base.uplink.view(), &requests) {
             tracing::info!(?shift, "asking to move a region away from busy neighbours");
             base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
         }
