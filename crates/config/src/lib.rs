@@ -82,7 +82,12 @@ pub enum Links {
     Shared,
 }
 
-/// A cluster, as one host sees it. Only `host`, `cores`, `links` and `folder` differ between hosts.
+/// About a tenth of what a lane can do.
+fn usual_busy_rate() -> u64 {
+    20_000
+}
+
+/// A cluster, as one host sees it. Only `host`, `cores`, `links`, `busy_rate` and `folder` differ between hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
     /// Always [`FORMAT`].
@@ -99,6 +104,9 @@ pub struct Config {
     /// What carries pages between parts of one host. A part reads this when it starts.
     #[serde(default)]
     pub links: Links,
+    /// The requests a second at which a pipeline's other regions count as busy neighbours, for this host's switches.
+    #[serde(default = "usual_busy_rate")]
+    pub busy_rate: u64,
     /// The timeouts.
     pub timing: Timing,
     /// The sizes of each switch's tables.
@@ -113,8 +121,8 @@ impl Config {
         let cores = allowed_cores();
         let pipelines = u16::try_from(cores.len()).unwrap_or(u16::MAX).min(PIPELINES_MAX);
         let (timing, tables) = (Timing::LOOPBACK, TableSizes::default());
-        let (host, links) = (host.to_owned(), Links::default());
-        Self { format: FORMAT, folder, host, cores, pipelines, links, timing, tables, parts: Vec::new() }
+        let (host, links, busy_rate) = (host.to_owned(), Links::default(), usual_busy_rate());
+        Self { format: FORMAT, folder, host, cores, pipelines, links, busy_rate, timing, tables, parts: Vec::new() }
     }
 
     /// Reads the description in a cluster folder. `fatewire up` may add parts and racks to it at any time.

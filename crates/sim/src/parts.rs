@@ -103,7 +103,7 @@ impl Rig {
     /// Starts a new process for a part.
     pub(crate) fn launch(&mut self, index: PartIndex) {
         let Shape { timing, tables, fixed_addresses, pipelines, touchy, .. } = self.shape;
-        let usual = Balancing::of(pipelines);
+        let usual = Balancing::of(pipelines, u64::from(u32::MAX));
         let balancing = if touchy {
             Balancing { window: Duration::from_millis(250), busy: 1, patience: 1, ..usual }
         } else {

@@ -38,6 +38,9 @@ pub struct Args {
     /// What carries pages between this host's parts that start from now on [default: as last time, or sockets]
     #[arg(long, value_name = "KIND", value_parser = PossibleValuesParser::new(["sockets", "shared"]).map(link_kind))]
     links: Option<Links>,
+    /// The requests a second on a pipeline that make other regions move away [default: 20000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000_000))]
+    busy_rate: Option<u64>,
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
@@ -128,6 +131,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let turn = super::take_turn(&folder)?;
     let mut config = describe(global, args, &folder)?;
     config.links = args.links.unwrap_or(config.links);
+    config.busy_rate = args.busy_rate.unwrap_or(config.busy_rate);
     let (idle, fresh) = (idle(&config)?, !folder.description().exists());
     let alone = config.local().count() == config.parts.len();
     let running = idle.len() < config.local().count();
@@ -198,8 +202,8 @@ fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Con
     let mut config = match (&args.topology, &args.host, old) {
         (Some(file), Some(host), old) => {
             let config = Topology::read(file)?.config(folder.clone(), host, old.as_ref())?;
-            let (cores, links) = old.map_or((config.cores.clone(), config.links), |old| (old.cores, old.links));
-            return Ok(Config { cores, links, ..config });
+            let Config { cores, links, busy_rate, .. } = old.unwrap_or_else(|| config.clone());
+            return Ok(Config { cores, links, busy_rate, ..config });
         }
         (_, _, Some(old)) if old.host != loopback::HOST && args.counts == Counts::default() => return Ok(old),
         (_, _, Some(old)) if old.host != loopback::HOST => bail!("change this cluster's shape in its topology file"),

@@ -44,7 +44,8 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
 pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let (listener, uplink, _, options) = prepare(config, part)?;
     let (rack, tables) = (part.rack, Tables::new(config.tables));
-    let supervisor = Supervisor::new(uplink, config.timing, Balancing::of(config.pipelines), tables.clone());
+    let supervisor =
+        Supervisor::new(uplink, config.timing, Balancing::of(config.pipelines, config.busy_rate), tables.clone());
     let pipeline = move |id| Pipeline::new(rack, id, tables.clone());
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), supervisor, pipeline, options))
 }

@@ -40,9 +40,9 @@ pub struct Balancing {
 }
 
 impl Balancing {
-    /// For real parts, where 20,000 requests a second are about a tenth of what a lane can do.
-    pub fn of(pipelines: u16) -> Self {
-        Self { pipelines, window: Duration::from_secs(1), busy: 20_000, patience: 3 }
+    /// For real parts, where `busy` is a rate a second.
+    pub fn of(pipelines: u16, busy: u64) -> Self {
+        Self { pipelines, window: Duration::from_secs(1), busy, patience: 3 }
     }
 }
 
