@@ -64,7 +64,7 @@ pub struct Driver<Mail = ()> {
     poller: OwnedFd,
     events: Vec<(u64, EventFlags)>,
     scratch: Scratch,
-    idle: Idle,
+    pub(crate) idle: Idle,
     links: Table<Link>,
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.

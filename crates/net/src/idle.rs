@@ -2,8 +2,12 @@
 //!
 //! Waking a sleeping core costs more than a whole page operation, so a thread that has just had work polls for a
 //! moment. It yields between polls, because the thread that it waits for often shares its core.
+//!
+//! A lane cannot leave its core, so it sleeps with a high weight, and then wakes ahead of whatever has moved in. It polls
+//! with an ordinary one, since a yield from a heavy thread gives a tenant on that core too little.
 
 use crate::now;
+use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::Time;
 use rustix::event::epoll::{self, EventFlags};
 use std::mem::MaybeUninit;
@@ -16,45 +20,84 @@ const EVENTS_PER_TURN: usize = 256;
 /// Work that comes less often than this is not worth polling for.
 const GAP_MAX: Duration = Duration::from_millis(2);
 
-/// A yield that takes longer than this gave the core to a thread that will not give it back soon. A sleeper would
-/// have been woken ahead of that thread, so polling does harm. A partner that works through a batch takes less.
-const YIELD_MAX: Duration = Duration::from_millis(1);
+/// The first waits after such a gap poll for only one part in this many of the window, in case a burst has begun.
+const DOUBT: u32 = 8;
 
-/// Polling stops for this many times as long as such a yield took, which bounds the share of time so lost.
-const BACK_OFF: u32 = 100;
+/// A yield that takes longer than this gave the core to a thread that did not give it back soon. A sleeper would have
+/// been woken ahead of that thread.
+const YIELD_MAX: Duration = Duration::from_micros(500);
+
+/// So many slow yields in close succession are put down to a partner that works through a batch.
+const SLOW_YIELDS_EXCUSED: u32 = 2;
 
 /// The longest that polling stops for.
-const BACK_OFF_MAX: Duration = Duration::from_millis(500);
+const BACK_OFF_MAX: Duration = Duration::from_millis(200);
+
+/// How many steps of niceness a lane gains while it does not poll: about ten times an ordinary thread's weight.
+const FAVOUR: i32 = 10;
 
 #[derive(Default)]
 pub struct Idle {
     /// The longest that one wait polls.
     pub window: Duration,
+    /// The thread's own niceness, if it may be favoured, and whether it is.
+    favour: Option<(i32, bool)>,
     not_before: Time,
+    doubtful_until: Time,
+    /// Slow yields in close succession, and until when the next would be one more of them.
+    streak: u32,
+    streak_until: Time,
 }
 
 impl Idle {
+    /// Favours the calling thread whenever it does not poll, if it has the privilege.
+    pub fn favour(&mut self) {
+        self.favour = rustix::process::getpriority_process(None).ok().map(|nice| (nice, false));
+        self.set_favoured(true);
+    }
+
+    #[inline]
+    fn set_favoured(&mut self, wanted: bool) {
+        if let Some((nice, _)) = self.favour.filter(|(_, favoured)| *favoured != wanted) {
+            let set = priority::set(Priority::Nice(if wanted { nice - FAVOUR } else { nice }));
+            self.favour = set.ok().map(|()| (nice, wanted));
+        }
+    }
+
     /// Polls until `found` is true, or until it is better to sleep.
     pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut(Time) -> bool) -> bool {
-        let (mut last, end) = (start, until.min(start + self.window));
+        let window = if start < self.doubtful_until { self.window / DOUBT } else { self.window };
+        let (mut last, end) = (start, until.min(start + window));
         while self.not_before <= last && last < end {
             if found(last) {
                 return true;
             }
+            self.set_favoured(false);
             std::thread::yield_now();
             let time = now();
-            if time.since(last) > YIELD_MAX {
-                self.not_before = time + (time.since(last) * BACK_OFF).min(BACK_OFF_MAX);
-            }
+            self.yielded(time, time.since(last));
             last = time;
         }
+        self.set_favoured(true);
         false
+    }
+
+    /// Stops polling once another thread keeps taking the core, and for twice as long each time that it is still there.
+    fn yielded(&mut self, time: Time, took: Duration) {
+        if took <= YIELD_MAX {
+            return;
+        }
+        self.streak = if time <= self.streak_until + took { self.streak.saturating_add(1) } else { 1 };
+        if let Some(beyond) = self.streak.checked_sub(SLOW_YIELDS_EXCUSED + 1) {
+            self.not_before = time + took.saturating_mul(2_u32.saturating_pow(beyond + 1)).min(BACK_OFF_MAX);
+        }
+        self.streak_until = self.not_before.max(time) + 2 * took;
     }
 
     /// Learns from a wait that began at `start` and had to sleep until `time`.
     pub fn slept(&mut self, start: Time, time: Time) {
         if time.since(start) > GAP_MAX {
-            self.not_before = self.not_before.max(time + self.window);
+            self.doubtful_until = time + self.window;
         }
     }
 }
@@ -66,5 +109,29 @@ pub fn wait(poller: &OwnedFd, events: &mut Vec<(u64, EventFlags)>, timeout: Opti
         Ok((ready, _)) => events.extend(ready.iter().map(|event| (event.data.u64(), event.flags))),
         Err(rustix::io::Errno::INTR) => {}
         Err(error) => panic!("epoll_pwait2 failed, and Linux has had it since 5.11: {error}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: Duration = Duration::from_millis(3);
+
+    /// How long polling stops after each of some slow yields, which begin `gap` after polling has resumed.
+    fn pauses(gap: Duration, yields: usize) -> Vec<u128> {
+        let (mut idle, mut time) = (Idle::default(), Time(1_000_000_000));
+        let mut pause = || {
+            time = time.max(idle.not_before) + gap + SLICE;
+            idle.yielded(time, SLICE);
+            idle.not_before.since(time).as_millis()
+        };
+        (0..yields).map(|_| pause()).collect()
+    }
+
+    #[test]
+    fn polling_stops_only_for_a_thread_that_stays_and_then_ever_longer() {
+        assert_eq!(pauses(10 * SLICE, 50), [0; 50]);
+        assert_eq!(pauses(Duration::ZERO, 100)[..10], [0, 0, 6, 12, 24, 48, 96, 192, 200, 200]);
     }
 }

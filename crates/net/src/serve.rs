@@ -101,6 +101,7 @@ where
             run: Box::new(move |pipeline, mut driver| {
                 settle(options.lane_cores[usize::from(pipeline.0)]);
                 driver.offers_rings = options.shared_memory;
+                driver.idle.favour();
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }

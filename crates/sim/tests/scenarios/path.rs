@@ -48,6 +48,22 @@ fn a_dead_task_s_write_absorbs_no_later_one() {
 }
 
 #[test]
+fn a_dead_task_s_discard_undoes_no_later_write() {
+    play(|it| {
+        let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Read, 0);
+        let slow = it.delay(it.s0, it.b);
+        it.stuck(it.t1, Write, 0);
+        it.stuck(it.t0, Discard(1), 0);
+        it.fault(Fault::Crash(it.p0));
+        it.await_death(it.p0);
+        it.stuck(late, Write, 0);
+        it.lift(&slow);
+        it.answered(late);
+        it.complete(late, Read, 0);
+    });
+}
+
+#[test]
 fn an_absorbed_write_is_not_applied_when_it_is_sent_again() {
     play(|it| {
         let slow = it.delay(it.s0, it.b);
