@@ -11,6 +11,7 @@ mod doctor;
 mod examples;
 mod export;
 mod launch;
+mod nbd_client;
 mod operate;
 mod page;
 mod part;

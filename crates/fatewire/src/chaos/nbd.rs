@@ -1,26 +1,18 @@
-//! A task made by `fatewire export`, used through an NBD client that shares nothing with the server.
+//! A task made by `fatewire export`, used through NBD.
 
 use super::scene::{Scene, place};
 use super::worker::{Client, Noticed, Wish};
 use super::{now, stage};
+use crate::nbd_client::{self, FLUSH, READ, WRITE, WRITE_ZEROES, connect, take};
 use fatewire_check::record::{Action, Op, Outcome};
 use fatewire_check::stamp;
 use fatewire_wire::PAGE_SIZE;
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::process::{PidfdFlags, Signal};
-use std::io::{self, Read, Write};
+use rustix::process::Signal;
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::time::Duration;
-
-const FIXED_NEWSTYLE_AND_NO_ZEROES: u32 = 3;
-const OPTION_EXPORT_NAME: u32 = 1;
-const REQUEST_MAGIC: u32 = 0x2560_9513;
-const READ: u16 = 0;
-const WRITE: u16 = 1;
-const FLUSH: u16 = 3;
-const WRITE_ZEROES: u16 = 6;
 
 struct Export<'a> {
     scene: &'a Scene,
@@ -28,21 +20,6 @@ struct Export<'a> {
     /// One for each mapping.
     connections: Vec<UnixStream>,
     server: OwnedFd,
-}
-
-fn take<const BYTES: usize>(connection: &mut UnixStream) -> io::Result<[u8; BYTES]> {
-    let mut bytes = [0; BYTES];
-    connection.read_exact(&mut bytes).map(|()| bytes)
-}
-
-fn connect(socket: &Path, name: &str) -> io::Result<UnixStream> {
-    let mut connection = UnixStream::connect(socket)?;
-    take::<18>(&mut connection)?;
-    let numbers = [OPTION_EXPORT_NAME, u32::try_from(name.len()).expect("a short name")].map(u32::to_be_bytes);
-    let option =
-        [&FIXED_NEWSTYLE_AND_NO_ZEROES.to_be_bytes()[..], b"IHAVEOPT", numbers.as_flattened(), name.as_bytes()];
-    connection.write_all(&option.concat())?;
-    take::<10>(&mut connection).map(|_| connection)
 }
 
 pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>, String> {
@@ -53,8 +30,7 @@ pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>
             scene.fatewire().arg("export").args(wish.arguments()).arg("--socket").arg(&socket).args(names()),
         )?;
         let connections = names().map(|name| connect(&socket, name)).collect::<io::Result<Vec<_>>>()?;
-        let server = rustix::net::sockopt::socket_peercred(&connections[0])?.pid;
-        Ok(Export { scene, wish, connections, server: rustix::process::pidfd_open(server, PidfdFlags::empty())? })
+        Ok(Export { scene, wish, server: nbd_client::server(&connections[0])?, connections })
     };
     attach().map(|export| Box::new(export) as _).map_err(|error| format!("{error:#}"))
 }
@@ -63,7 +39,7 @@ impl Export<'_> {
     fn exchange(&mut self, ops: &mut [Op]) -> io::Result<()> {
         for (cookie, op) in (0_u64..).zip(ops.iter()) {
             let page = (op.page * PAGE_SIZE as u64, u32::try_from(PAGE_SIZE).expect("a small page"));
-            let (command, (offset, length), mut body) = match op.action {
+            let (command, span, mut body) = match op.action {
                 Action::Read(_) => (READ, page, Vec::new()),
                 Action::Write(_) => (WRITE, page, vec![0; PAGE_SIZE]),
                 Action::Discard => (WRITE_ZEROES, page, Vec::new()),
@@ -72,16 +48,14 @@ impl Export<'_> {
             if let Action::Write(value) = op.action {
                 stamp::fill(&mut body, place(op.region, op.page), value);
             }
-            let head = [REQUEST_MAGIC, command.into()].map(u32::to_be_bytes);
-            let frame =
-                [head.as_flattened(), &cookie.to_be_bytes(), &offset.to_be_bytes(), &length.to_be_bytes(), &body];
-            self.connections[self.wish.slot(op.region)].write_all(&frame.concat())?;
+            let mut frame = Vec::new();
+            nbd_client::request(&mut frame, command, cookie, span, &body);
+            self.connections[self.wish.slot(op.region)].write_all(&frame)?;
         }
         for region in ops.iter().map(|op| op.region).collect::<Vec<_>>() {
             let connection = &mut self.connections[self.wish.slot(region)];
-            let (head, cookie) = (take::<8>(connection)?, u64::from_be_bytes(take(connection)?));
+            let (cookie, done) = nbd_client::reply(&take(connection)?);
             let op = usize::try_from(cookie).ok().and_then(|at| ops.get_mut(at)).ok_or(io::ErrorKind::InvalidData)?;
-            let done = head[4..] == [0; 4];
             if let (true, Action::Read(value)) = (done, &mut op.action) {
                 *value = stamp::read(&take::<PAGE_SIZE>(connection)?, place(op.region, op.page));
             }

@@ -24,6 +24,11 @@ fn every_kind_of_load_is_clean_and_leaves_nothing_behind() {
     for more in [&[][..], &["--uniform", "--clients", "9", "--depth", "256"], &["--scattered"], &["--rate", "1000"]] {
         assert_clean(&cluster.json(&[&SMALL, &["--seconds", "1"][..], more].concat()));
     }
+    for more in [&["--rate", "1000"][..], &["--scattered", "--depth", "256"]] {
+        let report = cluster.json(&[&SMALL, &["--seconds", "1", "--nbd", "--neighbours", "2"][..], more].concat());
+        assert_clean(&report);
+        assert!(report["neighbours"]["p99_us"].as_f64() > Some(0.0), "{report}");
+    }
     assert!(cluster.status().regions.is_empty());
     assert!(cluster.events().iter().all(|event| event["event"] != "declared"));
     cluster.run(&["bench", "pages", "--size", "1P"]).refused("--size");

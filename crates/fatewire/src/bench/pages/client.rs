@@ -1,11 +1,10 @@
-//! One client of the benchmark: a task's port, kept full of checked requests.
+//! One client of the benchmark, which keeps its way full of checked requests.
 
 use super::ledger::{Ledger, Write};
+use super::way::{Answer, Way};
 use fatewire_check::stamp;
-use fatewire_client::Task;
-use fatewire_client::pipelined::{Completion, Error, Op};
 use fatewire_net::now;
-use fatewire_wire::{MapId, PAGE_SIZE, Time};
+use fatewire_wire::{PAGE_SIZE, Time};
 use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -67,9 +66,9 @@ impl Tally {
         }
     }
 
-    fn fail(&mut self, error: &Error) {
+    fn fail(&mut self, error: String) {
         self.errors += 1;
-        self.first_trouble.get_or_insert_with(|| error.to_string());
+        self.first_trouble.get_or_insert(error);
     }
 }
 
@@ -94,30 +93,16 @@ enum Next {
     Finished,
 }
 
-pub struct Client<'a> {
-    port: fatewire_client::Port,
-    mapping: MapId,
-    ledger: &'a Ledger,
+pub struct Client<'a, W> {
+    pub way: W,
+    pub ledger: &'a Ledger,
     /// The ledger's entries for the pages of its region.
-    places: Range<u64>,
-    depth: usize,
-    stop: &'a AtomicBool,
+    pub places: Range<u64>,
+    pub depth: usize,
+    pub stop: &'a AtomicBool,
 }
 
-impl<'a> Client<'a> {
-    pub fn new(
-        task: &Task,
-        ledger: &'a Ledger,
-        places: Range<u64>,
-        depth: u64,
-        stop: &'a AtomicBool,
-    ) -> anyhow::Result<Self> {
-        let region = task.private().or(task.maps().first()).expect("the task was opened with a region");
-        let mut port = task.port()?;
-        port.pipelined().attach(region)?;
-        Ok(Self { port, mapping: region.mapping, ledger, places, depth: depth.try_into()?, stop })
-    }
-
+impl<W: Way> Client<'_, W> {
     /// Writes each of `places` once.
     pub fn fill(&mut self, mut places: Range<u64>) -> Tally {
         let next = |due| places.next().map_or(Next::Finished, |place| Next::Now { place, writes: true, due });
@@ -148,7 +133,7 @@ impl<'a> Client<'a> {
 
     /// Sends what `next` offers until it finishes or something fails, and then waits for what is in flight.
     fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Tally {
-        let (port, ledger) = (self.port.pipelined(), self.ledger);
+        let (way, ledger) = (&mut self.way, self.ledger);
         let mut requests = vec![Request { place: 0, due: Time::NEVER, intent: Intent::Read(0) }; self.depth];
         let (mut free, mut tally, mut image) = (Vec::from_iter(0..self.depth), Tally::new(), [0; PAGE_SIZE]);
         loop {
@@ -163,35 +148,34 @@ impl<'a> Client<'a> {
                     Next::Finished => break,
                 };
                 let page = place - self.places.start;
-                let (intent, op) = if writes {
+                let (intent, written) = if writes {
                     let write = ledger.begin_write(place);
                     stamp::fill(&mut image, place, write.round);
-                    (Intent::Write(write), Op::Write { page, offset: 0, data: &image })
+                    (Intent::Write(write), Some(&image))
                 } else {
-                    (Intent::Read(ledger.floor(place)), Op::Read { page })
+                    (Intent::Read(ledger.floor(place)), None)
                 };
                 requests[index] = Request { place, due, intent };
-                match port.submit(index as u64, self.mapping, op) {
+                match way.submit(index, page, written) {
                     Ok(()) => free.truncate(free.len() - 1),
-                    Err(error) => tally.fail(&error),
+                    Err(error) => tally.fail(error),
                 }
             }
-            if port.outstanding() == 0 && until == Time::NEVER {
+            if free.len() == self.depth && until == Time::NEVER {
                 return tally;
             }
-            port.poll(until, |completion| {
-                let index = usize::try_from(completion.token).expect("tokens are indices");
-                free.push(index);
-                judge(requests[index], completion, ledger, &measured, &mut tally);
+            way.poll(until, |answer| {
+                free.push(answer.slot);
+                judge(requests[answer.slot], answer, ledger, &measured, &mut tally);
             });
         }
     }
 }
 
-fn judge(request: Request, completion: Completion<'_>, ledger: &Ledger, measured: &Range<Time>, tally: &mut Tally) {
+fn judge(request: Request, answer: Answer<'_>, ledger: &Ledger, measured: &Range<Time>, tally: &mut Tally) {
     let Request { place, due, intent } = request;
-    match (completion.result, intent) {
-        (Err(error), _) => return tally.fail(&error),
+    match (answer.result, intent) {
+        (Err(error), _) => return tally.fail(error),
         (Ok(_), Intent::Write(write)) => ledger.end_write(place, write),
         (Ok(image), Intent::Read(floor)) => {
             let (value, allowed) = (stamp::read(image, place), floor..=ledger.ceiling(place));
@@ -203,8 +187,8 @@ fn judge(request: Request, completion: Completion<'_>, ledger: &Ledger, measured
             }
         }
     }
-    if completion.at >= measured.start {
-        tally.latencies.record(completion.at.0.saturating_sub(due.0)).expect("the histogram grows as needed");
-        tally.in_time += u64::from(completion.at < measured.end);
+    if answer.at >= measured.start {
+        tally.latencies.record(answer.at.0.saturating_sub(due.0)).expect("the histogram grows as needed");
+        tally.in_time += u64::from(answer.at < measured.end);
     }
 }
