@@ -125,6 +125,12 @@ impl Carrier {
         Ok(count)
     }
 
+    /// Writes straight to the ring, if there is one with room. [`Carrier::write`] must follow, even with no bytes.
+    #[inline]
+    pub fn stage(&mut self, pieces: [&[u8]; 3]) -> bool {
+        self.shared.as_mut().is_some_and(|shared| shared.sending && shared.rings.stage(pieces))
+    }
+
     /// Writes what there is room for, and returns how much that was.
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
         let mut count = None;
@@ -132,6 +138,7 @@ impl Carrier {
             Some(Shared { rings, sending: true, .. }) => {
                 return rings.put(bytes).inspect(|_| ring_bell(&self.socket, rings));
             }
+            _ if bytes.is_empty() => return Ok(0),
             // The kernel limits descriptors in flight. If it refuses this one, the offer waits for the next output.
             Some(Shared { offer: offer @ Some(_), .. }) => {
                 count = packet::send_with(&self.socket, bytes, offer.as_ref().map(AsFd::as_fd)).ok();

@@ -496,6 +496,12 @@ impl<Mail> Io<Mail> for Driver<Mail> {
     #[inline]
     fn send(&mut self, id: LinkId, head: &[u8], body: &[u8]) {
         let Some(link) = self.links.get(id) else { return };
+        if !mem::replace(&mut link.dirty, true) {
+            self.dirty.push(id);
+        }
+        if matches!(link.phase, Phase::Open) && link.stream.stage(head, body) {
+            return;
+        }
         let queue = match &mut link.phase {
             Phase::Open => &mut link.stream.output,
             Phase::Dialling(dial) => &mut dial.early,
@@ -504,10 +510,7 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         if queue.unsent().len() + head.len() + body.len() > link.limits.output {
             return self.fail(id, LinkError::Backlog);
         }
-        if !mem::replace(&mut link.dirty, true) {
-            self.dirty.push(id);
-            self.spares.lend(queue);
-        }
+        self.spares.lend(queue);
         queue.push(head, body);
     }
 

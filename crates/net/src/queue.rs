@@ -19,6 +19,12 @@ pub fn next_frame<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [
     }))
 }
 
+/// What goes in front of a frame.
+#[inline]
+pub fn prefix(head: &[u8], body: &[u8]) -> [u8; PREFIX_BYTES] {
+    u32::try_from(head.len() + body.len()).expect("no frame is that long").to_be_bytes()
+}
+
 /// Frames that wait to be written.
 #[derive(Default)]
 pub struct Queue {
@@ -29,9 +35,8 @@ pub struct Queue {
 impl Queue {
     #[inline]
     pub fn push(&mut self, head: &[u8], body: &[u8]) {
-        let length = head.len() + body.len();
-        self.bytes.reserve(PREFIX_BYTES + length);
-        self.bytes.extend_from_slice(&u32::try_from(length).expect("queues are bounded").to_be_bytes());
+        self.bytes.reserve(PREFIX_BYTES + head.len() + body.len());
+        self.bytes.extend_from_slice(&prefix(head, body));
         self.bytes.extend_from_slice(head);
         self.bytes.extend_from_slice(body);
     }

@@ -40,6 +40,8 @@ pub struct Rings {
     /// Zero at the end that made them, and one at the other.
     end: usize,
     written: u64,
+    /// The room that there was at the last look, less what has been written since.
+    room: usize,
     taken: u64,
     blocked: bool,
 }
@@ -56,7 +58,7 @@ impl Rings {
     }
 
     fn new(memory: SharedWords, end: usize) -> Self {
-        Self { memory, end, written: 0, taken: 0, blocked: false }
+        Self { memory, end, written: 0, room: RING_BYTES, taken: 0, blocked: false }
     }
 
     fn own(&self, word: Word) -> &AtomicU64 {
@@ -77,14 +79,33 @@ impl Rings {
         self.peers(Word::Moved).load(SeqCst).checked_sub(1)
     }
 
+    /// Writes all of `pieces` or, if they may not fit, none. The peer sees them after the next [`Rings::put`].
+    #[inline]
+    pub fn stage(&mut self, pieces: [&[u8]; 3]) -> bool {
+        let fits = pieces.iter().map(|piece| piece.len()).sum::<usize>() <= self.room;
+        if fits {
+            pieces.into_iter().for_each(|piece| self.append(piece));
+        }
+        fits
+    }
+
+    #[inline]
+    fn append(&mut self, bytes: &[u8]) {
+        let (ring, at) = place(self.end, self.written);
+        let (first, wrapped) = bytes.split_at(bytes.len().min(RING_BYTES - at));
+        self.memory.copy_in(ring + at, first);
+        if !wrapped.is_empty() {
+            self.memory.copy_in(ring, wrapped);
+        }
+        self.written += bytes.len() as u64;
+        self.room -= bytes.len();
+    }
+
     /// Writes as much as fits, and returns how much that was.
     pub fn put(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
-        let count = bytes.len().min(RING_BYTES - distance(self.peers(Word::Taken).load(SeqCst), self.written)?);
-        let (ring, at) = place(self.end, self.written);
-        let (first, wrapped) = bytes[..count].split_at(count.min(RING_BYTES - at));
-        self.memory.copy_in(ring + at, first);
-        self.memory.copy_in(ring, wrapped);
-        self.written += count as u64;
+        self.room = RING_BYTES - distance(self.peers(Word::Taken).load(SeqCst), self.written)?;
+        let count = bytes.len().min(self.room);
+        self.append(&bytes[..count]);
         self.own(Word::Written).store(self.written, SeqCst);
         if self.blocked != (count < bytes.len()) {
             self.blocked = !self.blocked;

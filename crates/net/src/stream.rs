@@ -3,7 +3,7 @@
 use crate::carrier::{Carrier, progress};
 use crate::error::LinkError;
 use crate::local;
-use crate::queue::Queue;
+use crate::queue::{Queue, prefix};
 use crate::seats::Seat;
 use fatewire_wire::PAGE_SIZE;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -164,13 +164,17 @@ impl Stream {
         self.tls.is_some()
     }
 
+    /// Sends a frame with one copy less, if it can go straight to a ring. [`Stream::flush`] must follow.
+    #[inline]
+    pub fn stage(&mut self, head: &[u8], body: &[u8]) -> bool {
+        self.output.unsent().is_empty() && self.carrier.stage([&prefix(head, body), head, body])
+    }
+
     /// Writes what there is room for, and returns whether that was everything.
     pub fn flush(&mut self) -> Result<bool, LinkError> {
         let Some(tls) = &mut self.tls else {
-            if !self.output.unsent().is_empty() {
-                let count = self.carrier.write(self.output.unsent())?;
-                self.output.advance(count);
-            }
+            let count = self.carrier.write(self.output.unsent())?;
+            self.output.advance(count);
             return Ok(self.output.unsent().is_empty());
         };
         loop {
