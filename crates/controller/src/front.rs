@@ -5,7 +5,8 @@
 
 use crate::calls::CALL_TAG;
 use crate::raft::ReplicaId;
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_rack::Ruling;
+use fatewire_wire::command::{Command, Refusal, Reply};
 use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::{Update, View};
@@ -28,8 +29,8 @@ pub enum Mail {
     Rows(RackId, Box<View>),
     /// The next update of a rack whose rows have been posted.
     Update(RackId, Update),
-    /// The notices of a declaration whose update is still being worked out.
-    Notices(RackId, fatewire_rack::Notices),
+    /// What is certain of a command whose update is still being worked out.
+    Ruling(RackId, Ruling),
     /// A frame for a client.
     Send(LinkId, Vec<u8>),
     /// A client sent something that is not allowed.
@@ -221,13 +222,17 @@ impl<B: Backend> Front<B> {
                     }
                 }
             }
-            Mail::Notices(rack, mut notices) => {
-                for (link, interest) in &self.feeds.entry(rack).or_default().subscribers {
-                    if let Interest::Part(part) = interest
-                        && let Some(share) = notices.remove(part)
-                    {
-                        io.say(*link, &FromController::Notices(share));
-                    }
+            Mail::Ruling(rack, Ruling { mut notices, declared }) => {
+                let mut subscribers: Vec<_> = self.feeds.entry(rack).or_default().subscribers.iter().collect();
+                subscribers.sort_by_key(|(_, interest)| **interest != Interest::Everything);
+                for (link, interest) in subscribers {
+                    let message = match interest {
+                        Interest::Everything => {
+                            declared.map(|(id, at)| FromController::Outcome(id, Ok(Reply::Done(at))))
+                        }
+                        Interest::Part(part) => notices.remove(part).map(FromController::Notices),
+                    };
+                    message.inspect(|message| io.say(*link, message));
                 }
             }
             Mail::Send(link, frame) => {

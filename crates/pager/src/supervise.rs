@@ -107,14 +107,17 @@ impl Supervisor<'_> {
             Event::Held(number) => {
                 self.tenant.freeze();
                 self.task.frozen(number);
+                // A notice may follow, and must not wait for a core.
+                fatewire_net::run_urgently();
             }
-            Event::Released => {}
+            Event::Released => fatewire_net::run_ordinarily(),
             Event::Advice(advice) => (self.say)(&advice),
             Event::Stop => {
                 self.stopping = true;
                 self.signal(libc::SIGTERM, STOP_GRACE);
             }
             Event::Ended => {
+                fatewire_net::run_ordinarily();
                 self.stopping = true;
                 self.tenant.signal(libc::SIGKILL);
             }
@@ -128,6 +131,7 @@ impl Supervisor<'_> {
                     self.signal(mitigation.signal, mitigation.grace);
                     self.task.signalled();
                 }
+                fatewire_net::run_ordinarily();
                 self.fate = Some(cause);
             }
         }

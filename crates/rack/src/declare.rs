@@ -5,6 +5,7 @@ use crate::state::Shelf;
 use crate::story::Story;
 use crate::{Rack, Step};
 use fatewire_wire::command::{Proposal, Refusal};
+use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::{Break, Domain, Edge, Seeds, Verdict};
 use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState};
 use fatewire_wire::*;
@@ -17,6 +18,15 @@ const CONTEST_TICKS: u8 = 6;
 
 /// The tasks that a declaration fails, each with its cause, by processor blade.
 pub type Notices = BTreeMap<PartId, Vec<(TaskId, String)>>;
+
+/// What a command makes certain before its rows have been worked out.
+#[derive(Debug)]
+pub struct Ruling {
+    /// For the processor blades.
+    pub notices: Notices,
+    /// For the switch: the declaration that has been accepted, and the version that will show it.
+    pub declared: Option<(RequestId, Version)>,
+}
 
 /// A domain whose proposal was stale. Nothing new may enter it, so that the next proposal is not stale too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,13 +28,13 @@ use balance::Pins;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, PartKind, TableSizes, Update, View};
-use fatewire_wire::{Identity, RackId};
+use fatewire_wire::{Identity, RackId, Version};
 use index::Index;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use state::State;
 use std::time::Duration;
 
-pub use declare::Notices;
+pub use declare::{Notices, Ruling};
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 
 /// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
@@ -107,7 +107,7 @@ impl Rack {
         self.apply_notifying(unix_ns, id, sender, command, drop)
     }
 
-    /// The same, and a declaration's notices go to `notify` as soon as it is certain. Taking thousands of tasks out of
+    /// The same, and a declaration's ruling goes to `notify` as soon as it is certain. Taking thousands of tasks out of
     /// the rows and the index takes several times longer than finding them, and no notice should wait for that.
     pub fn apply_notifying(
         &mut self,
@@ -115,18 +115,19 @@ impl Rack {
         id: RequestId,
         sender: &Identity,
         command: Command,
-        mut notify: impl FnMut(Notices),
+        mut notify: impl FnMut(Ruling),
     ) -> (Outcome, Update) {
         if let Command::EndTasks { tasks } = &command
             && let Some(notices) = self.overtaken(tasks)
         {
-            notify(notices);
+            notify(Ruling { notices, declared: None });
         }
         let outcome = match self.state.answered.get(id) {
             Some(outcome) => outcome.clone(),
             None => {
                 self.state.history.set_clock(unix_ns);
-                let outcome = self.commit(sender, command, notify);
+                let declared = Some((id, Version(self.view().version.0 + 1)));
+                let outcome = self.commit(sender, command, |notices| notify(Ruling { notices, declared }));
                 if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
                     self.state.answered.insert(id, outcome.clone());
                 }

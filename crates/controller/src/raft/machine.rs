@@ -6,7 +6,7 @@
 use super::log::Log;
 use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
 use crate::front::{Mail, Outbox};
-use fatewire_rack::{Notices, Rack};
+use fatewire_rack::{Rack, Ruling};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::view::{PartKind, Update};
 use fatewire_wire::{RackId, Time};
@@ -27,7 +27,7 @@ struct State {
 }
 
 impl State {
-    fn apply(&mut self, entry: &Entry, notify: impl FnMut(Notices)) -> (Option<Outcome>, Option<Update>) {
+    fn apply(&mut self, entry: &Entry, notify: impl FnMut(Ruling)) -> (Option<Outcome>, Option<Update>) {
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
@@ -155,12 +155,12 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
-            let (outcome, update) = self.state.apply(&entry, |notices| {
-                if !notices.is_empty() {
+            let (outcome, update) = self.state.apply(&entry, |ruling| {
+                if ruling.declared.is_some() {
                     *reader.declared_at.lock() = fatewire_net::now();
                 }
                 if reader.caught_up() {
-                    (self.outbox)(Mail::Notices(self.id, notices));
+                    (self.outbox)(Mail::Ruling(self.id, ruling));
                 }
             });
             // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.

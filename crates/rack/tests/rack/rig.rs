@@ -90,7 +90,10 @@ impl Rig {
     pub fn send_as(&mut self, sender: &Identity, command: Command) -> Outcome {
         self.serial += 1;
         let (id, mut notices) = (RequestId { client: 1, serial: self.serial }, Notices::new());
-        let (outcome, update) = self.rack.apply_notifying(self.serial, id, sender, command, |sent| notices = sent);
+        let mut declared = None;
+        let hear = |ruling: fatewire_rack::Ruling| (notices, declared) = (ruling.notices, ruling.declared);
+        let (outcome, update) = self.rack.apply_notifying(self.serial, id, sender, command, hear);
+        assert!(declared.is_none_or(|(early, version)| early == id && outcome == Ok(Reply::Done(version))));
         for change in &update.changes {
             if let Change::Task(id, Some(TaskRow { processor, state: TaskState::Failed(cause), .. })) = change {
                 assert_eq!(notices.get_mut(processor).unwrap().remove(0), (*id, cause.clone()));

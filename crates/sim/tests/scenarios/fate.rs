@@ -43,7 +43,7 @@ fn a_reader_taints_nothing_when_its_processor_the_switch_and_one_mirror_die_toge
 
 #[test]
 fn the_switch_or_the_leader_may_die_or_pause_at_each_step_from_hold_to_notice() {
-    for step in ["Hold", "Held", "Declare", "Update", "Notice"] {
+    for step in ["Hold", "Held", "Declare", "Outcome", "Update", "Notice"] {
         for (fault, hits_switch) in
             [Fault::Crash, Fault::Pause].into_iter().flat_map(|fault| [(fault, true), (fault, false)])
         {

@@ -141,9 +141,10 @@ impl Case {
         Time::NEVER
     }
 
-    pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome) {
+    /// Takes an outcome, and says whether it is that [`Case::proposed_parts`] have been declared dead.
+    pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome) -> bool {
         if self.in_flight.take_if(|in_flight| *in_flight == id).is_none() {
-            return;
+            return false;
         }
         self.stale = true;
         match outcome {
@@ -153,5 +154,6 @@ impl Case {
                 self.not_before.1 = now + RETRY_DELAY;
             }
         }
+        outcome.is_ok()
     }
 }

@@ -5,7 +5,7 @@ use crate::mail::{Assignment, Commit, Holder, Letter, Mail};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, GroupRow, PartKind, Update, View};
-use fatewire_wire::{Epoch, GroupId, Io, Lane, MapId, PartId, PipelineId, RegionId, SwitchEpoch, Time};
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, Lane, MapId, PartId, PipelineId, RegionId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 struct Asked {
@@ -107,6 +107,22 @@ impl Groups {
             .extend(groups.filter(|(_, row)| row.copies().any(|copy| disks.contains(&copy.part))).map(|(id, _)| *id));
         let new = self.assign(view, changed.into_iter(), io);
         base.loader.charge(now, new);
+    }
+
+    /// Has the memory groups that outlive these blades serve again, once the blades' deaths have been committed.
+    ///
+    /// Their rows will say the same, but travel with those of the whole domain, which may be thousands of tasks.
+    pub fn go_on_without(&self, view: &View, dead: &BTreeSet<Incarnation>, io: &mut impl Io<Mail>) {
+        let hurt = |row: &GroupRow| row.floor.is_none() && row.copies().any(|copy| dead.contains(&copy));
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (id, row) in view.groups.iter().take_while(|_| !dead.is_empty()).filter(|(_, row)| hurt(row)) {
+            let members: Vec<_> = row.members.iter().copied().filter(|member| !dead.contains(member)).collect();
+            if let Some(owner) = self.owner(*id).filter(|_| !members.is_empty()) {
+                let row = GroupRow { members, newcomer: row.newcomer.filter(|it| !dead.contains(it)), ..row.clone() };
+                batches.entry(owner).or_default().push((*id, assignment(view, &row, self.unheard.contains_key(id))));
+            }
+        }
+        batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Letter::Assign(batch))));
     }
 
     pub fn released(&mut self, view: &View, group: GroupId, io: &mut impl Io<Mail>) {

@@ -69,7 +69,9 @@ impl Supervisor {
                 (Heard::Fenced, _) => self.end(Exit::Fenced),
                 (Heard::Rejected(reason), _) => self.end(Exit::Failed(reason)),
                 (Heard::Outcome(id, _), Role::Standby(standby)) => standby.answered(now, id),
-                (Heard::Outcome(id, outcome), Role::Active(reign)) => reign.answered(now, id, &outcome, io),
+                (Heard::Outcome(id, outcome), Role::Active(reign)) => {
+                    reign.answered(now, self.base.uplink.view(), id, &outcome, io);
+                }
                 (Heard::Lease(epoch, asked), Role::Active(reign)) => reign.granted_by_controller(now, epoch, asked),
                 (Heard::Lease(..), Role::Standby(_)) | (Heard::Notices(_), _) => {}
             }

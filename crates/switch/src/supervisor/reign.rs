@@ -93,8 +93,10 @@ impl Reign {
         self.groups.update(now, base, update, io);
     }
 
-    pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
-        self.case.answered(now, id, outcome);
+    pub fn answered(&mut self, now: Time, view: &View, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
+        if self.case.answered(now, id, outcome) {
+            self.groups.go_on_without(view, &self.case.proposed_parts().collect(), io);
+        }
         self.groups.answered(id, outcome, io);
     }
 
