@@ -156,6 +156,9 @@ impl Tenant {
                 return Some(self.conclude());
             }
             let waiting = self.tracer.retry();
+            if std::mem::take(&mut self.tracer.progressed) {
+                self.active = Instant::now();
+            }
             if self.active.elapsed() > spin || began.elapsed() > TURN {
                 break waiting;
             }

@@ -30,8 +30,9 @@ pub mod area {
     pub const BYTES: u64 = GUARD + PAGE;
 }
 
-/// A system call number that no kernel has. The filter reports it, so the stub uses it to address the tracer.
-pub const TRAP_CALL: u32 = 0xFA7E;
+/// `mremap`, with which the stub addresses the tracer, giving flags that make it fail. Our filter always reports it,
+/// and a container's filter allows it, as it would not a made-up number.
+pub const TRAP_CALL: u32 = 25;
 /// As a call's sixth argument, makes the filter pass the call without a stop.
 pub const UNTRACED: u32 = 0xFA7E_57AB;
 

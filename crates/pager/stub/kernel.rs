@@ -70,10 +70,10 @@ pub unsafe fn map(address: u64, bytes: u64, protection: u64, flags: u64, fd: u64
 
 /// Stops for the tracer.
 pub fn trap(reason: u64, value: u64, more: u64) {
-    // SAFETY: no kernel has this call, so it does nothing.
+    // SAFETY: with these flags the call does nothing.
     unsafe {
         asm!("syscall", inlateout("rax") u64::from(TRAP_CALL) => _, in("rdi") reason, in("rsi") value,
-            in("rdx") more, in("r9") 0, lateout("rcx") _, lateout("r11") _, options(nostack));
+            in("rdx") more, in("r10") u64::MAX, in("r9") 0, lateout("rcx") _, lateout("r11") _, options(nostack));
     }
 }
 

@@ -2,6 +2,8 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -9,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -49,6 +52,16 @@ static inline char *map(size_t bytes, int flags) {
     char *memory = mmap(NULL, bytes, RW, ANON | flags, -1, 0);
     MUST(memory != MAP_FAILED);
     return memory;
+}
+
+/* Gives `verdict` on one call, and on any whose number is past the last allowed. */
+static inline void filter(unsigned last_allowed, unsigned forbidden, unsigned verdict) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JGT, last_allowed, 1, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, forbidden, 0, 1), BPF_STMT(BPF_RET, verdict), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    MUST(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    MUST(!prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){5, steps}));
 }
 
 static inline void reap(pid_t child) {

@@ -245,6 +245,32 @@ static void only_a_handled_signal_interrupts_a_wait(void) {
     ualarm(0, 0);
 }
 
+/* A child's end is an ignored signal, which a traced writer would feel. A handled one ends the write. */
+static void only_a_handled_signal_cuts_a_write_short(void) {
+    char *memory = fill(map(MIB, 0), MIB / PAGE), *copy = map(MIB, 0);
+    int ends[2];
+    MUST(!pipe(ends) && signal(SIGUSR1, count_signal) != SIG_ERR);
+    pid_t writer = getpid(), reader = fork();
+    if (reader == 0) {
+        MUST(!close(ends[1]));
+        for (size_t at = 0; at < MIB; at += PAGE) MUST(read(ends[0], copy + at, PAGE) == PAGE && !kill(writer, SIGCHLD));
+        verify(copy, MIB / PAGE);
+        MUST(read(ends[0], copy, PAGE) == PAGE && !kill(writer, SIGCHLD) && !usleep(20000) && !kill(writer, SIGUSR1));
+        _exit(0);
+    }
+    MUST(write(ends[1], memory, MIB) == MIB);
+    ssize_t cut = write(ends[1], memory, MIB), left;
+    MUST(handled == 1 && !close(ends[1]));
+    reap(reader);
+    for (left = 0; read(ends[0], copy, PAGE) == PAGE;) left += PAGE;
+    MUST(cut == PAGE + left);
+}
+
+static void a_program_starts_under_a_filter_that_refuses_unknown_calls(void) {
+    filter(500, SYS_reboot, SECCOMP_RET_ERRNO | ENOSYS);
+    MUST(!execl("/proc/self/exe", "scenes", "cold_code_runs", NULL));
+}
+
 static void *count_cores(void *unused) {
     cpu_set_t cores;
     MUST(!sched_getaffinity(0, sizeof cores, &cores));
@@ -322,6 +348,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_thread_that_faults_keeps_its_cores), SCENE(a_signal_restarts_a_fork_while_another_thread_discards),
     SCENE(a_pinned_page_that_is_made_read_only_still_gets_its_writes),
     SCENE(files_replace_read_only_memory_as_it_is_evicted),
+    SCENE(only_a_handled_signal_cuts_a_write_short), SCENE(a_program_starts_under_a_filter_that_refuses_unknown_calls),
 };
 
 int main(int count, char **arguments) {

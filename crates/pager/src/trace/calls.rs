@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::filter::MADV_GUARD_INSTALL;
+use super::signals::again;
 use super::{Handled, Hitch, Phase, Thread, Tracer, proc, to};
 use crate::abi::PAGE;
 use crate::crew::lock;
@@ -92,6 +93,10 @@ impl Tracer {
             libc::SYS_io_uring_register => {
                 image.has_registered.store(true, SeqCst);
                 None
+            }
+            // The tenant's own filter may forbid all that starting an evictor takes.
+            libc::SYS_seccomp | libc::SYS_prctl if !image.has_had_evictor => {
+                return self.start_evictor(id, again(registers), false);
             }
             libc::SYS_set_tid_address => {
                 self.set_exit_word(id, registers.rdi);
@@ -357,7 +362,7 @@ impl Tracer {
     }
 
     /// Waits until no page of the space is being evicted, and lets none be until [`Tracer::release`].
-    fn pause_eviction(&mut self, id: Tracee, space: &Space) -> Handled {
+    pub(super) fn pause_eviction(&mut self, id: Tracee, space: &Space) -> Handled {
         self.own(id);
         let mut table = space.table();
         table.eviction_paused = true;

@@ -2,7 +2,7 @@
 
 use fatewire_sys::tenant::Instruction;
 
-use crate::abi::{TRAP_CALL, UNTRACED};
+use crate::abi::UNTRACED;
 
 pub const MADV_GUARD_INSTALL: i32 = 102;
 const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
@@ -57,7 +57,8 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_execve, &[]),
         (SYS_execveat, &[]),
         (SYS_exit, &[]),
-        (TRAP_CALL as i64, &[]),
+        (SYS_seccomp, &[Is(argument(0), -1, SECCOMP_SET_MODE_FILTER.cast_signed())]),
+        (SYS_prctl, &[Is(argument(0), -1, PR_SET_SECCOMP)]),
     ]
 };
 

@@ -119,6 +119,13 @@ impl Tracer {
             self.unevictable += mapped;
             return self.resume(id, how);
         }
+        self.start_evictor(id, registers, group_stopped)
+    }
+
+    /// Has a thread start its space's evictor, and then go on with `registers`.
+    pub(super) fn start_evictor(&mut self, id: Tracee, registers: Registers, group_stopped: bool) -> Handled {
+        let Some(image) = self.threads[&id].image.and_then(|place| self.images.get_mut(&place)) else { return Ok(()) };
+        self.unevictable -= std::mem::take(&mut image.unevictable);
         image.has_had_evictor = true;
         let stub = image.space.origin.stub;
         self.borrow(id, registers, group_stopped, Step::StartEvictor)?;

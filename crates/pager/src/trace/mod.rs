@@ -7,6 +7,7 @@ mod calls;
 pub mod filter;
 mod inject;
 pub mod proc;
+mod signals;
 
 use std::collections::VecDeque;
 use std::io;
@@ -44,6 +45,8 @@ pub struct Tracer {
     bereaved: Vec<(u32, Instant)>,
     pub frozen: bool,
     dying: bool,
+    /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
+    pub progressed: bool,
     /// Whether the first process has begun its command.
     pub started: bool,
 }
@@ -75,6 +78,12 @@ enum Phase {
     Running,
     /// It is inside a call whose result matters.
     Calling(calls::Call),
+    /// It is finishing a write that the tracing cut short.
+    Writing(Box<signals::Rest>),
+    /// It is about to dump core, once the pages last asked for and all after them are local.
+    Dumping {
+        asked: Vec<u64>,
+    },
     /// It is running the stub.
     Borrowed(Box<inject::Loan>),
 }
@@ -136,6 +145,7 @@ impl Tracer {
             bereaved: Vec::new(),
             frozen: false,
             dying: false,
+            progressed: false,
             started: false,
         }
     }
@@ -220,6 +230,7 @@ impl Tracer {
         if stop == Stop::Exiting {
             return Ok(id.resume(Resume::Run(0))?);
         }
+        let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
         let alone = self.threads.len() <= 1;
         let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(Instant::now())));
         if self.dying {
@@ -233,6 +244,8 @@ impl Tracer {
             }
             (Phase::Unclaimed(_), _) => Err(Hitch::Wait),
             (_, Stop::Exec) => self.begin_image(id),
+            _ if is_witness => Err(Hitch::Wait),
+            (Phase::Writing(_), _) => self.follow_write(id, stop),
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::Borrowed(_), _) => self.follow_stub(id, stop),
@@ -252,19 +265,6 @@ impl Tracer {
             return Ok(());
         }
         Ok(id.resume(how)?)
-    }
-
-    /// Tracing makes a freeze, and even an ignored signal, interrupt calls such as `epoll_wait`. Those start again
-    /// unless a handler runs, so that the tenant sees `EINTR` only when it would have anyway.
-    fn resume_interrupted(&mut self, id: Tracee, signal: i32) -> Handled {
-        const RESTART_UNLESS_HANDLED: i64 = -514;
-        let mut registers = id.registers()?;
-        let call = registers.orig_rax.cast_signed();
-        if registers.rax.cast_signed() == i64::from(-libc::EINTR) && call >= 0 && call != libc::SYS_close {
-            registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
-            id.set_registers(&registers)?;
-        }
-        self.resume(id, Resume::Run(signal))
     }
 
     fn thread(&mut self, id: Tracee) -> &mut Thread {

@@ -34,15 +34,52 @@ pub fn is_dying(id: Tracee) -> bool {
     has(31, 1 << (libc::SIGKILL - 1)) || has(9, EXITING)
 }
 
-/// A line of `status`, without its name.
+/// The first word of a line of `status`.
 fn status_field(id: Tracee, name: &str) -> Option<String> {
-    let status = read(id, "status").ok()?;
-    status.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix(':')?.trim().to_owned()))
+    word_after(&read(id, "status").ok()?, &format!("{name}:")).map(String::from)
 }
 
 /// Whether any of the address space's pages may be registered with a device.
 pub fn has_pins(id: Tracee) -> bool {
-    status_field(id, "VmPin").is_none_or(|size| size != "0 kB")
+    status_field(id, "VmPin").is_none_or(|size| size != "0")
+}
+
+fn is_in_set(id: Tracee, set: &str, signal: i32) -> bool {
+    let bits = status_field(id, set).and_then(|bits| u64::from_str_radix(&bits, 16).ok());
+    bits.is_some_and(|bits| bits >> (signal - 1) & 1 == 1)
+}
+
+pub fn leaves_to_default(id: Tracee, signal: i32) -> bool {
+    !is_in_set(id, "SigCgt", signal) && !is_in_set(id, "SigIgn", signal)
+}
+
+/// Whether an untraced process would never have heard of the signal.
+pub fn ignores(id: Tracee, signal: i32) -> bool {
+    let is_harmless = [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH].contains(&signal);
+    if is_harmless { !is_in_set(id, "SigCgt", signal) } else { is_in_set(id, "SigIgn", signal) }
+}
+
+/// The first word after `label` at the start of a line.
+fn word_after<'a>(text: &'a str, label: &str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next())
+}
+
+/// The most bytes that the process's core dump may have.
+pub fn core_limit(id: Tracee) -> u64 {
+    let limits = read(id, "limits").unwrap_or_default();
+    word_after(&limits, "Max core file size").map_or(0, |limit| limit.parse().unwrap_or(u64::MAX))
+}
+
+/// The memory that the machine can spare.
+pub fn available_bytes() -> u64 {
+    let counts = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    word_after(&counts, "MemAvailable:").and_then(|kib| kib.parse::<u64>().ok()).map_or(0, |kib| kib * 1024)
+}
+
+/// Whether a descriptor is of a kind whose writes a signal can cut short.
+pub fn is_stream(id: Tracee, fd: u64) -> bool {
+    let kind = fs::metadata(format!("/proc/{}/fd/{fd}", id.0)).map(|file| file.file_type());
+    kind.is_ok_and(|kind| kind.is_fifo() || kind.is_socket() || kind.is_char_device())
 }
 
 /// The address range at the start of a line of `maps`.
