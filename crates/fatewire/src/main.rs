@@ -5,6 +5,7 @@ mod bench;
 mod chaos;
 mod cli;
 mod completions;
+mod debug;
 mod demo;
 mod doctor;
 #[cfg(test)]
@@ -50,6 +51,7 @@ commands! {
     Export(export::Args) => export::run,
     Run(run::Args) => run::run,
     Logs(tasks::logs::Args) => tasks::logs::run,
+    Debug(debug::Args) => debug::run,
     Stop(tasks::stop::Args) => tasks::stop::run,
     Attempt(tasks::detach::Args) => tasks::detach::attempt,
     Controller(launch::controller::Args) => launch::controller::run,

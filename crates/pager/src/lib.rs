@@ -20,6 +20,7 @@ mod escort;
 mod evict;
 mod evictor;
 mod fill;
+pub mod gdb;
 mod growth;
 pub mod heap;
 mod pager;

@@ -170,9 +170,13 @@ impl Tenant {
             _ => limit,
         };
         let fds = [Some(self.pager.alarm.as_fd()), Some(self.signals.as_fd()), also];
-        let mut fds: Vec<_> = fds.into_iter().flatten().map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        let fds = fds.into_iter().flatten().chain(self.tracer.debugger_sockets());
+        let mut fds: Vec<_> = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
         let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
         let [alarm, signals] = [0, 1].map(|index| !fds[index].revents().is_empty());
+        if fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty()) {
+            self.tracer.serve_debugger();
+        }
 
         while signals && let Some(received) = self.signals.take() {
             self.forward(received);

@@ -8,6 +8,10 @@ use crate::raw::check;
 /// A stopped thread's registers.
 pub type Registers = libc::user_regs_struct;
 
+/// The length of a [`Tracee::state`].
+pub const STATE_BYTES: usize = size_of::<Registers>() + FLOAT_BYTES;
+const FLOAT_BYTES: usize = size_of::<libc::user_fpregs_struct>();
+
 /// A traced thread, by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tracee(pub i32);
@@ -50,6 +54,8 @@ pub enum Stop {
 pub enum Resume {
     /// It runs, after receiving this signal unless that is zero.
     Run(i32),
+    /// The same, for one instruction.
+    Step(i32),
     /// It runs, and stops again when its current call returns.
     UntilCallExit,
     /// It stays in its group stop until that ends.
@@ -106,6 +112,7 @@ impl Tracee {
     pub fn resume(self, how: Resume) -> io::Result<()> {
         match how {
             Resume::Run(signal) => self.command(libc::PTRACE_CONT, 0, signal.cast_unsigned().into()),
+            Resume::Step(signal) => self.command(libc::PTRACE_SINGLESTEP, 0, signal.cast_unsigned().into()),
             Resume::UntilCallExit => self.command(libc::PTRACE_SYSCALL, 0, 0),
             Resume::Listen => self.command(libc::PTRACE_LISTEN, 0, 0),
         }
@@ -127,6 +134,26 @@ impl Tracee {
         self.command(libc::PTRACE_SETREGS, 0, std::ptr::from_ref(registers) as u64)
     }
 
+    /// The bytes of the [`Registers`], and then those of the floating-point and SSE registers as `fxsave` has them.
+    pub fn state(self) -> io::Result<Vec<u8>> {
+        // SAFETY: these requests fill a `user_regs_struct` and a `user_fpregs_struct`.
+        let (general, float): ([u8; STATE_BYTES - FLOAT_BYTES], [u8; FLOAT_BYTES]) =
+            unsafe { (self.fetch(libc::PTRACE_GETREGS, 0)?, self.fetch(libc::PTRACE_GETFPREGS, 0)?) };
+        Ok([&general[..], &float].concat())
+    }
+
+    /// Replaces the [`Tracee::state`].
+    pub fn set_state(self, state: &[u8]) -> io::Result<()> {
+        let state: &[u8; STATE_BYTES] = state.try_into().map_err(io::Error::other)?;
+        self.command(libc::PTRACE_SETREGS, 0, state.as_ptr() as u64)?;
+        self.command(libc::PTRACE_SETFPREGS, 0, state[size_of::<Registers>()..].as_ptr() as u64)
+    }
+
+    /// Whether the SIGTRAP of a [`Stop::Signal`] comes from an `int3` instruction.
+    pub fn has_met_breakpoint(self) -> bool {
+        self.signal_information().is_ok_and(|words| words[2] == libc::SI_KERNEL.cast_unsigned())
+    }
+
     /// The other thread in a [`Stop::Spawned`] (the new one) or a [`Stop::Exec`] (this one's former id).
     pub fn other(self) -> io::Result<Self> {
         // SAFETY: this request fills an unsigned long.
@@ -136,9 +163,12 @@ impl Tracee {
 
     /// The process that sent the signal of a [`Stop::Signal`].
     pub fn signal_sender(self) -> io::Result<u32> {
+        Ok(self.signal_information()?[4])
+    }
+
+    fn signal_information(self) -> io::Result<[u32; 32]> {
         // SAFETY: this request fills a `siginfo_t`, which is 32 such words.
-        let info: [u32; 32] = unsafe { self.fetch(libc::PTRACE_GETSIGINFO, 0) }?;
-        Ok(info[4])
+        unsafe { self.fetch(libc::PTRACE_GETSIGINFO, 0) }
     }
 
     /// Replaces the mask of blocked signals, and returns the former one.
@@ -157,14 +187,19 @@ impl Tracee {
         Ok(former)
     }
 
-    /// Reads a word of memory as the thread would, which waits for a page that has to be fetched.
+    /// Reads memory as the thread would, which waits for a page that has to be fetched. Returns the bytes read.
+    pub fn read(self, address: u64, bytes: &mut [u8]) -> io::Result<usize> {
+        let local = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        let remote = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        // SAFETY: the local vector covers exactly `bytes`.
+        let length = unsafe { libc::process_vm_readv(self.0, &raw const local, 1, &raw const remote, 1, 0) };
+        usize::try_from(check(length as i64)?).map_err(io::Error::other)
+    }
+
+    /// The same for one word.
     pub fn read_word(self, address: u64) -> io::Result<u64> {
-        let mut word = 0_u64;
-        let local = libc::iovec { iov_base: (&raw mut word).cast(), iov_len: 8 };
-        let remote = libc::iovec { iov_base: address as *mut _, iov_len: 8 };
-        // SAFETY: the local vector covers exactly `word`.
-        check(unsafe { libc::process_vm_readv(self.0, &raw const local, 1, &raw const remote, 1, 0) } as i64)?;
-        Ok(word)
+        let mut word = [0; 8];
+        self.read(address, &mut word).map(|_| u64::from_ne_bytes(word))
     }
 
     /// Writes to memory that the thread could write to.

@@ -140,3 +140,14 @@ fn it_waits_for_a_switch_and_says_so() {
     cluster.start("r0-switch0");
     await_pass(&mut run);
 }
+
+#[test]
+fn real_programs_give_their_native_results_through_a_blades_death_and_a_failover() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-tenants.py");
+    let jobs = ["redis-bgsave", "memcached", "java", "go"];
+    let mut check = std::process::Command::new(script);
+    check.args(["faults", "--fatewire", env!("CARGO_BIN_EXE_fatewire"), "--scale", "0.1", "--at-once", "1", "--only"]);
+    let ended = check.args(jobs).output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stdout);
+    assert!(ended.status.success() && said.matches(": right.").count() == jobs.len(), "{ended:?}");
+}

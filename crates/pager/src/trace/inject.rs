@@ -288,14 +288,14 @@ fn take_descriptor(id: Tracee, fd: u64) -> io::Result<OwnedFd> {
     Ok(pidfd_getfd(process, i32::try_from(fd).map_err(io::Error::other)?, PidfdGetfdFlags::empty())?)
 }
 
-fn send_descriptor(socket: &OwnedFd, fd: BorrowedFd<'_>) -> io::Result<()> {
+pub fn send_descriptor(socket: &OwnedFd, fd: BorrowedFd<'_>) -> io::Result<()> {
     let (fds, mut space) = ([fd], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&fds));
     Ok(rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map(drop)?)
 }
 
-fn receive_descriptor(socket: &OwnedFd) -> io::Result<OwnedFd> {
+pub(super) fn receive_descriptor(socket: &OwnedFd) -> io::Result<OwnedFd> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;

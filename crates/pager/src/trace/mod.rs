@@ -4,6 +4,7 @@
 //! frozen or killed at any moment.
 
 mod calls;
+pub mod debug;
 pub mod filter;
 mod inject;
 pub mod proc;
@@ -11,6 +12,7 @@ mod signals;
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -18,6 +20,7 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use foldhash::HashMap;
 
+pub use self::inject::send_descriptor;
 use crate::abi::STRANDED;
 use crate::crew::lock;
 use crate::pager::Pager;
@@ -43,6 +46,9 @@ pub struct Tracer {
     unevictable: u64,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
+    /// Where debuggers call, unless someone else has taken its name.
+    door: Option<OwnedFd>,
+    session: Option<debug::Session>,
     pub frozen: bool,
     dying: bool,
     /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
@@ -143,6 +149,8 @@ impl Tracer {
             waiting: VecDeque::new(),
             unevictable: 0,
             bereaved: Vec::new(),
+            door: debug::listen().ok(),
+            session: None,
             frozen: false,
             dying: false,
             progressed: false,
@@ -215,6 +223,9 @@ impl Tracer {
     }
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
+        if let Stop::Exited(_) | Stop::Killed(_) | Stop::Exec = stop {
+            self.lose_debuggee(id, stop);
+        }
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
             if let Some(&Thread { phase: Phase::Evictor(place), .. }) = self.threads.get(&id) {
                 match stop {
@@ -254,12 +265,13 @@ impl Tracer {
             (_, Stop::CallExit) => self.exit_call(id),
             (_, Stop::Spawned) => self.claim_child(id),
             (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),
-            (_, Stop::Signal(signal)) => self.resume_interrupted(id, signal),
+            (_, Stop::Signal(signal)) => self.trap(id, signal).unwrap_or_else(|| self.resume_interrupted(id, signal)),
             _ => self.resume_interrupted(id, 0),
         }
     }
 
     fn resume(&mut self, id: Tracee, how: Resume) -> Handled {
+        let Some(how) = self.as_debugger_wishes(id, how) else { return Ok(()) };
         if self.frozen {
             self.thread(id).parked = Some(how);
             return Ok(());

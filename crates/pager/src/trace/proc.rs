@@ -49,6 +49,18 @@ fn is_in_set(id: Tracee, set: &str, signal: i32) -> bool {
     bits.is_some_and(|bits| bits >> (signal - 1) & 1 == 1)
 }
 
+pub fn is_about_to_get(id: Tracee, signal: i32) -> bool {
+    is_in_set(id, "SigPnd", signal) && !is_in_set(id, "SigBlk", signal)
+}
+
+pub fn tracer(id: Tracee) -> Option<i32> {
+    status_field(id, "TracerPid")?.parse().ok()
+}
+
+pub fn is_thread_of(id: Tracee, process: Tracee) -> bool {
+    fs::metadata(format!("/proc/{}/task/{}", process.0, id.0)).is_ok()
+}
+
 pub fn leaves_to_default(id: Tracee, signal: i32) -> bool {
     !is_in_set(id, "SigCgt", signal) && !is_in_set(id, "SigIgn", signal)
 }

@@ -1,0 +1,337 @@
+//! Serves gdb's remote protocol for one process of a tenant, from outside its pager.
+//!
+//! The pager's tracer stops the threads and lends their registers. Memory is read from here, since that waits for
+//! remote pages and the tracer must never wait.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{STATE_BYTES, Tracee};
+use gdbstub::arch::{Arch, Registers};
+use gdbstub::common::{Signal, Tid};
+use gdbstub::conn::ConnectionExt;
+use gdbstub::stub::run_blocking::{BlockingEventLoop, Event, WaitForStopReasonError};
+use gdbstub::stub::{DisconnectReason, GdbStub, MultiThreadStopReason};
+use gdbstub::target::ext::auxv::{Auxv, AuxvOps};
+use gdbstub::target::ext::base::BaseOps;
+use gdbstub::target::ext::base::multithread::{
+    MultiThreadBase, MultiThreadResume, MultiThreadResumeOps, MultiThreadSchedulerLocking,
+    MultiThreadSchedulerLockingOps, MultiThreadSingleStep, MultiThreadSingleStepOps,
+};
+use gdbstub::target::{Target, TargetError, TargetResult};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+
+use crate::trace::debug::{MESSAGE_BYTES_MAX, Report, Request, address};
+use crate::trace::{proc, send_descriptor};
+
+/// A thread that has not stopped by now, as in a `vfork`, is left out. It stops before it runs any more of its code.
+const STOP_WAIT: Duration = Duration::from_secs(2);
+/// A page may be evicted between being read, which fetches it, and being written, which does not.
+const WRITE_ATTEMPTS: usize = 16;
+
+/// Why a process cannot be debugged.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("process {0} is not under `fatewire run` on this host; `fatewire status` shows each task's first process")]
+    NotATenant(i32),
+    #[error("process {0} may not be traced by you ({1}); try as root")]
+    Forbidden(i32, io::Error),
+    #[error("the pager hung up: the process has ended or begun another program, or the task has another debugger")]
+    HungUp,
+    #[error("the link to gdb failed: {0}")]
+    Gdb(String),
+}
+
+/// A process of a tenant, on loan from its pager.
+pub struct Debuggee {
+    process: Tracee,
+    memory: File,
+    tracer: OwnedFd,
+    threads: Vec<Tid>,
+    /// A stop that gdb has yet to hear of.
+    news: Option<MultiThreadStopReason<u64>>,
+    step: Option<i32>,
+    alone: bool,
+}
+
+impl Debuggee {
+    /// Stops the process, until this is dropped or gdb says otherwise.
+    pub fn attach(pid: i32) -> Result<Self, Error> {
+        let process = Tracee(pid);
+        let connect = |pager: i32| {
+            let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None).ok()?;
+            net::connect(&socket, &address(pager).ok()?).ok()?;
+            // Anyone could have taken the name.
+            (net::sockopt::socket_peercred(&socket).ok()?.pid.as_raw_pid() == pager).then_some(socket)
+        };
+        let tracer = proc::tracer(process).and_then(connect).ok_or(Error::NotATenant(pid))?;
+        let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
+        let memory = memory.map_err(|error| Error::Forbidden(pid, error))?;
+        send_descriptor(&tracer, memory.as_fd()).map_err(|_| Error::HungUp)?;
+        let mut debuggee = Self { process, memory, tracer, threads: Vec::new(), news: None, step: None, alone: false };
+        debuggee.hold().map(|()| debuggee)
+    }
+
+    /// Answers gdb until it detaches or the process ends.
+    pub fn serve(mut self, gdb: UnixStream) -> Result<(), Error> {
+        match GdbStub::new(gdb).run_blocking::<Self>(&mut self) {
+            Ok(DisconnectReason::Kill) => self.process.signal_process(libc::SIGKILL).map_err(|_| Error::HungUp),
+            Ok(_) => Ok(()),
+            Err(error) => Err(Error::Gdb(error.to_string())),
+        }
+    }
+
+    fn send(&self, request: &Request) -> Result<(), Error> {
+        let message = postcard::to_stdvec(request).expect("a request is plain data");
+        net::send(&self.tracer, &message, SendFlags::NOSIGNAL).map(drop).map_err(|_| Error::HungUp)
+    }
+
+    /// Returns the next report if it is an answer, and keeps it if it is news.
+    fn receive(&mut self) -> Result<Option<Report>, Error> {
+        let mut message = vec![0; MESSAGE_BYTES_MAX];
+        let (length, _) = net::recv(&self.tracer, &mut message[..], RecvFlags::empty()).map_err(|_| Error::HungUp)?;
+        self.news = Some(match postcard::from_bytes(&message[..length]).map_err(|_| Error::HungUp)? {
+            Report::Trapped { thread, signal } => {
+                MultiThreadStopReason::SignalWithThread { tid: tid(thread).ok_or(Error::HungUp)?, signal: name(signal) }
+            }
+            Report::Exited(code) => MultiThreadStopReason::Exited(code),
+            Report::Killed(signal) => MultiThreadStopReason::Terminated(name(signal)),
+            answer => return Ok(Some(answer)),
+        });
+        Ok(None)
+    }
+
+    fn ask(&mut self, request: &Request) -> Result<Report, Error> {
+        self.send(request)?;
+        loop {
+            if let Some(answer) = self.receive()? {
+                return Ok(answer);
+            }
+        }
+    }
+
+    fn hold(&mut self) -> Result<(), Error> {
+        let began = Instant::now();
+        while let Report::Holding { mut held, running } = self.ask(&Request::Hold)? {
+            held.sort_unstable_by_key(|thread| (*thread != self.process.0, *thread));
+            self.threads = held.into_iter().filter_map(tid).collect();
+            if !self.threads.is_empty() && (running == 0 || began.elapsed() > STOP_WAIT) {
+                break;
+            }
+            std::thread::sleep(began.elapsed() / 4);
+        }
+        Ok(())
+    }
+
+    fn state(&mut self, tid: Tid, new: Option<Vec<u8>>) -> TargetResult<Vec<u8>, Self> {
+        match self.ask(&Request::State { thread: thread(tid), new }).map_err(TargetError::Fatal)? {
+            Report::State(Some(state)) if state.len() == STATE_BYTES => Ok(state),
+            _ => Err(TargetError::NonFatal),
+        }
+    }
+}
+
+fn tid(thread: i32) -> Option<Tid> {
+    Tid::new(usize::try_from(thread).ok()?)
+}
+
+fn thread(tid: Tid) -> i32 {
+    i32::try_from(tid.get()).unwrap_or(0)
+}
+
+/// The protocol numbers signals in its own way.
+fn name(signal: i32) -> Signal {
+    match signal {
+        libc::SIGBUS => Signal::SIGBUS,
+        libc::SIGUSR1 => Signal::SIGUSR1,
+        libc::SIGUSR2 => Signal::SIGUSR2,
+        libc::SIGSYS => Signal::SIGSYS,
+        0..=15 | 24..=27 => Signal(signal.to_le_bytes()[0]),
+        _ => Signal::UNKNOWN,
+    }
+}
+
+/// gdb's default registers for x86-64 Linux, each as an offset and a length in a [`Tracee::state`].
+fn layout() -> impl Iterator<Item = (Option<usize>, usize)> {
+    const FLOAT: usize = 27 * 8;
+    let words = |indexes: &'static [usize], length| indexes.iter().map(move |index| (Some(index * 8), length));
+    words(&[10, 5, 11, 12, 13, 14, 4, 19, 9, 8, 7, 6, 3, 2, 1, 0, 16], 8)
+        .chain(words(&[18, 17, 20, 23, 24, 25, 26], 4))
+        .chain((0..8).map(|index| (Some(FLOAT + 32 + 16 * index), 10)))
+        // The x87 unit's control registers are left out.
+        .chain([(None, 32), (Some(FLOAT + 160), 16 * 16), (Some(FLOAT + 24), 4)])
+        .chain(words(&[15, 21, 22], 8))
+}
+
+/// The registers' bytes in gdb's order, where they are known.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Bytes(Vec<Option<u8>>);
+
+impl Registers for Bytes {
+    type ProgramCounter = u64;
+
+    fn pc(&self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|index| self.0.get(16 * 8 + index).copied().flatten().unwrap_or(0)))
+    }
+
+    fn gdb_serialize(&self, write: impl FnMut(Option<u8>)) {
+        self.0.iter().copied().for_each(write);
+    }
+
+    fn gdb_deserialize(&mut self, bytes: &[u8]) -> Result<(), ()> {
+        self.0 = bytes.iter().copied().map(Some).collect();
+        if bytes.len() == layout().map(|(_, length)| length).sum() { Ok(()) } else { Err(()) }
+    }
+}
+
+/// With no description of the target, gdb assumes the registers of [`layout`].
+pub enum Linux {}
+
+impl Arch for Linux {
+    type Usize = u64;
+    type Registers = Bytes;
+    type BreakpointKind = usize;
+    type RegId = ();
+}
+
+/// Where each of gdb's bytes lies in a [`Tracee::state`].
+fn offsets() -> impl Iterator<Item = Option<usize>> {
+    layout().flat_map(|(first, length)| (0..length).map(move |index| Some(first? + index)))
+}
+
+impl Target for Debuggee {
+    type Arch = Linux;
+    type Error = Error;
+
+    fn base_ops(&mut self) -> BaseOps<'_, Linux, Error> {
+        BaseOps::MultiThread(self)
+    }
+
+    /// gdb writes its breakpoints into memory by itself.
+    fn guard_rail_implicit_sw_breakpoints(&self) -> bool {
+        true
+    }
+
+    fn support_auxv(&mut self) -> Option<AuxvOps<'_, Self>> {
+        Some(self)
+    }
+}
+
+impl Auxv for Debuggee {
+    fn get_auxv(&self, offset: u64, length: usize, buffer: &mut [u8]) -> TargetResult<usize, Self> {
+        let length = length.min(buffer.len());
+        Ok(fs::File::open(format!("/proc/{}/auxv", self.process.0))?.read_at(&mut buffer[..length], offset)?)
+    }
+}
+
+impl MultiThreadBase for Debuggee {
+    fn read_registers(&mut self, registers: &mut Bytes, tid: Tid) -> TargetResult<(), Self> {
+        let state = self.state(tid, None)?;
+        registers.0 = offsets().map(|offset| Some(state[offset?])).collect();
+        Ok(())
+    }
+
+    fn write_registers(&mut self, registers: &Bytes, tid: Tid) -> TargetResult<(), Self> {
+        let mut state = self.state(tid, None)?;
+        offsets().zip(&registers.0).filter_map(|(offset, byte)| offset.zip(*byte)).for_each(|(at, byte)| state[at] = byte);
+        self.state(tid, Some(state)).map(drop)
+    }
+
+    fn read_addrs(&mut self, address: u64, data: &mut [u8], tid: Tid) -> TargetResult<usize, Self> {
+        Ok(Tracee(thread(tid)).read(address, data).or_else(|_| self.memory.read_at(data, address))?)
+    }
+
+    fn write_addrs(&mut self, address: u64, data: &[u8], tid: Tid) -> TargetResult<(), Self> {
+        let mut attempts = (0..WRITE_ATTEMPTS).map(|_| {
+            let _ = Tracee(thread(tid)).read(address, &mut data.to_vec());
+            self.memory.write_all_at(data, address)
+        });
+        attempts.find_map(Result::ok).ok_or(TargetError::NonFatal)
+    }
+
+    fn list_active_threads(&mut self, visit: &mut dyn FnMut(Tid)) -> Result<(), Error> {
+        self.threads.iter().copied().for_each(visit);
+        Ok(())
+    }
+
+    fn support_resume(&mut self) -> Option<MultiThreadResumeOps<'_, Self>> {
+        Some(self)
+    }
+}
+
+impl MultiThreadResume for Debuggee {
+    fn resume(&mut self) -> Result<(), Error> {
+        self.news = None;
+        self.send(&Request::Run { step: self.step, alone: self.alone && self.step.is_some() })
+    }
+
+    fn clear_resume_actions(&mut self) -> Result<(), Error> {
+        (self.step, self.alone) = (None, false);
+        Ok(())
+    }
+
+    fn set_resume_action_continue(&mut self, _: Tid, _: Option<Signal>) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn support_single_step(&mut self) -> Option<MultiThreadSingleStepOps<'_, Self>> {
+        Some(self)
+    }
+
+    fn support_scheduler_locking(&mut self) -> Option<MultiThreadSchedulerLockingOps<'_, Self>> {
+        Some(self)
+    }
+}
+
+impl MultiThreadSingleStep for Debuggee {
+    fn set_resume_action_step(&mut self, tid: Tid, _: Option<Signal>) -> Result<(), Error> {
+        self.step = Some(thread(tid));
+        Ok(())
+    }
+}
+
+impl MultiThreadSchedulerLocking for Debuggee {
+    fn set_resume_action_scheduler_lock(&mut self) -> Result<(), Error> {
+        self.alone = true;
+        Ok(())
+    }
+}
+
+impl BlockingEventLoop for Debuggee {
+    type Target = Self;
+    type Connection = UnixStream;
+    type StopReason = MultiThreadStopReason<u64>;
+
+    fn wait_for_stop_reason(
+        debuggee: &mut Self,
+        gdb: &mut UnixStream,
+    ) -> Result<Event<Self::StopReason>, WaitForStopReasonError<Error, io::Error>> {
+        loop {
+            if let Some(stop) = debuggee.news.take() {
+                if let MultiThreadStopReason::SignalWithThread { .. } = stop {
+                    debuggee.hold().map_err(WaitForStopReasonError::Target)?;
+                }
+                return Ok(Event::TargetStopped(stop));
+            }
+            let mut links = [PollFd::new(&debuggee.tracer, PollFlags::IN), PollFd::new(gdb, PollFlags::IN)];
+            let _ = poll(&mut links, None);
+            match links.map(|link| !link.revents().is_empty()) {
+                [true, _] => drop(debuggee.receive().map_err(WaitForStopReasonError::Target)?),
+                [_, true] => return gdb.read().map(Event::IncomingData).map_err(WaitForStopReasonError::Connection),
+                _ => {}
+            }
+        }
+    }
+
+    fn on_interrupt(debuggee: &mut Self) -> Result<Option<Self::StopReason>, Error> {
+        debuggee.hold()?;
+        let interrupted = |tid: &Tid| MultiThreadStopReason::SignalWithThread { tid: *tid, signal: Signal::SIGINT };
+        Ok(debuggee.news.take().or(debuggee.threads.first().map(interrupted)))
+    }
+}

@@ -1,0 +1,207 @@
+//! Stopping and stepping a process for a debugger, which cannot trace what is traced already. See [`crate::gdb`].
+
+use std::fs::File;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use foldhash::HashMap;
+use rustix::fs::OFlags;
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use serde::{Deserialize, Serialize};
+
+use super::inject::receive_descriptor;
+use super::signals::dumps_core;
+use super::{Handled, Phase, Tracer, proc};
+
+/// Enough for the ids of 60,000 threads.
+pub const MESSAGE_BYTES_MAX: usize = 1 << 18;
+const REQUEST_BYTES_MAX: usize = 1024;
+
+/// What a debugger asks, after it has sent its descriptor of the process's `mem` file.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Stop every thread, and say how far that has come.
+    Hold,
+    /// Let the threads run: one of them perhaps for a single instruction, and perhaps that one alone.
+    Run { step: Option<i32>, alone: bool },
+    /// Give a held thread's [`Tracee::state`], after replacing it if one is given.
+    State { thread: i32, new: Option<Vec<u8>> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    Holding { held: Vec<i32>, running: usize },
+    State(Option<Vec<u8>>),
+    /// A thread has met a breakpoint, a step's end or a signal that would dump core. The others are being stopped.
+    Trapped { thread: i32, signal: i32 },
+    Exited(u8),
+    Killed(i32),
+}
+
+/// The abstract address at which a tracer listens.
+pub fn address(tracer: i32) -> rustix::io::Result<SocketAddrUnix> {
+    SocketAddrUnix::new_abstract_name(format!("fatewire-debug-{tracer}").as_bytes())
+}
+
+pub fn listen() -> rustix::io::Result<OwnedFd> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+    net::bind(&socket, &address(rustix::thread::gettid().as_raw_pid())?)?;
+    net::listen(&socket, 1).map(|()| socket)
+}
+
+/// One debugger at a time. One that has not yet shown its right gives way to the next.
+pub struct Session {
+    socket: OwnedFd,
+    process: Option<Tracee>,
+    holding: bool,
+    /// How each stopped thread goes on.
+    held: HashMap<Tracee, Resume>,
+    step: Option<Tracee>,
+    alone: bool,
+}
+
+impl Session {
+    fn covers(&self, id: Tracee) -> bool {
+        self.process.is_some_and(|process| proc::is_thread_of(id, process))
+    }
+
+    fn tell(&self, report: &Report) {
+        let message = postcard::to_stdvec(report).expect("a report is plain data");
+        if net::send(&self.socket, &message, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).is_err() {
+            // The next read then ends the session.
+            let _ = net::shutdown(&self.socket, net::Shutdown::Both);
+        }
+    }
+}
+
+impl Tracer {
+    /// When one of these is readable, call [`Tracer::serve_debugger`].
+    pub fn debugger_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.door.iter().chain(self.session.iter().map(|session| &session.socket)).map(AsFd::as_fd)
+    }
+
+    pub fn serve_debugger(&mut self) {
+        self.obey_debugger();
+        let caller = self.door.as_ref().and_then(|door| net::accept_with(door, SocketFlags::CLOEXEC).ok());
+        if let Some(socket) = caller.filter(|_| self.session.as_ref().is_none_or(|session| session.process.is_none())) {
+            let held = HashMap::default();
+            self.session = Some(Session { socket, process: None, holding: false, held, step: None, alone: false });
+        }
+    }
+
+    fn obey_debugger(&mut self) {
+        let Some(session) = &mut self.session else { return };
+        if session.process.is_none() {
+            let memory = receive_descriptor(&session.socket);
+            if !memory.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock) {
+                session.process = memory.ok().and_then(|memory| owner(memory, &self.threads));
+                self.session.take_if(|session| session.process.is_none());
+            }
+            return;
+        }
+        let mut message = [0; REQUEST_BYTES_MAX];
+        let request = match net::recv(&session.socket, &mut message, RecvFlags::DONTWAIT) {
+            Err(rustix::io::Errno::AGAIN) => return,
+            received => received.ok().and_then(|(length, _)| postcard::from_bytes(&message[..length]).ok()),
+        };
+        match request {
+            None => self.end_session(),
+            Some(Request::Hold) => {
+                let running = self.hold();
+                if let Some(session) = &self.session {
+                    session.tell(&Report::Holding { held: session.held.keys().map(|id| id.0).collect(), running });
+                }
+            }
+            Some(Request::Run { step, alone }) => {
+                (session.holding, session.step, session.alone) = (false, step.map(Tracee), alone);
+                // Resuming fails only for a thread that has been killed.
+                std::mem::take(&mut session.held).into_iter().for_each(|(id, how)| drop(self.resume(id, how)));
+            }
+            Some(Request::State { thread, new }) => {
+                let id = Some(Tracee(thread)).filter(|id| session.held.contains_key(id));
+                let id = id.filter(|id| new.is_none_or(|new| id.set_state(&new).is_ok()));
+                session.tell(&Report::State(id.and_then(|id| id.state().ok())));
+            }
+        }
+    }
+
+    /// Sets about stopping the process, and returns how many of its threads have yet to stop.
+    fn hold(&mut self) -> usize {
+        let Some(session) = &mut self.session else { return 0 };
+        (session.holding, session.step) = (true, None);
+        let others = self.threads.keys().filter(|id| !session.held.contains_key(id) && session.covers(**id));
+        others.filter(|id| !proc::is_dying(**id) && id.interrupt().is_ok()).count()
+    }
+
+    fn end_session(&mut self) {
+        for (id, how) in self.session.take().into_iter().flat_map(|session| session.held) {
+            drop(self.resume(id, how));
+        }
+    }
+
+    /// Notes that a thread has ended or begun another program.
+    pub(super) fn lose_debuggee(&mut self, id: Tracee, stop: Stop) {
+        let Some(session) = &mut self.session else { return };
+        session.held.remove(&id);
+        if session.process == Some(id) {
+            match stop {
+                Stop::Exited(code) => session.tell(&Report::Exited(code)),
+                Stop::Killed(signal) => session.tell(&Report::Killed(signal)),
+                _ => {}
+            }
+            self.end_session();
+        } else if session.step == Some(id) {
+            // Its step will never end, and the others may be waiting for that.
+            if let Some(other) = session.held.keys().next() {
+                session.tell(&Report::Trapped { thread: other.0, signal: 0 });
+            }
+        }
+    }
+
+    /// How a thread goes on, given the debugger's wishes. `None` if it stays stopped.
+    pub(super) fn as_debugger_wishes(&mut self, id: Tracee, how: Resume) -> Option<Resume> {
+        let Some(session) = self.session.as_mut().filter(|session| session.covers(id)) else { return Some(how) };
+        // A traced call is seen through first, since the space's other threads may be waiting for it.
+        if !matches!(self.threads[&id].phase, Phase::Running | Phase::Writing(_)) {
+            return Some(how);
+        }
+        match how {
+            Resume::Run(signal) if session.step == Some(id) => Some(Resume::Step(signal)),
+            _ if session.step == Some(id) || !(session.holding || session.alone) => Some(how),
+            // It has just met a breakpoint, and would die of that if the debugger left now.
+            Resume::Run(0) if proc::is_about_to_get(id, libc::SIGTRAP) => Some(how),
+            _ => {
+                session.held.insert(id, how);
+                None
+            }
+        }
+    }
+
+    /// Deals with a signal that the debugger is to hear of. It goes on to the thread later, unless it is a trap.
+    pub(super) fn trap(&mut self, id: Tracee, signal: i32) -> Option<Handled> {
+        let session = self.session.as_mut().filter(|session| dumps_core(signal) && session.covers(id))?;
+        matches!(self.threads[&id].phase, Phase::Running).then_some(())?;
+        let is_late = session.holding;
+        if !is_late {
+            session.tell(&Report::Trapped { thread: id.0, signal });
+            self.hold();
+        } else if signal == libc::SIGTRAP && id.has_met_breakpoint() {
+            // The debugger hears of one at a time. This one will meet it again, if it is still there.
+            let _ = id.registers().and_then(|now| id.set_registers(&Registers { rip: now.rip - 1, ..now }));
+        }
+        Some(self.resume(id, Resume::Run(if signal == libc::SIGTRAP { 0 } else { signal })))
+    }
+}
+
+/// The process whose `mem` file this is. To open that for writing, the caller passed the kernel's own test for ptrace.
+fn owner(memory: OwnedFd, threads: &HashMap<Tracee, super::Thread>) -> Option<Tracee> {
+    let is_writable = rustix::fs::fcntl_getfl(&memory).ok()? & OFlags::RWMODE == OFlags::RDWR;
+    // Looking at another file system's file could block.
+    let path = std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&memory))).ok()?;
+    let id = Tracee(path.to_str()?.strip_prefix("/proc/")?.strip_suffix("/mem")?.parse().ok()?);
+    let thread = threads.get(&id).filter(|thread| thread.leads_process && thread.image.is_some() && is_writable)?;
+    let (given, real) = (File::from(memory).metadata().ok()?, std::fs::metadata(path).ok()?);
+    ((given.dev(), given.ino()) == (real.dev(), real.ino()) && !matches!(thread.phase, Phase::Launcher)).then_some(id)
+}
