@@ -23,7 +23,6 @@ from functools import partial
 from itertools import product
 from pathlib import Path
 
-from auditor.rack import wait_for
 from tenancy.jobs import JOBS, Cache, Failed, Job, call, compile_c, prepare
 from tenancy.runs import (
     Confine,
@@ -231,7 +230,7 @@ def costs(args: argparse.Namespace, scratch: Path) -> None:
                 [*rack.command, "bench", "pages", *options], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
             ) as load:
                 assert load.stderr
-                wait_for(lambda lines=load.stderr: "measuring" in lines.readline())  # type: ignore[misc]
+                next((line for line in load.stderr if line.startswith("measuring")), None)
                 during = call(scratch, *faults)
                 outlasted = "" if load.poll() is None else " (THE LOAD ENDED FIRST: raise --seconds)"
                 offered = json.loads(load.communicate()[0])

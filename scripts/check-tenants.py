@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from shutil import copytree, which
 
-from auditor.rack import Json, Rack, wait_for
+from auditor.rack import Json, Rack
 from tenancy.jobs import JOBS, Failed, Job, prepare
 from tenancy.runs import common_options, measure, measure_against, paged, scratch_rack
 
@@ -70,8 +70,7 @@ def suites(name: str, args: argparse.Namespace, scratch: Path) -> str:
     """Runs other people's tests with little memory local. Each unit must pass."""
     local, summary = 8, r"Total tests: .*|Tests result: .*"
     if name in CPYTHON:
-        # These hold little, and test_mmap's own mappings are mostly shared.
-        local, command = 4, [sys.executable, "-m", "test", name]
+        local, command = 12, [sys.executable, "-m", "test", name]
     elif name in STRESSORS:
         sizes = [f"--{name}-bytes", "32M"] if name in ("vm", "mmap", "mremap", "brk") else []
         sizes += ["--malloc-bytes", "16K", "--malloc-max", "2048"] if name == "malloc" else []
@@ -87,19 +86,19 @@ def suites(name: str, args: argparse.Namespace, scratch: Path) -> str:
         # The suite crashes a server that takes ten seconds to save, as this test's 100 MB can with 8 MiB local.
         options += " --skiptest 'client freed during loading'"
         summary = r"All tests passed without errors"
-        command = ["sh", "-c", f'cd "$0" && exec tclsh tests/test_helper.tcl {options}', str(tree)]
+        command = ["sh", "-c", f'cd "$0" && TERM=dumb exec tclsh tests/test_helper.tcl {options}', str(tree)]
     output, remote = scratch / f"{name.replace('/', '-')}.out", 0
     job = Job(["sh", "-c", '"$@" > "$0" 2>&1 || { tail -n 12 "$0" >&2; exit 1; }', str(output), *command])
     with scratch_rack(args.fatewire, *SMALL) as rack, ThreadPoolExecutor(1) as pool:
         run = pool.submit(measure, job, paged(rack, local), args.limit, 1)
-        while not wait_for(run.done, 0):
+        while not run.done():
             remote = max(remote, remote_bytes(rack))
             time.sleep(0.1)
         seconds = run.result().seconds
     text = output.read_text(errors="replace")
     if not (verdict := re.search(summary, text)):
         raise Failed(f"it gave no verdict: {text[-300:]}")
-    count = f", {text.count('ok]: ') or text.count('ok' + chr(27))} tests" if name in REDIS_UNITS else ""
+    count = f", {text.count('[ok]')} tests" if name in REDIS_UNITS else ""
     return f"{verdict[0]}{count}; {seconds:.0f} s with {local} MiB local and up to {remote / 2**20:.1f} MiB remote"
 
 

@@ -65,7 +65,8 @@ impl Debuggee {
     pub fn attach(pid: i32) -> Result<Self, Error> {
         let process = Tracee(pid);
         let connect = |pager: i32| {
-            let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None).ok()?;
+            let socket =
+                net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None).ok()?;
             net::connect(&socket, &address(pager).ok()?).ok()?;
             // Anyone could have taken the name.
             (net::sockopt::socket_peercred(&socket).ok()?.pid.as_raw_pid() == pager).then_some(socket)
@@ -186,7 +187,7 @@ impl Registers for Bytes {
 
     fn gdb_deserialize(&mut self, bytes: &[u8]) -> Result<(), ()> {
         self.0 = bytes.iter().copied().map(Some).collect();
-        if bytes.len() == layout().map(|(_, length)| length).sum() { Ok(()) } else { Err(()) }
+        if bytes.len() == layout().map(|(_, length)| length).sum::<usize>() { Ok(()) } else { Err(()) }
     }
 }
 
@@ -239,7 +240,10 @@ impl MultiThreadBase for Debuggee {
 
     fn write_registers(&mut self, registers: &Bytes, tid: Tid) -> TargetResult<(), Self> {
         let mut state = self.state(tid, None)?;
-        offsets().zip(&registers.0).filter_map(|(offset, byte)| offset.zip(*byte)).for_each(|(at, byte)| state[at] = byte);
+        offsets()
+            .zip(&registers.0)
+            .filter_map(|(offset, byte)| offset.zip(*byte))
+            .for_each(|(at, byte)| state[at] = byte);
         self.state(tid, Some(state)).map(drop)
     }
 

@@ -31,10 +31,16 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {
-    Holding { held: Vec<i32>, running: usize },
+    Holding {
+        held: Vec<i32>,
+        running: usize,
+    },
     State(Option<Vec<u8>>),
     /// A thread has met a breakpoint, a step's end or a signal that would dump core. The others are being stopped.
-    Trapped { thread: i32, signal: i32 },
+    Trapped {
+        thread: i32,
+        signal: i32,
+    },
     Exited(u8),
     Killed(i32),
 }
