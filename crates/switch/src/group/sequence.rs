@@ -18,10 +18,10 @@ use crate::mail::{Commit, Mail};
 use crate::pipeline::batch::Body;
 use crate::pipeline::share::{self, Share};
 use crate::pipeline::{Caller, Turn};
-use crate::tables::{Standing, Tables};
+use crate::tables::{Standing, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::page::{Op, Request, Status};
-use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, Position, Time};
+use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, Position};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
@@ -32,6 +32,7 @@ struct Write {
     page: u32,
     /// It replaces all of the page.
     whole: bool,
+    absorbed: bool,
 }
 
 /// Those who get one answer. Nearly always there is one, and that takes no allocation.
@@ -81,6 +82,8 @@ pub struct Stream {
     /// The replicas have been asked to sync this much.
     syncing: u64,
     writes: VecDeque<Write>,
+    /// How many of those are absorbed.
+    absorbed: usize,
     /// The last unconfirmed write to each page.
     dirty: Map<u32, u64>,
     last_discard: u64,
@@ -106,13 +109,13 @@ impl Stream {
             .chain(self.flushes.iter().map(|(_, caller)| caller))
     }
 
-    /// Whether a write by `caller` can count as having come just before the last write to its page.
+    /// Whether a write by `task` can count as having come just before the last write to its page.
     ///
     /// That one's task must not be dead, or its write would appear after one that began later than the death.
-    fn absorbs(&self, tables: &Tables, caller: &Caller, page: u32) -> bool {
+    fn absorbs(&self, tables: &Tables, task: TaskKey, page: u32) -> bool {
         let Some(&seq) = self.dirty.get(&page).filter(|seq| **seq > self.last_discard) else { return false };
         let last = &self.writes[self.writes.partition_point(|write| write.seq < seq)];
-        last.whole && last.caller.task.id != caller.task.id && tables.standing(last.caller.task) == Standing::Admitted
+        last.whole && last.caller.task.id != task.id && tables.standing(last.caller.task) == Standing::Admitted
     }
 
     pub fn past(&self, last_mapping: MapId) -> Past {
@@ -135,13 +138,24 @@ impl Group {
     }
 
     /// Whether the request must wait so that other regions get their turn. A volume waits for its disks, not for the
-    /// pipeline, and a deep queue is what lets it commit many writes at once.
-    pub fn over_share(&self, now: Time, share: &mut Share, op: Op) -> bool {
+    /// pipeline, and a deep queue is what lets it commit many writes at once. What shares a fetch or is absorbed adds no page to the
+    /// blades' work, and does not count.
+    pub fn over_share(
+        &self,
+        turn: &Turn<'_, impl Io<Mail>>,
+        share: &mut Share,
+        task: TaskKey,
+        op: Op,
+        page: u32,
+    ) -> bool {
+        let stream = &self.stream;
         !self.durable()
-            && share.observe(now, self.assignment.row.region)
+            && share.observe(turn.now, self.assignment.row.region)
             && match op {
-                Op::Read | Op::Probe => self.stream.reads.len() >= share::READS_MAX,
-                Op::Write | Op::Discard => self.stream.writes.len() >= share::WRITES_MAX,
+                Op::Read if stream.fetching.contains_key(&page) => false,
+                Op::Write if stream.absorbs(&turn.shared.tables, task, page) => false,
+                Op::Read | Op::Probe => stream.reads.len() >= share::READS_MAX,
+                Op::Write | Op::Discard => stream.writes.len() - stream.absorbed >= share::WRITES_MAX,
                 Op::Flush => false,
             }
     }
@@ -184,7 +198,7 @@ impl Group {
     fn write(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller, request: &Request, page: u32, body: &[u8]) {
         turn.shared.counters.writes += 1;
         let absorbed =
-            request.op == Op::Write && !self.durable() && self.stream.absorbs(&turn.shared.tables, &caller, page);
+            request.op == Op::Write && !self.durable() && self.stream.absorbs(&turn.shared.tables, caller.task, page);
         let body = if absorbed { &[] } else { body };
         let stream = &mut self.stream;
         stream.sequenced += 1;
@@ -194,6 +208,7 @@ impl Group {
             stream.fetching.clear();
             Tag::Discard
         } else if absorbed {
+            stream.absorbed += 1;
             Tag::Write
         } else {
             stream.dirty.insert(page, seq);
@@ -215,7 +230,7 @@ impl Group {
             generation: caller.generation.0.into(),
         };
         self.ledger.record(&apply);
-        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE });
+        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
         for replica in &mut self.replicas {
             replica.operations += 1;
             turn.io.send(replica.link, apply.as_bytes(), body);
@@ -320,6 +335,7 @@ impl Group {
         if applied > stream.confirmed {
             (stream.confirmed, self.stalled_rounds) = (applied, 0);
             while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
+                stream.absorbed -= usize::from(write.absorbed);
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }

@@ -182,8 +182,9 @@ impl Pipeline {
             return Some(Wait::Tables("the switch is loading the extent's rule"));
         };
         let page = u32::try_from(request.page.get() - extent.first).expect("the page lies in the extent");
-        if group.over_share(now, &mut self.share, request.op)
-            || !group.has_room(&mut Turn { now, io, shared: &mut self.shared }, request, page)
+        let turn = &mut Turn { now, io, shared: &mut self.shared };
+        if group.over_share(turn, &mut self.share, mapping.task, request.op, page)
+            || !group.has_room(turn, request, page)
         {
             return Some(Wait::Group(extent.group));
         }

@@ -9,6 +9,7 @@ use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -113,6 +114,8 @@ impl<W: Way> Client<'_, W> {
     pub fn load(&mut self, load: &Load, mut pace: Option<Pace>) -> Tally {
         let (first, pages) = (self.places.start, self.places.end - self.places.start);
         let (mut random, zipf) = (SmallRng::from_os_rng(), Zipf::new(pages as f64, 0.99).expect("there is a page"));
+        // The kernel would otherwise wake a paced client 50 µs late, and that would count against the rack.
+        let _ = rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN));
         let stride = SHUFFLE % pages;
         self.run(load.start..load.end, |now| {
             let due = pace.as_ref().map_or(now, Pace::due);
