@@ -157,7 +157,7 @@ impl Reign {
         let view = base.uplink.view();
         match letter {
             Letter::Released(group) => self.groups.released(view, group, io),
-            Letter::Scrubbed(result) => self.scrubs.scrubbed(result),
+            Letter::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
             Letter::Commit(group, epoch, commit) => self.groups.commit(view, group, epoch, commit),
             Letter::Report(pipeline, report) => {
                 self.balancer.count(&report.requests);

@@ -24,9 +24,14 @@ impl Scrubs {
         self.next_askers.push(link);
     }
 
-    pub fn scrubbed(&mut self, result: Scrubbed) {
+    pub fn scrubbed(&mut self, result: Scrubbed, groups: &Groups) {
         self.running.remove(&result.group);
-        self.results.push(result);
+        // A pipeline that gives a group up reports it as unread first. Its next owner starts again.
+        if result.copies == 0 && groups.owner(result.group).is_none() {
+            self.waiting.push(result.group);
+        } else {
+            self.results.push(result);
+        }
     }
 
     pub fn tick(&mut self, view: &View, groups: &Groups, io: &mut impl Io<Mail>) {
@@ -36,7 +41,8 @@ impl Scrubs {
                     self.running.insert(group);
                     io.post(Lane::Data(owner), Mail(Letter::Scrub(group)));
                 }
-                Some((group, None)) => self.results.push(Scrubbed { group, ..Scrubbed::default() }),
+                Some((group, None)) if view.groups.contains_key(&group) => return self.waiting.push(group),
+                Some((_, None)) => {}
                 None if self.running.is_empty() => {
                     // A group that was deleted meanwhile has nothing left to differ.
                     self.results.retain(|result| view.groups.contains_key(&result.group));
