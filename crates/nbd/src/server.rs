@@ -80,7 +80,7 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
         // One worker always exists, so that a connection has a place even if no other can be started.
         let mut workers = vec![Worker::start(scope, task, catalog, &crowds)?];
         let listener = listener;
-        fatewire_net::run_urgently();
+        fatewire_net::hasten(rustix::thread::gettid());
         loop {
             while let Some(event) = events.try_next() {
                 match event {

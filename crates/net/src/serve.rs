@@ -55,18 +55,22 @@ fn reserve_descriptors(count: u64, any: impl AsFd) {
 /// Runs the calling thread ahead of ordinary ones, where permitted, so that a busy machine does not delay its
 /// leases and heartbeats. Threads and processes that it starts are ordinary.
 pub fn run_urgently() {
-    hasten(rustix::thread::gettid());
+    raise(rustix::thread::gettid(), Priority::RealTime);
 }
 
 /// Makes the calling thread an ordinary one again.
 pub fn run_ordinarily() {
-    // A slice of zero is the kernel's own choice, and giving up priority needs no privilege.
+    // Giving up priority needs no privilege.
     let _ = priority::set(Priority::Prompt(Duration::ZERO));
 }
 
-/// Does as [`run_urgently`] to any thread of this process.
+/// Runs a task's thread that hands over notices ahead of ordinary ones, where permitted, and behind those of parts.
 pub fn hasten(thread: Pid) {
-    if let Err(error) = priority::set_for(thread, Priority::RealTime) {
+    raise(thread, Priority::Notice);
+}
+
+fn raise(thread: Pid, to: Priority) {
+    if let Err(error) = priority::set_for(thread, to) {
         tracing::debug!("no real-time priority: {error}");
         // Short slices need no privilege. They are only a hint, so a refusal changes nothing.
         let _ = priority::set_for(thread, Priority::Prompt(Duration::from_micros(100)));

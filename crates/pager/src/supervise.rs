@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use fatewire_client::pipelined::now;
 use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_port::gate::{Gauge, State};
+use fatewire_sys::priority::{self, Priority};
 
 use crate::abi::PAGE;
 use crate::growth::GROWTH_PAGES_MIN;
@@ -21,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const STOP_GRACE: Duration = Duration::from_secs(8);
 /// How long to wait for the task's notice after a page was refused, since the notice has the better cause.
 const NOTICE_WAIT: Duration = Duration::from_secs(2);
+/// A held pager asks for slices this short, so that on a busy machine it gets a core as soon as its notice comes.
+const HELD_SLICE: Duration = Duration::from_micros(100);
 
 /// What to run.
 #[derive(Debug)]
@@ -107,17 +110,15 @@ impl Supervisor<'_> {
             Event::Held(number) => {
                 self.tenant.freeze();
                 self.task.frozen(number);
-                // A notice may follow, and must not wait for a core.
-                fatewire_net::run_urgently();
+                let _ = priority::set(Priority::Prompt(HELD_SLICE));
             }
-            Event::Released => fatewire_net::run_ordinarily(),
+            Event::Released => drop(priority::set(Priority::Prompt(Duration::ZERO))),
             Event::Advice(advice) => (self.say)(&advice),
             Event::Stop => {
                 self.stopping = true;
                 self.signal(libc::SIGTERM, STOP_GRACE);
             }
             Event::Ended => {
-                fatewire_net::run_ordinarily();
                 self.stopping = true;
                 self.tenant.signal(libc::SIGKILL);
             }
@@ -131,7 +132,6 @@ impl Supervisor<'_> {
                     self.signal(mitigation.signal, mitigation.grace);
                     self.task.signalled();
                 }
-                fatewire_net::run_ordinarily();
                 self.fate = Some(cause);
             }
         }

@@ -9,9 +9,11 @@ use std::time::Duration;
 pub enum Priority {
     /// Runs ahead of every ordinary thread. Needs `CAP_SYS_NICE` or `RLIMIT_RTPRIO`.
     RealTime,
+    /// The same, but behind those threads. Thousands of tasks may ask for it at once, and must not delay a part.
+    Notice,
     /// An ordinary thread with this nice value. A negative one needs privilege.
     Nice(i32),
-    /// An ordinary share, taken in slices this short, so that it runs soon after it wakes.
+    /// An ordinary share, taken in slices this short, so that it runs soon after it wakes. Zero is the kernel's choice.
     Prompt(Duration),
 }
 
@@ -23,7 +25,8 @@ pub fn set(priority: Priority) -> io::Result<()> {
 /// Applies `priority` to a thread of this process.
 pub fn set_for(thread: Pid, priority: Priority) -> io::Result<()> {
     let (policy, sched_priority, sched_nice, slice) = match priority {
-        Priority::RealTime => (libc::SCHED_RR, 1, 0, Duration::ZERO),
+        Priority::RealTime => (libc::SCHED_RR, 2, 0, Duration::ZERO),
+        Priority::Notice => (libc::SCHED_RR, 1, 0, Duration::ZERO),
         Priority::Nice(nice) => (libc::SCHED_OTHER, 0, nice, Duration::ZERO),
         Priority::Prompt(slice) => (libc::SCHED_OTHER, 0, rustix::process::getpriority_process(Some(thread))?, slice),
     };

@@ -57,7 +57,7 @@ fn serve(global: &Global, args: &Args, task: &Task, caller: Caller) -> anyhow::R
     let text = || format!("mounted {0} on {1:?}; `fatewire stop {2}` unmounts it", args.volume, args.path, task.name());
     let guard = Guard::start(mounted.place());
     let announced = guard.and_then(|guard| global.print(&report, text).and_then(|()| caller.release()).map(|()| guard));
-    fatewire_net::run_urgently();
+    fatewire_net::hasten(rustix::thread::gettid());
     while announced.is_ok() && !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
         match events.next(Some(LOOK_INTERVAL)) {
             Some(Event::Stop) => break,
