@@ -9,6 +9,8 @@ use crate::table::Census;
 /// The most that is kept free, so that faults need not wait for evictions.
 const RESERVE_MAX: i64 = 4096;
 
+/// Less than the reserve divided by this is not worth handing out.
+const CRUMBS_SHARE: i64 = 16;
 const BATCH_PAGES_MIN: usize = 32;
 
 pub struct Budget {
@@ -39,6 +41,11 @@ impl Budget {
         usize::try_from(self.cap / 1024).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
     }
 
+    /// The most reads that one server may have in flight, which bounds its buffers.
+    pub fn window(&self) -> usize {
+        usize::try_from(self.cap / 128).unwrap_or(0).clamp(32, 256)
+    }
+
     pub fn charged(&self) -> i64 {
         self.charged.load(Relaxed)
     }
@@ -47,9 +54,11 @@ impl Budget {
         self.pinned.load(Relaxed)
     }
 
-    /// How many pages may be brought in now.
+    /// How many pages may be brought in now. The last few count as none, or faults that wait for room would take them
+    /// one by one as they are freed, with nothing left for reading ahead.
     pub fn free(&self) -> i64 {
-        self.cap + self.allowance.load(Relaxed) - self.charged()
+        let free = self.cap + self.allowance.load(Relaxed) - self.charged();
+        if free < self.reserve() / CRUMBS_SHARE { 0 } else { free }
     }
 
     /// How many pages must go for the reserve to be whole under the cap itself.
@@ -74,7 +83,10 @@ impl Budget {
         if after.pinned != before.pinned {
             self.pinned.fetch_add(after.pinned - before.pinned, Relaxed);
         }
-        let change = after.charged - before.charged;
+        self.charge(after.charged - before.charged);
+    }
+
+    pub fn charge(&self, change: i64) {
         if change != 0 {
             self.charged.fetch_add(change, Relaxed);
         }

@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use crate::abi::{action, outcome};
+use crate::cache::Packed;
 use crate::clock::{self, Victim};
 use crate::crew::lock;
 use crate::pager::Pager;
 use crate::remote::{Link, Request};
-use crate::slots::{Digest, Slot, Stored};
+use crate::slots::{Slot, Stored};
 use crate::space::{Space, addresses};
 use crate::table::{CHUNK_PAGES, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, growth};
@@ -35,7 +36,7 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
         Ok(link) => link,
         Err(cause) => return Failure::Remote(cause),
     };
-    let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES] };
+    let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES], caches: true };
     loop {
         if let Err(failure) = reclaimer.step() {
             return failure;
@@ -48,6 +49,8 @@ struct Reclaimer<'a> {
     link: Box<dyn Link>,
     /// The pages of the batch in hand.
     data: Vec<u8>,
+    /// Whether they are worth a place in the cache. Scanned pages are not, since they come back in bulk.
+    caches: bool,
 }
 
 impl Reclaimer<'_> {
@@ -62,6 +65,7 @@ impl Reclaimer<'_> {
             return Ok(());
         }
         let scanned = lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / SCANNED_SHARE);
+        self.caches = scanned.is_none() && pager.cache.has_room();
         if let Some((space, runs)) = scanned {
             let mut victims = Vec::new();
             for run in runs {
@@ -203,30 +207,31 @@ impl Reclaimer<'_> {
 
     /// Records what became of each `Moving` page, and writes out those that have changed.
     fn settle(&mut self, space: &Space, pages: &[u64], former: &[State], outcomes: &[u8]) -> Result<Left, Failure> {
-        let taken = outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count();
-        let contents = self.data.chunks_exact(PAGE_BYTES).take(taken);
-        let digest = |data: &[u8]| (data != &ZEROS[..PAGE_BYTES]).then(|| self.pager.key.digest(data));
-        let contents: Vec<(&[u8], Option<Digest>)> = contents.map(|data| (data, digest(data))).collect();
-        let mut contents = contents.into_iter();
-
-        self.pager.budget.count_evictions(taken);
-        let now = self.pager.budget.now();
+        let pager = self.pager;
+        pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
+        let (now, mut taken) = (pager.budget.now(), self.data.chunks_exact(PAGE_BYTES));
         let (mut left, mut writes) = (Left::default(), Vec::new());
-        let mut table = space.table();
-        let mut slots = lock(&self.pager.slots);
+        // The locks are taken anew for each page, since faults wait for them.
         for ((&page, &former), &outcome) in pages.iter().zip(former).zip(outcomes) {
-            let content = if outcome == outcome::TAKEN { contents.next() } else { None };
+            let data = (outcome == outcome::TAKEN).then(|| taken.next()).flatten();
+            let data = data.filter(|data| *data != &ZEROS[..PAGE_BYTES]);
+            let content = data.map(|data| (data, pager.key.digest(data), self.caches.then(|| Packed::new(data))));
+            let mut table = space.table();
             match (outcome, content) {
                 _ if table.get(page).state() == State::Dropped => table.forget(page),
-                (_, Some((data, Some(digest)))) => {
+                (_, Some((data, digest, packed))) => {
+                    let mut slots = lock(&pager.slots);
                     let Some(stored) = slots.store(table.set(page, State::Moving).slot.take(), digest) else {
                         drop((slots, table));
-                        return Err(growth::out_of_room(self.pager));
+                        return Err(growth::out_of_room(pager));
                     };
                     let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
+                    drop(slots);
                     let entry = table.set(page, State::Absent);
                     (entry.slot, entry.standing.evicted) = (Some(slot), now);
                     writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
+                    drop(table);
+                    packed.inspect(|packed| pager.cache.insert(slot, packed, &pager.budget));
                 }
                 (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),
                 _ => {
@@ -235,12 +240,10 @@ impl Reclaimer<'_> {
                 }
             }
         }
-        drop((slots, table));
 
         for (slot, data) in &writes {
             self.link.submit(slot.page().into(), slot.page(), Request::Write(data)).map_err(Failure::Remote)?;
         }
-        let pager = self.pager;
         self.await_answers(writes.len(), |page| lock(&pager.slots).written(Slot::at(page)))?;
         Ok(left)
     }

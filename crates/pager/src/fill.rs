@@ -1,5 +1,6 @@
 //! Putting fetched pages into an address space.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use fatewire_sys::uffd::{FillError, FillStyle};
@@ -7,9 +8,10 @@ use fatewire_sys::uffd::{FillError, FillStyle};
 use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::pager::Pager;
-use crate::slots::Slot;
+use crate::readahead::Plan;
+use crate::slots::{Digest, Slot, Slots};
 use crate::space::{Space, addresses};
-use crate::table::State;
+use crate::table::{State, Table};
 use crate::{PAGE_BYTES, ZEROS};
 
 /// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
@@ -18,10 +20,9 @@ pub const RUN_PAGES_MAX: usize = 32;
 /// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
 pub struct Run {
     pub space: Arc<Space>,
-    pub first: u64,
-    /// Each page's slot, of which the run holds a reference.
-    pub slots: Vec<Option<Slot>>,
-    /// Empty for zeros.
+    pub pages: Range<u64>,
+    /// One for each page, holding a reference to its slot. It is empty for zeros, as is `data`.
+    pub sources: Vec<Source>,
     pub data: Vec<u8>,
     pub unanswered: usize,
     /// Whether it is part of a long sequential read.
@@ -30,16 +31,48 @@ pub struct Run {
     pub written: bool,
 }
 
+/// Where a page's contents come from.
+pub struct Source {
+    pub slot: Slot,
+    /// What they must match.
+    pub digest: Digest,
+    /// Whether a thread waits for this page alone.
+    pub is_awaited: bool,
+    /// Whether its write to the slot has been answered.
+    pub is_readable: bool,
+}
+
 impl Run {
+    /// Cuts a plan into runs.
+    pub fn all(space: &Arc<Space>, table: &Table, slots: &mut Slots, plan: &Plan, written: bool) -> Vec<Self> {
+        let is_remote = |page: &u64| table.get(*page).slot.is_some();
+        let mut source = |page: &u64| {
+            let slot = table.get(*page).slot.inspect(|slot| slots.share(*slot))?;
+            let (digest, is_readable) = (slots.digest(slot), slots.is_readable(slot));
+            Some(Source { slot, digest, is_awaited: plan.awaited == Some(*page), is_readable })
+        };
+        let adjacent = plan.pages.chunk_by(|a, b| a + 1 == *b && is_remote(a) == is_remote(b));
+        let run = |pages: &[u64]| Self {
+            space: Arc::clone(space),
+            pages: pages[0]..pages[0] + pages.len() as u64,
+            sources: pages.iter().filter_map(&mut source).collect(),
+            data: Vec::new(),
+            unanswered: 0,
+            scanned: plan.is_scan,
+            written,
+        };
+        adjacent.flat_map(|pages| pages.chunks(RUN_PAGES_MAX)).map(run).collect()
+    }
+
     /// Fills those pages that still want its contents. Returns the run if some of that has to wait.
     pub fn fill(self, pager: &Pager, wake: bool) -> Option<Self> {
         let space = &self.space;
         let events = space.steady();
         let mut table = space.table();
-        let mut claimed = Vec::with_capacity(self.slots.len());
-        for (page, slot) in (self.first..).zip(&self.slots) {
+        let mut claimed = Vec::new();
+        for (index, page) in self.pages.clone().enumerate() {
             let entry = table.get(page);
-            if entry.state() == State::Fetching && entry.slot == *slot {
+            if entry.state() == State::Fetching && entry.slot == self.sources.get(index).map(|source| source.slot) {
                 table.set(page, State::Filling);
                 claimed.push(page);
             }
@@ -50,10 +83,10 @@ impl Run {
         let style = FillStyle { wake, mark: !self.written && !self.data.is_empty() };
         let mut states = Vec::with_capacity(claimed.len());
         for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
-            let offset = usize::try_from(pages[0] - self.first).unwrap_or(0) * PAGE_BYTES;
+            let offset = usize::try_from(pages[0] - self.pages.start).unwrap_or(0) * PAGE_BYTES;
             fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], style, &mut states);
         }
-        let pages = self.first..self.first + self.slots.len() as u64;
+        let pages = self.pages.clone();
 
         let mut table = space.table();
         for (page, state) in claimed.iter().zip(&states) {
@@ -61,13 +94,16 @@ impl Run {
         }
         let unfinished = states.contains(&State::Fetching);
         if !unfinished {
-            table.released.extend(self.slots.iter().flatten());
+            table.released.extend(self.sources.iter().map(|source| source.slot));
         }
         drop((table, events));
         if self.scanned && !unfinished {
             lock(&pager.streams).push(space, pages.clone(), pager.budget.cap().cast_unsigned());
         }
-        if states.iter().filter(|state| **state == State::Resident).count() < self.slots.len() && !unfinished && wake {
+        if states.iter().filter(|state| **state == State::Resident).count() < pages.clone().count()
+            && !unfinished
+            && wake
+        {
             space.uffd.wake(addresses(pages));
         }
         unfinished.then_some(self)

@@ -4,8 +4,9 @@
 //!
 //! - The *tracer* follows the program with ptrace, and stops it only for calls that make, move or copy memory.
 //! - *Servers* answer its faults through one userfaultfd for each address space.
-//! - *Reclaimers* choose cold pages, and store those that have changed. The kernel lets pages be taken only from
-//!   inside an address space, so each has an *evictor*: a process that shares it and runs the code in `stub/`.
+//! - *Reclaimers* choose cold pages, store those that have changed, and keep compressed copies of some. The kernel lets
+//!   pages be taken only from inside an address space, so each has an *evictor*: a process that shares it and runs the
+//!   code in `stub/`.
 //!
 //! When the last reference to a userfaultfd goes, the kernel fills missing pages with zeros. So each is *anchored* in
 //! the memory that it governs, and outlives the pager. The program then waits at its next fault, and is killed.
@@ -14,11 +15,14 @@
 #[path = "../stub/abi.rs"]
 mod abi;
 mod budget;
+mod cache;
 mod clock;
+mod company;
 mod crew;
 mod escort;
 mod evict;
 mod evictor;
+mod fetch;
 mod fill;
 pub mod gdb;
 mod growth;
@@ -29,6 +33,7 @@ mod rack;
 mod readahead;
 pub mod remote;
 mod serve;
+mod shelves;
 mod slots;
 mod space;
 mod streams;

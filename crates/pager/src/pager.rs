@@ -11,6 +11,7 @@ use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::abi::PAGE;
 use crate::budget::Budget;
+use crate::cache::Cache;
 use crate::crew::{self, Crew, lock};
 use crate::growth::{Growth, Parallelism};
 use crate::remote::{Remote, Usage};
@@ -18,14 +19,14 @@ use crate::slots::{DigestKey, Slots};
 use crate::space::{Fault, Origin, Space};
 use crate::streams::Streams;
 use crate::table::Table;
-use crate::{Failure, evict, serve};
+use crate::{Failure, PAGE_BYTES, evict, serve};
 
 /// The most address spaces in one task, and so the most processes.
 const SPACES_MAX: u32 = 8192;
 /// Each address space takes a userfaultfd, an anchor, a channel and a page map.
 const DESCRIPTORS_PER_SPACE: u64 = 4;
 const SERVERS_MAX: usize = 16;
-const RECLAIMERS_MAX: usize = 6;
+const RECLAIMERS_MAX: usize = 12;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
@@ -33,6 +34,7 @@ pub struct Pager {
     pub remote: Arc<dyn Remote>,
     pub budget: Budget,
     pub slots: Mutex<Slots>,
+    pub cache: Cache,
     /// Held by the thread that is growing the region.
     pub growth: Mutex<Growth>,
     pub key: DigestKey,
@@ -78,6 +80,7 @@ impl Pager {
             remote,
             budget: Budget::new(cap),
             slots: Mutex::new(slots),
+            cache: Cache::new(usize::try_from(cap).unwrap_or(0).saturating_mul(PAGE_BYTES)),
             growth: Mutex::default(),
             key: DigestKey::random(),
             places,
@@ -90,7 +93,7 @@ impl Pager {
             idle_servers: 0.into(),
             parallelism: Parallelism::default(),
             escorted_cores: Mutex::default(),
-            reclaimers: Crew::new(afford(24 << 10).min(cores.div_ceil(4)).min(RECLAIMERS_MAX)),
+            reclaimers: Crew::new(afford(8 << 10).min(cores.div_ceil(3)).min(RECLAIMERS_MAX)),
             clock: 0.into(),
             streams: Mutex::default(),
             last_fork: Mutex::default(),

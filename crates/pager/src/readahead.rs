@@ -65,6 +65,8 @@ pub struct Plan {
     pub pages: Vec<u64>,
     /// Whether they are part of a long sequential read.
     pub is_scan: bool,
+    /// The page that the thread waits for, unless the fault is part of a long stream.
+    pub awaited: Option<u64>,
 }
 
 /// Marks up to `most` pages as `Fetching`, for a fault on an `Absent` or `Fetching` page. `is_ready` says whether a
@@ -84,7 +86,8 @@ pub fn plan(
     let streak = streak(table, page, entry);
     let is_long = streak.unsigned_abs() >= LONG_STREAK;
     let stream = stream(table, address, entry, streak, most as u64);
-    let crowd = if is_coming { page..page } else { crowded_block(table, page, is_remote) };
+    let crowd =
+        if is_coming || (is_remote && streak == 0) { page..page } else { crowded_block(table, page, is_remote) };
     let is_stream = stream.end - stream.start >= crowd.end - crowd.start;
     let wanted = if is_stream { stream } else { crowd };
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
@@ -110,7 +113,7 @@ pub fn plan(
             pages.push(other);
         }
     }
-    Plan { pages, is_scan }
+    Plan { pages, is_scan, awaited: (!is_long).then_some(page) }
 }
 
 /// How many faults of a stream came before this one.

@@ -5,47 +5,33 @@
 
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
-use std::os::fd::AsFd;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::uffd::FillStyle;
-use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::escort::{self, Escort};
-use crate::fill::{RUN_PAGES_MAX, Run};
+use crate::fetch::Fetcher;
+use crate::fill::Run;
 use crate::pager::{Pager, REQUESTS, silence};
 use crate::readahead;
-use crate::remote::{Link, Request};
 use crate::space::{Fault, Space, addresses};
 use crate::table::{Entry, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, growth};
 
-/// The most reads that one server has in flight, which bounds its buffers.
-const READS_MAX: usize = 256;
 /// How long a server polls after its last work. Waking it would cost about as much as a whole fault.
 const SPIN: Duration = Duration::from_millis(1);
 /// How often a sleeping server looks again at faults that had to wait.
 const RETRY: Duration = Duration::from_micros(500);
 
 pub fn run(pager: &Arc<Pager>) -> Failure {
-    let mut server = Server {
-        pager,
-        link: None,
-        faults: VecDeque::new(),
-        fetching: HashMap::default(),
-        next_run: 0,
-        reads: 0,
-        ready: VecDeque::new(),
-        idle: false,
-        wakes: true,
-        owes_wake: false,
-        invitation: None,
-    };
+    let (fetcher, faults) = (Fetcher::new(pager), VecDeque::new());
+    let mut server = Server { pager, fetcher, faults, idle: false, wakes: true, filled: None, invitation: None };
     let mut worked = Instant::now();
     loop {
         match server.step() {
@@ -63,19 +49,15 @@ pub fn run(pager: &Arc<Pager>) -> Failure {
 
 struct Server<'a> {
     pager: &'a Arc<Pager>,
-    /// Opened at the first remote fault, which many tasks never have.
-    link: Option<Box<dyn Link>>,
+    fetcher: Fetcher<'a>,
     /// At most one for each of the tenant's threads, but for those that a signal has made fault again.
     faults: VecDeque<Fault>,
-    fetching: HashMap<u64, Run>,
-    next_run: u64,
-    reads: usize,
-    ready: VecDeque<Run>,
     /// Whether this server is counted in [`Pager::idle_servers`].
     idle: bool,
     /// Whether a fill wakes its waiters. An escort wakes them itself, last of all.
     wakes: bool,
-    owes_wake: bool,
+    /// What covers the pages whose waiters an escort has yet to wake.
+    filled: Option<Range<u64>>,
     /// A space that this server is to escort, once it has nothing else in hand.
     invitation: Option<Arc<Space>>,
 }
@@ -83,7 +65,7 @@ struct Server<'a> {
 impl Server<'_> {
     /// Does what can be done now, and says whether there was anything.
     fn step(&mut self) -> Result<bool, Failure> {
-        let busy = !self.fetching.is_empty() || !self.ready.is_empty();
+        let busy = !self.fetcher.is_empty();
         self.set_idle(!busy);
         let mut worked = false;
         if !busy || self.pager.idle_servers.load(Relaxed) == 0 {
@@ -108,30 +90,41 @@ impl Server<'_> {
     }
 
     fn is_free(&self) -> bool {
-        self.faults.is_empty() && self.fetching.is_empty() && self.ready.is_empty()
+        self.faults.is_empty() && self.fetcher.is_empty()
+    }
+
+    fn must_retry(&self) -> bool {
+        !self.faults.is_empty() || self.fetcher.must_retry()
     }
 
     /// Serves one thread's faults from its own core, for as long as that goes well.
     fn escort(&mut self, space: &Arc<Space>) -> Result<(), Failure> {
         let Some(mut escort) = Escort::begin(self.pager, space) else { return Ok(()) };
         self.wakes = false;
+        escort.receive(&mut self.faults)?;
         loop {
-            space.receive(&mut self.faults)?;
             self.pager.make_room();
             let began = Instant::now();
             while !self.is_free() && began.elapsed() < escort::WAIT_MAX {
                 if !self.work()? {
                     // What holds up a fault or a fill may be an event that nobody else will read.
-                    if !self.faults.is_empty() || !self.ready.is_empty() {
-                        space.receive(&mut self.faults)?;
+                    if self.must_retry() {
+                        escort.receive(&mut self.faults)?;
                     }
                     std::thread::yield_now();
                 }
             }
-            if !self.is_free() || !escort.hand_over_core(std::mem::take(&mut self.owes_wake)) {
-                self.wakes = true;
+            if !self.is_free() || !escort.hand_over_core(self.filled.take(), &mut self.faults)? {
+                (self.wakes, self.filled) = (true, None);
                 return Ok(());
             }
+        }
+    }
+
+    fn note_filled(&mut self, pages: Range<u64>) {
+        if !self.wakes {
+            let others = self.filled.take().unwrap_or(pages.clone());
+            self.filled = Some(others.start.min(pages.start)..others.end.max(pages.end));
         }
     }
 
@@ -146,12 +139,12 @@ impl Server<'_> {
                 self.faults.push_back(fault);
             }
         }
-        worked |= self.collect()?;
-        if let Some(run) = self.ready.pop_front() {
-            self.owes_wake = true;
+        worked |= self.fetcher.collect()?;
+        if let Some(run) = self.fetcher.ready.pop_front() {
+            self.note_filled(run.pages.clone());
             let unfinished = run.fill(self.pager, self.wakes);
             worked |= unfinished.is_none();
-            self.ready.extend(unfinished);
+            self.fetcher.ready.extend(unfinished);
         }
         Ok(worked)
     }
@@ -168,23 +161,18 @@ impl Server<'_> {
     fn sleep(&mut self) -> bool {
         let pager = self.pager;
         self.set_idle(false);
-        let retrying = !self.faults.is_empty() || !self.ready.is_empty();
-        match &mut self.link {
-            Some(link) if self.reads > 0 => {
-                link.wait(Some(pager.faults.as_fd()), if retrying { RETRY } else { Duration::from_secs(1) });
-            }
-            _ => {
-                if !retrying && pager.servers.rest(1) {
-                    return true;
-                }
-                pager.report();
-                if growth::has_stale_slots(pager) {
-                    pager.recruit_reclaimer(1);
-                }
-                let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
-                let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
-            }
+        let retrying = self.must_retry();
+        if self.fetcher.wait(if retrying { RETRY } else { Duration::from_secs(1) }) {
+            return false;
+        } else if !retrying && pager.servers.rest(1) {
+            return true;
         }
+        pager.report();
+        if growth::has_stale_slots(pager) {
+            pager.recruit_reclaimer(1);
+        }
+        let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
+        let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
         false
     }
 
@@ -221,16 +209,14 @@ impl Server<'_> {
         }
         let mut table = space.table();
         let entry = table.get(page);
-        let link_room =
-            READS_MAX.min(self.link.as_mut().map_or(READS_MAX, |link| link.room() + self.reads)) - self.reads;
+        let link_room = self.fetcher.room();
         let free = usize::try_from(pager.budget.free()).unwrap_or(0);
         match entry.state() {
             State::Moving | State::Dropped => return Ok(false),
             State::Absent if !table.mapped.contains(&page) && table.is_remapping_remote_pages() => return Ok(false),
             State::Absent => {
                 let must_not_wait = table.eviction_paused || space.evictor_may_fault.load(SeqCst);
-                let is_unreadable = |slot| link_room == 0 || !lock(&pager.slots).is_readable(slot);
-                if (free == 0 && !must_not_wait) || entry.slot.is_some_and(is_unreadable) {
+                if (free == 0 && !must_not_wait) || (entry.slot.is_some() && link_room == 0) {
                     drop((table, events));
                     pager.make_room();
                     return Ok(false);
@@ -246,7 +232,7 @@ impl Server<'_> {
                 let result =
                     space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
                 space.table().set(page, state);
-                self.owes_wake = true;
+                self.note_filled(page..page + 1);
                 if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));
                 }
@@ -257,81 +243,12 @@ impl Server<'_> {
         // Until a forked child has been seen to, its table may name pages that the fork wiped.
         let is_born = space.page_map.get().is_some();
         let most = if is_born { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
-        let mut slots = lock(&pager.slots);
-        let is_ready = |entry: Entry| entry.slot.is_none_or(|slot| link_room > 0 && slots.is_readable(slot));
-        let mut runs: Vec<Run> = Vec::new();
+        let is_ready = |entry: Entry| entry.slot.is_none() || link_room > 0;
         let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
-        for other in plan.pages {
-            let slot = table.get(other).slot;
-            slot.inspect(|slot| slots.share(*slot));
-            let continues = |run: &&mut Run| {
-                let alike = run.slots[0].is_some() == slot.is_some();
-                alike && run.first + run.slots.len() as u64 == other && run.slots.len() < RUN_PAGES_MAX
-            };
-            match runs.last_mut().filter(continues) {
-                Some(run) => run.slots.push(slot),
-                None => {
-                    let (space, slots) = (Arc::clone(space), vec![slot]);
-                    runs.push(Run {
-                        space,
-                        first: other,
-                        slots,
-                        data: Vec::new(),
-                        unanswered: 0,
-                        scanned: plan.is_scan,
-                        written: write,
-                    });
-                }
-            }
-        }
-        drop((slots, table, events));
-        for run in runs {
-            self.start(run)?;
-        }
+        let runs = Run::all(space, &table, &mut lock(&pager.slots), &plan, write);
+        drop((table, events));
+        runs.into_iter().try_for_each(|run| self.fetcher.start(run))?;
         pager.make_room();
         Ok(true)
-    }
-
-    fn start(&mut self, mut run: Run) -> Result<(), Failure> {
-        if run.slots[0].is_none() {
-            self.ready.push_back(run);
-            return Ok(());
-        }
-        let link = match &mut self.link {
-            Some(link) => link,
-            none => none.insert(self.pager.remote.link().map_err(Failure::Remote)?),
-        };
-        for (token, slot) in (self.next_run * RUN_PAGES_MAX as u64..).zip(run.slots.iter().flatten()) {
-            link.submit(token, slot.page(), Request::Read).map_err(Failure::Remote)?;
-        }
-        run.unanswered = run.slots.len();
-        run.data = vec![0; run.slots.len() * PAGE_BYTES];
-        self.reads += run.slots.len();
-        self.fetching.insert(self.next_run, run);
-        self.next_run += 1;
-        Ok(())
-    }
-
-    /// Takes the pages that have come, and checks each against what was stored.
-    fn collect(&mut self) -> Result<bool, Failure> {
-        let Some(link) = self.link.as_mut().filter(|_| self.reads > 0) else { return Ok(false) };
-        let (pager, expected, mut wrong) = (self.pager, self.reads, None);
-        let mut answer = |token: u64, data: &[u8]| {
-            let (number, index) = (token / RUN_PAGES_MAX as u64, usize::from(token.to_le_bytes()[0]) % RUN_PAGES_MAX);
-            let run = self.fetching.get_mut(&number).expect("each read is answered once");
-            let slot = run.slots[index].expect("only remote pages are read");
-            if data.len() != PAGE_BYTES || pager.key.digest(data) != lock(&pager.slots).digest(slot) {
-                wrong = Some(slot);
-                return;
-            }
-            run.data[index * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(data);
-            run.unanswered -= 1;
-            self.reads -= 1;
-            if run.unanswered == 0 {
-                self.ready.extend(self.fetching.remove(&number));
-            }
-        };
-        link.poll(&mut answer).map_err(Failure::Remote)?;
-        wrong.map_or(Ok(self.reads < expected), |slot| Err(Failure::WrongPage(slot.page())))
     }
 }

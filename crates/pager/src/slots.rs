@@ -1,6 +1,6 @@
 //! Which pages of the private region are in use, by how many address spaces, and with what contents.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ const RECORDS_PER_BLOCK: usize = 256;
 const STRIPE_RUN_PAGES: u32 = 16;
 
 /// A page of the private region. Its contents do not change while more than one reference to it exists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot(NonZeroU32);
 
 impl Slot {
@@ -45,7 +45,9 @@ impl DigestKey {
 #[derive(Clone, Copy, Default)]
 struct Record {
     digest: Digest,
-    references: u32,
+    /// A task has too few address spaces and servers for more.
+    references: u16,
+    is_being_written: bool,
 }
 
 /// What [`Slots::store`] decided.
@@ -67,7 +69,6 @@ pub struct Slots {
     stale_count: u32,
     /// Free slots that take up none, as parts of stripes.
     empty: VecDeque<Range<u32>>,
-    writing: BTreeSet<Slot>,
     capacity: u32,
     used: u32,
 }
@@ -108,57 +109,69 @@ impl Slots {
 
     /// Finds a home for an evicted page, and takes over its reference to `former`. `None` if the region is full.
     pub fn store(&mut self, former: Option<Slot>, digest: Digest) -> Option<Stored> {
-        if let Some(slot) = former {
-            if self.digest(slot) == digest {
-                return Some(Stored::Unchanged(slot));
+        let slot = match former {
+            Some(slot) if self.digest(slot) == digest => return Some(Stored::Unchanged(slot)),
+            // Going back to the same slot keeps neighbouring pages in one extent.
+            Some(slot) if self.record(slot).references == 1 => slot,
+            _ => {
+                former.inspect(|slot| _ = self.release(*slot));
+                self.take_free()?
             }
-            self.release(slot);
-        }
-        // Going back to the same slot keeps neighbouring pages in one extent.
-        let own = former.map(Slot::page).filter(|page| self.stale.contains(page));
-        let page = own.or_else(|| Some(self.stale.first()?.start)).or_else(|| self.take_empty())?;
-        self.stale_count -= u32::from(self.stale.contains(&page));
-        self.stale.remove(page..page + 1);
+        };
         // The write has a reference of its own, so that no later write to this slot can overtake it.
-        *self.record(Slot::at(page)) = Record { digest, references: 2 };
+        *self.record_mut(slot) = Record { digest, references: 2, is_being_written: true };
+        Some(Stored::Write(slot))
+    }
+
+    fn take_free(&mut self) -> Option<Slot> {
+        let stale = self.stale.first().map(|range| range.start).inspect(|page| self.stale.remove(*page..page + 1));
+        let page = stale.or_else(|| self.take_empty())?;
+        self.stale_count -= u32::from(stale.is_some());
         self.used += 1;
-        self.writing.insert(Slot::at(page));
-        Some(Stored::Write(Slot::at(page)))
+        Some(Slot::at(page))
     }
 
     pub fn written(&mut self, slot: Slot) {
-        self.writing.remove(&slot);
+        self.record_mut(slot).is_being_written = false;
         self.release(slot);
     }
 
     /// Whether a read of the slot is sure to see its contents.
     pub fn is_readable(&self, slot: Slot) -> bool {
-        !self.writing.contains(&slot)
+        !self.record(slot).is_being_written
     }
 
     pub fn digest(&self, slot: Slot) -> Digest {
-        let page = slot.page() as usize;
-        self.records[page / RECORDS_PER_BLOCK].as_ref().expect("the slot is in use")[page % RECORDS_PER_BLOCK].digest
+        self.record(slot).digest
     }
 
-    fn record(&mut self, slot: Slot) -> &mut Record {
+    fn record(&self, slot: Slot) -> &Record {
+        let page = slot.page() as usize;
+        &self.records[page / RECORDS_PER_BLOCK].as_ref().expect("the slot is in use")[page % RECORDS_PER_BLOCK]
+    }
+
+    fn record_mut(&mut self, slot: Slot) -> &mut Record {
         let (block, index) = (slot.page() as usize / RECORDS_PER_BLOCK, slot.page() as usize % RECORDS_PER_BLOCK);
         self.records.resize_with(self.records.len().max(block + 1), || None);
         &mut self.records[block].get_or_insert_with(|| Box::new([Record::default(); _]))[index]
     }
 
     pub fn share(&mut self, slot: Slot) {
-        self.record(slot).references += 1;
+        let record = self.record_mut(slot);
+        record.references = record.references.checked_add(1).expect("spaces and fetches are bounded");
     }
 
-    pub fn release(&mut self, slot: Slot) {
-        let record = self.record(slot);
+    /// Gives up a reference, and says whether it was the last.
+    pub fn release(&mut self, slot: Slot) -> bool {
+        let record = self.record_mut(slot);
         record.references = record.references.checked_sub(1).expect("a slot is released once for each reference");
-        if record.references == 0 {
+        let is_free = record.references == 0;
+        if is_free {
             self.stale.insert(slot.page()..slot.page() + 1);
             self.stale_count += 1;
             self.used -= 1;
         }
+        is_free
     }
 
     /// Takes up to `most` adjacent stale slots out of use, until [`Slots::discarded`]. They never cross a multiple of `most`.

@@ -17,8 +17,8 @@ use zerocopy::IntoBytes;
 use crate::Failure;
 use crate::abi::{PAGE, area};
 use crate::clock::Observation;
+use crate::company::Company;
 use crate::crew::{self, lock};
-use crate::escort::Company;
 use crate::evictor::Evictor;
 use crate::pager::Pager;
 use crate::table::{Census, Table};
@@ -142,8 +142,9 @@ impl Space {
         for message in messages {
             match message {
                 Message::Fault { address, write, thread } => {
-                    faults.push_back(Fault { space: Arc::clone(self), address, write });
-                    lock(&self.company).record_fault(thread);
+                    if !lock(&self.company).record_fault(thread, address, write) {
+                        faults.push_back(Fault { space: Arc::clone(self), address, write });
+                    }
                     self.pager.parallelism.record_fault(thread);
                 }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
@@ -228,7 +229,10 @@ impl Drop for TableGuard<'_> {
         }
         if !self.table.released.is_empty() {
             let mut slots = lock(&pager.slots);
-            std::mem::take(&mut self.table.released).into_iter().for_each(|slot| slots.release(slot));
+            let mut freed = std::mem::take(&mut self.table.released);
+            freed.retain(|slot| slots.release(*slot));
+            drop(slots);
+            freed.into_iter().for_each(|slot| pager.cache.forget(slot, &pager.budget));
         }
     }
 }

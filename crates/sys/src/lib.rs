@@ -13,5 +13,6 @@ pub mod anchor;
 pub mod frames;
 pub mod ptrace;
 mod raw;
+pub mod stretch;
 pub mod tenant;
 pub mod uffd;

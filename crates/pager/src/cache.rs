@@ -1,0 +1,252 @@
+//! Compressed copies of evicted pages, kept within the cap.
+//!
+//! A fault that finds its page here costs a fraction of one that goes to the rack, and most memory shrinks to a third.
+//! Every page is written to its slot all the same, so a copy can be dropped at any time, and fates do not change.
+//!
+//! The cache takes its room from ordinary pages, and finds its own size. A hit on a page that has only just been
+//! evicted would have been no fault with a smaller cache. A miss on one that has only just been dropped would have been
+//! a hit with a larger.
+//!
+//! Nothing keeps it in step with the slots, so what it gives must be held against the slot's digest.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use foldhash::fast::RandomState;
+use lru::LruCache;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::PAGE_BYTES;
+use crate::budget::Budget;
+use crate::crew::lock;
+use crate::shelves::{Label, Shelves};
+use crate::slots::Slot;
+
+/// The cache's least, first and greatest share of the cap.
+const PERCENTS: [usize; 3] = [2, 6, 75];
+/// Ordinary pages keep at least this much of the cap.
+const ORDINARY_BYTES_MIN: usize = 4 << 20;
+/// "Only just" means within this share of the cap.
+const MARGIN_SHARE: usize = 32;
+/// There is a shard, with its own lock, for each this much of the cap.
+const CAP_BYTES_PER_SHARD: usize = 48 << 20;
+const SHARDS_MAX: usize = 16;
+/// What a fault that hits costs its thread, with the eviction that it causes.
+const HIT_COST_NANOS: u64 = 20_000;
+/// A longer wait is a stall of the rack's, which says nothing of the next.
+const MISS_COST_MAX: Duration = Duration::from_millis(2);
+const MISSES_AVERAGED: u64 = 1024;
+/// Pages that are compared to choose one to drop.
+const SAMPLES: usize = 6;
+
+/// A page's contents, compressed unless that saves nothing.
+pub struct Packed(Vec<u8>);
+
+impl Packed {
+    pub fn new(page: &[u8]) -> Self {
+        let compressed = lz4_flex::block::compress(page);
+        Self(if compressed.len() < PAGE_BYTES { compressed } else { page.into() })
+    }
+
+    /// Whether it gave a whole page.
+    pub fn unpack(&self, page: &mut [u8]) -> bool {
+        if self.0.len() == PAGE_BYTES {
+            page.copy_from_slice(&self.0);
+            return true;
+        }
+        lz4_flex::block::decompress_into(&self.0, page).is_ok_and(|length| length == PAGE_BYTES)
+    }
+}
+
+pub struct Cache {
+    shards: Vec<Mutex<Shard>>,
+    /// A running mean of how long a miss waits for the rack, in nanoseconds.
+    miss_cost: AtomicU64,
+}
+
+impl Cache {
+    /// A cache for a cap of this many bytes.
+    pub fn new(cap: usize) -> Self {
+        let shards = (cap / CAP_BYTES_PER_SHARD).clamp(1, SHARDS_MAX);
+        let shards = (0..shards).map(|_| Mutex::new(Shard::new(cap / shards))).collect();
+        Self { shards, miss_cost: HIT_COST_NANOS.into() }
+    }
+
+    /// Whether the cap is large enough for it to keep anything.
+    pub fn has_room(&self) -> bool {
+        lock(&self.shards[0]).limit > 0
+    }
+
+    /// Keeps a page that has just been evicted.
+    pub fn insert(&self, slot: Slot, page: &Packed, budget: &Budget) {
+        self.change(slot, budget, |shard| shard.insert(slot, page));
+    }
+
+    /// Takes out a page that is coming back. Only one that a thread waits for says anything of the cache's size.
+    pub fn take(&self, slot: Slot, is_awaited: bool) -> Option<Packed> {
+        self.shard(slot).take(slot, is_awaited.then(|| self.miss_cost.load(Relaxed)))
+    }
+
+    /// Takes note of how long the rack took over a page that a thread waited for.
+    pub fn record_miss(&self, wait: Duration) {
+        let (mean, wait) = (self.miss_cost.load(Relaxed), u64::from(wait.min(MISS_COST_MAX).subsec_nanos()));
+        self.miss_cost.store((mean * (MISSES_AVERAGED - 1) + wait) / MISSES_AVERAGED, Relaxed);
+    }
+
+    /// Forgets a slot whose contents no longer matter.
+    pub fn forget(&self, slot: Slot, budget: &Budget) {
+        self.change(slot, budget, |shard| {
+            shard.shelves.remove(slot);
+            shard.bury(slot);
+        });
+    }
+
+    fn shard(&self, slot: Slot) -> MutexGuard<'_, Shard> {
+        lock(&self.shards[slot.page() as usize % self.shards.len()])
+    }
+
+    fn change(&self, slot: Slot, budget: &Budget, change: impl FnOnce(&mut Shard)) {
+        let mut shard = self.shard(slot);
+        let pages = |shard: &Shard| shard.shelves.bytes().div_ceil(PAGE_BYTES).cast_signed() as i64;
+        let before = pages(&shard);
+        change(&mut shard);
+        budget.charge(pages(&shard) - before);
+    }
+}
+
+struct Shard {
+    shelves: Shelves,
+    /// Pages that have been taken. They are cleared away later, when no thread is waiting for that.
+    spent: Vec<Slot>,
+    /// Counts the pages that have been stored.
+    clock: u32,
+    limit: usize,
+    limits: (usize, usize),
+    margin: usize,
+    /// The pages that have only just been dropped, with the memory that each took.
+    ghosts: LruCache<Slot, usize, RandomState>,
+    ghost_bytes: usize,
+    random: SmallRng,
+}
+
+impl Shard {
+    fn new(cap: usize) -> Self {
+        let [least, first, most] =
+            PERCENTS.map(|percent| (cap / 100 * percent).min(cap.saturating_sub(ORDINARY_BYTES_MIN)));
+        Self {
+            shelves: Shelves::default(),
+            spent: Vec::new(),
+            clock: 0,
+            limit: first,
+            limits: (least, most),
+            margin: cap / MARGIN_SHARE,
+            ghosts: LruCache::unbounded_with_hasher(RandomState::default()),
+            ghost_bytes: 0,
+            random: SmallRng::seed_from_u64(0),
+        }
+    }
+
+    fn insert(&mut self, slot: Slot, page: &Packed) {
+        self.clock = self.clock.wrapping_add(1);
+        self.spent.drain(..).for_each(|slot| self.shelves.remove(slot));
+        self.bury(slot);
+        // Without the memory for it, the page is fetched like any other.
+        let _ = self.shelves.insert(slot, self.clock, &page.0);
+        while self.shelves.filled() > self.limit {
+            self.drop_one();
+        }
+    }
+
+    /// Drops the page that promises the fewest hits for its room. The chance of a hit falls with age.
+    fn drop_one(&mut self) {
+        let samples = (0..SAMPLES).filter_map(|_| self.shelves.sample(self.random.random::<u32>() as usize));
+        let worst = samples.max_by_key(|(_, label)| self.clock.wrapping_sub(label.stamp) as usize * label.bytes());
+        let (slot, label) = worst.expect("only pages fill the shelves");
+        self.shelves.remove(slot);
+        self.ghosts.put(slot, label.bytes());
+        self.ghost_bytes += label.bytes();
+        while self.ghost_bytes > self.margin {
+            self.ghost_bytes -= self.ghosts.pop_lru().map_or(0, |(_, bytes)| bytes);
+        }
+    }
+
+    fn take(&mut self, slot: Slot, miss_cost: Option<u64>) -> Option<Packed> {
+        let taken = self.shelves.get(slot);
+        self.spent.extend(taken.as_ref().map(|_| slot));
+        let is_new = |label: &Label| (self.clock.wrapping_sub(label.stamp) as usize) < self.margin / PAGE_BYTES;
+        let was_needless = taken.as_ref().is_some_and(|(label, _)| is_new(label));
+        match (miss_cost, self.bury(slot)) {
+            (Some(_), _) if was_needless => self.limit = self.limit.saturating_sub(PAGE_BYTES).max(self.limits.0),
+            // A larger cache holds more only by what compression saves.
+            (Some(cost), Some(bytes)) => {
+                let step = PAGE_BYTES.saturating_sub(bytes) as u64 * cost / HIT_COST_NANOS;
+                self.limit = self.limit.saturating_add(step.try_into().unwrap_or(0)).min(self.limits.1);
+            }
+            _ => {}
+        }
+        taken.map(|(_, bytes)| Packed(bytes))
+    }
+
+    fn bury(&mut self, ghost: Slot) -> Option<usize> {
+        self.ghosts.pop(&ghost).inspect(|bytes| self.ghost_bytes -= bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const CAP_PAGES: usize = 4096;
+
+    /// A page of which `noise` bytes do not compress.
+    fn page(number: u32, noise: usize) -> Vec<u8> {
+        let mut page = vec![0; PAGE_BYTES];
+        SmallRng::seed_from_u64(number.into()).fill(&mut page[..noise]);
+        page
+    }
+
+    /// Touches pages at random under a cap, and evicts the oldest. Returns the cache's last share of the cap in percent,
+    /// and how many of the last 10,000 touches went to the rack.
+    fn replay(pages: u32, noise: usize, miss: Duration) -> (i64, usize) {
+        let (cache, budget) = (Cache::new(CAP_PAGES * PAGE_BYTES), Budget::new(CAP_PAGES.cast_signed() as i64));
+        let (mut local, mut is_local, mut misses) = (VecDeque::new(), vec![false; pages as usize], 0);
+        let (mut random, mut unpacked) = (SmallRng::seed_from_u64(0), vec![0; PAGE_BYTES]);
+        for left in (0..80_000).rev() {
+            let number = random.random_range(0..pages);
+            if std::mem::replace(&mut is_local[number as usize], true) {
+                continue;
+            }
+            if let Some(packed) = cache.take(Slot::at(number), true) {
+                assert!(packed.unpack(&mut unpacked) && unpacked == page(number, noise));
+            } else {
+                cache.record_miss(miss);
+                misses += usize::from(left < 10_000);
+            }
+            local.push_back(number);
+            while budget.free() < local.len().cast_signed() as i64 {
+                let victim = local.pop_front().expect("the cache leaves room for ordinary pages");
+                is_local[victim as usize] = false;
+                cache.insert(Slot::at(victim), &Packed::new(&page(victim, noise)), &budget);
+            }
+        }
+        (budget.charged() * 100 / budget.cap(), misses)
+    }
+
+    #[test]
+    fn it_grows_until_a_working_set_that_compresses_fits() {
+        let (share, misses) = replay(8000, 800, Duration::from_micros(200));
+        assert!((25..60).contains(&share) && misses < 600, "it took {share}% and missed {misses} times");
+    }
+
+    #[test]
+    fn it_shrinks_when_pages_do_not_compress_or_the_rack_is_quick() {
+        for (noise, miss) in [(PAGE_BYTES, 200), (800, 5)] {
+            let (share, _) = replay(8000, noise, Duration::from_micros(miss));
+            assert!(share < 9, "it took {share}% with {noise} bytes of noise and misses of {miss} µs");
+        }
+    }
+}
