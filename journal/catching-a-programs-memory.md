@@ -60,10 +60,23 @@ and the event is ignored.
 
 - An exiting thread cannot wait for a page, so the kernel would silently skip waking `pthread_join` or the waiters of a
   robust mutex. Those pages are brought in and kept at `exit`.
-- Tracing makes an ignored signal interrupt `epoll_wait`. The tracer turns that `EINTR` into a restart.
-- `UFFDIO_MOVE` refuses unwritable mappings. They are taken with `mremap(MREMAP_DONTUNMAP)`. That does not check for pins,
-  so a page that was registered for device writes and then made read-only could lose such a write. We know of no
-  program that does this. It would also take a mapping that had replaced its target in the same instant. A missing
-  event shows that, and the task is ended with that cause if the pages held anything. We first ended it regardless, and
-  one seed in 120 of the model test hit that with fresh anonymous memory.
+- Tracing makes an ignored signal interrupt `epoll_wait`. The tracer turns that `EINTR` into a restart. That
+  was not enough. A restart begins the timeout again, so a stream of such signals starved it, and a `write` that had
+  made progress returned short. The tracer now makes either call again for the rest, and gives the program one result.
+- The kernel does not wait for a page while it dumps core, and writes zeros. At a signal that will dump core, the tracer
+  stops the other threads and fetches everything first. For 32 MiB on the pager's own heap the whole run took 0.18 s.
+- The stub first addressed the tracer with a made-up call number. A container's allow-list answers that with an error,
+  which outranks our filter's stop. It now uses `mremap` with impossible flags.
+- A program whose own filter kills for `setsid` died when it grew enough to need an evictor. One is now started as the
+  filter is about to be installed. Suspending the filter for the stub would have needed `CAP_SYS_ADMIN`, and would have
+  given a sandboxed program a way out, since it can rewrite the stub.
+- We left `mincore` alone. It says what it would of swap, and the tests use it to see that a page has really gone.
+- `UFFDIO_MOVE` refuses unwritable mappings. [Taking those](taking-read-only-pages.md) was a problem of its own.
 - `MADV_FREE` raises the event of a discard, but the page may stay and be written. It becomes `MADV_DONTNEED`.
+
+## A failure that was not ours
+
+Redis's `client freed during loading` had failed once under a tight cap. With 8 MiB local on a busy machine it failed
+in two runs of three, always because the restarted server was not loading. The server's log had the reason: the test
+stops a server that holds 100 MB, the save on the way out reads it in hash order, and after a thousand waits of 10 ms
+the harness sends SIGSEGV. So there was no dump to load. The signal's code was 0, which means `kill`, not a fault.

@@ -1,5 +1,5 @@
 /* Times single remote faults as the faulting thread sees them, and checks each page. Run it with far less local
- * memory than MIB. Usage: fault_time MIB FAULTS [PAUSE_MICROSECONDS] */
+ * memory than MIB. Its pages do not compress, so none stays in the pager. Usage: fault_time MIB FAULTS [PAUSE_MICROSECONDS] */
 #include "check.h"
 
 int main(int count, char **arguments) {
@@ -8,9 +8,9 @@ int main(int count, char **arguments) {
     double pause = count > 3 ? atof(arguments[3]) : 5, began = micros();
     char *memory = map(pages * PAGE, 0);
     float *times = mmap(NULL, faults * sizeof *times, RW, MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-    for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, i + 1);
+    for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, mix(i + 1));
     double filled = micros();
-    for (size_t i = 0; i < pages; i++) expect(memory + i * PAGE, i + 1, "in a scan");
+    for (size_t i = 0; i < pages; i++) expect(memory + i * PAGE, mix(i + 1), "in a scan");
     double scanned = micros();
     for (size_t draw = 0, done = 0; done < faults; draw++) {
         size_t page = mix(draw) % pages;
@@ -20,7 +20,7 @@ int main(int count, char **arguments) {
         double before = micros();
         (void)*(volatile char *)(memory + page * PAGE);
         times[done++] = micros() - before;
-        expect(memory + page * PAGE, page + 1, "after a fault");
+        expect(memory + page * PAGE, mix(page + 1), "after a fault");
         for (before = micros(); micros() - before < pause;) {}
     }
     qsort(times, faults, sizeof *times, ascending);

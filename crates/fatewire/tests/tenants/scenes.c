@@ -245,6 +245,19 @@ static void only_a_handled_signal_interrupts_a_wait(void) {
     ualarm(0, 0);
 }
 
+static void a_wait_times_out_under_a_stream_of_ignored_signals(void) {
+    struct epoll_event event;
+    MUST(signal(SIGALRM, SIG_IGN) != SIG_ERR);
+    pid_t waiter = getpid(), sender = fork();
+    for (int i = 0; sender == 0; i++) {
+        if (i == 20000) _exit(0);
+        MUST(!kill(waiter, SIGALRM) && !usleep(1000));
+    }
+    double began = micros();
+    MUST(epoll_wait(epoll_create1(0), &event, 1, 300) == 0 && micros() - began >= 300e3);
+    MUST(waitpid(sender, NULL, WNOHANG) == 0 && !kill(sender, SIGKILL));
+}
+
 /* A child's end is an ignored signal, which a traced writer would feel. A handled one ends the write. */
 static void only_a_handled_signal_cuts_a_write_short(void) {
     char *memory = fill(map(MIB, 0), MIB / PAGE), *copy = map(MIB, 0);
@@ -349,6 +362,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_pinned_page_that_is_made_read_only_still_gets_its_writes),
     SCENE(files_replace_read_only_memory_as_it_is_evicted),
     SCENE(only_a_handled_signal_cuts_a_write_short), SCENE(a_program_starts_under_a_filter_that_refuses_unknown_calls),
+    SCENE(a_wait_times_out_under_a_stream_of_ignored_signals),
 };
 
 int main(int count, char **arguments) {

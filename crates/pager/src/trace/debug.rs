@@ -170,7 +170,7 @@ impl Tracer {
     pub(super) fn as_debugger_wishes(&mut self, id: Tracee, how: Resume) -> Option<Resume> {
         let Some(session) = self.session.as_mut().filter(|session| session.covers(id)) else { return Some(how) };
         // A traced call is seen through first, since the space's other threads may be waiting for it.
-        if !matches!(self.threads[&id].phase, Phase::Running | Phase::Writing(_)) {
+        if !matches!(self.threads[&id].phase, Phase::Running | Phase::Finishing(_)) {
             return Some(how);
         }
         match how {

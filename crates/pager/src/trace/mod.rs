@@ -84,8 +84,8 @@ enum Phase {
     Running,
     /// It is inside a call whose result matters.
     Calling(calls::Call),
-    /// It is finishing a write that the tracing cut short.
-    Writing(Box<signals::Rest>),
+    /// It is finishing a call that the tracing cut short.
+    Finishing(Box<signals::Rest>),
     /// It is about to dump core, once the pages last asked for and all after them are local.
     Dumping {
         asked: Vec<u64>,
@@ -256,7 +256,7 @@ impl Tracer {
             (Phase::Unclaimed(_), _) => Err(Hitch::Wait),
             (_, Stop::Exec) => self.begin_image(id),
             _ if is_witness => Err(Hitch::Wait),
-            (Phase::Writing(_), _) => self.follow_write(id, stop),
+            (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::Borrowed(_), _) => self.follow_stub(id, stop),

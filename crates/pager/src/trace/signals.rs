@@ -1,6 +1,7 @@
 //! Signals and freezes. Tracing lets both interrupt a call that they otherwise would not, and the tenant must not see that.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
@@ -8,6 +9,7 @@ use super::{Handled, Hitch, Phase, Tracer, proc};
 use crate::abi::PAGE;
 use crate::table::{CHUNK_PAGES, State, Table};
 
+const INTERRUPTED: i64 = -4;
 const RESTART_AS_HANDLER_SAYS: i64 = -512;
 const RESTART_UNLESS_HANDLED: i64 = -514;
 /// The length of the `syscall` instruction.
@@ -15,10 +17,12 @@ const CALL_BYTES: u64 = 2;
 /// How many pages are asked for at a time before a core dump.
 const GATHER_PAGES: usize = 256;
 
-/// A blocking write that was cut short, and is being made again for the rest of its bytes.
+/// A blocking call that was cut short, and is being made again for the rest of its bytes or of its time.
 pub struct Rest {
-    /// As the tenant will find them, with the count so far.
+    /// As the tenant will find them, with the result so far.
     registers: Registers,
+    /// For a wait, when it ends. When it began is not known, so its time counts from its first interruption.
+    deadline: Option<Instant>,
     entered: bool,
 }
 
@@ -43,37 +47,55 @@ impl Tracer {
         }
         let mut registers = id.registers()?;
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
-        // Calls such as `epoll_wait` start again unless a handler runs.
-        if result == i64::from(-libc::EINTR) && call >= 0 && call != libc::SYS_close {
-            registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
-            id.set_registers(&registers)?;
-        }
-        let is_short =
-            matches!(call, libc::SYS_write | libc::SYS_sendto) && (1..registers.rdx).contains(&registers.rax);
-        if is_short && result > 0 && proc::is_stream(id, registers.rdi) && (signal == 0 || proc::ignores(id, signal)) {
-            return self.write_rest(id, registers);
+        let is_unseen = || signal == 0 || proc::ignores(id, signal);
+        let timeout_ms = u32::try_from(registers.r10 & u64::from(u32::MAX)).map_or(0, u32::cast_signed);
+        match call {
+            libc::SYS_write | libc::SYS_sendto if result > 0 && registers.rax < registers.rdx => {
+                if proc::is_stream(id, registers.rdi) && is_unseen() {
+                    return self.do_rest(id, registers, None);
+                }
+            }
+            // Starting afresh at each of a stream of signals would starve an event loop's timers.
+            libc::SYS_epoll_wait | libc::SYS_epoll_pwait if result == INTERRUPTED && timeout_ms > 0 && is_unseen() => {
+                let timeout = Duration::from_millis(timeout_ms.cast_unsigned().into());
+                return self.do_rest(id, registers, Some(Instant::now() + timeout));
+            }
+            0.. if result == INTERRUPTED && call != libc::SYS_close => {
+                registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
+                id.set_registers(&registers)?;
+            }
+            _ => {}
         }
         self.resume(id, Resume::Run(signal))
     }
 
-    fn write_rest(&mut self, id: Tracee, registers: Registers) -> Handled {
-        let done = registers.rax;
-        id.set_registers(&again(Registers { rsi: registers.rsi + done, rdx: registers.rdx - done, ..registers }))?;
-        self.thread(id).phase = Phase::Writing(Box::new(Rest { registers, entered: false }));
+    fn do_rest(&mut self, id: Tracee, registers: Registers, deadline: Option<Instant>) -> Handled {
+        let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        id.set_registers(&again(match left {
+            Some(left) => Registers { r10: u64::try_from(left.as_micros().div_ceil(1000)).unwrap_or(0), ..registers },
+            None => Registers { rsi: registers.rsi + registers.rax, rdx: registers.rdx - registers.rax, ..registers },
+        }))?;
+        self.thread(id).phase = Phase::Finishing(Box::new(Rest { registers, deadline, entered: false }));
         self.resume(id, Resume::UntilCallExit)
     }
 
-    /// The write ends as it would have natively: when it is whole, at an error, or at a signal that has an effect.
-    pub(super) fn follow_write(&mut self, id: Tracee, stop: Stop) -> Handled {
-        let Phase::Writing(rest) = &mut self.thread(id).phase else { return Ok(()) };
-        let mut registers = rest.registers;
+    /// The call ends as it would have natively: when it is done, at an error, or at a signal that has an effect.
+    pub(super) fn follow_rest(&mut self, id: Tracee, stop: Stop) -> Handled {
+        let Phase::Finishing(rest) = &mut self.thread(id).phase else { return Ok(()) };
+        let (mut registers, deadline) = (rest.registers, rest.deadline);
         match stop {
             // The kernel reports this call's entry in the same way as its exit.
             Stop::CallExit if std::mem::replace(&mut rest.entered, true) => {
                 let result = id.registers()?.rax.cast_signed();
-                registers.rax += result.max(0).cast_unsigned();
-                if registers.rax < registers.rdx && (result > 0 || result == RESTART_AS_HANDLER_SAYS) {
-                    return self.write_rest(id, registers);
+                let goes_on = if deadline.is_some() {
+                    registers.rax = result.cast_unsigned();
+                    result == INTERRUPTED
+                } else {
+                    registers.rax += result.max(0).cast_unsigned();
+                    registers.rax < registers.rdx && (result > 0 || result == RESTART_AS_HANDLER_SAYS)
+                };
+                if goes_on {
+                    return self.do_rest(id, registers, deadline);
                 }
             }
             Stop::Signal(signal) if !proc::ignores(id, signal) => {}
