@@ -48,6 +48,17 @@ rejoin of two blades and a switch. Those three ran on for ever as lives that no 
 earlier epoch of itself, because a lagging replica shows those too. Now a part that has once seen its own row treats
 losing it as being fenced. The jump also ends both switches, so that no table has to be rolled back in place.
 
+## A first start that looked like a loss
+
+A replica also jumps by itself when most logs are blank and one is not, since a majority must then have been wiped. Five replicas
+on machines of their own, starting 23 racks at once, did that in 13 of the racks with nothing lost. Some answers were from members
+whose first entries were still on the way, and some were given before the election whose entries a later answer showed. The jump
+then cut off entries that the others went on committing and had applied, so their states parted for good. Five racks never served,
+as we read it because no majority ever showed the new switch its promotion. No start on one machine had shown it.
+
+Now only a replica that is still recovering counts as blank, and the jump needs a second round of answers, all given after a log
+with entries was seen. By then a majority are members, unless they really have lost their logs. Five more such starts had no jump.
+
 ## Evidence
 
 - With recovery switched off, the two tests that stage the story above fail. The cold-start test **still passed**, because

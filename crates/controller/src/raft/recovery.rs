@@ -54,6 +54,8 @@ struct Round<'a> {
     excused: &'a BTreeSet<ReplicaId>,
     /// No campaign that this replica voted in before it started can still succeed.
     campaigns_over: bool,
+    /// An earlier round met a log that was not blank, so every answer in this one was given after a first election.
+    begun: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -74,6 +76,9 @@ impl Round<'_> {
     ///    it may yet count an acknowledgement that only it remembers.
     /// 2. If every replica has answered, the best log wins.
     /// 3. If all that are silent are excused, the best of the rest wins.
+    ///
+    /// A majority has lost its logs if it is blank and recovering after the group has had a leader. Blank members are
+    /// only waiting for their first entries, and blank answers may be older than the entries that another one shows.
     fn plan(&self) -> Plan {
         let silent: Vec<_> = (0..self.count).filter(|id| !self.heard.contains_key(id)).collect();
         let count = |wanted: fn(&Standing) -> bool| self.heard.values().filter(|it| wanted(it)).count() as u64;
@@ -84,7 +89,10 @@ impl Round<'_> {
         if vouched && (silent.is_empty() || self.campaigns_over) {
             Plan::Adopt { from, leap: false }
         } else if silent.is_empty() {
-            let most_are_blank = count(Standing::blank) > self.count / 2 && !best.blank();
+            let most_are_blank = count(|it| it.blank() && !it.member) > self.count / 2 && !best.blank();
+            if most_are_blank && !self.begun {
+                return Plan::Wait(silent);
+            }
             Plan::Adopt { from, leap: most_are_blank || !self.excused.is_empty() }
         } else if !vouched && silent.iter().all(|id| self.excused.contains(id)) {
             Plan::Adopt { from, leap: true }
@@ -125,13 +133,15 @@ impl Recovery {
     /// Returns once `log` is safe to vote with.
     pub async fn run(&self, peers: &Peers, rack: RackId, log: &Log) -> io::Result<()> {
         let campaigns_end = Instant::now() + outlast(peers.campaign());
+        let mut begun = false;
         loop {
             let campaigns_over = Instant::now() >= campaigns_end;
             let mut heard = ask_around(peers, rack).await;
             let mut image = log.image().clone();
             heard.insert(peers.me, Standing { vote: image.vote, last: image.last(), ..Standing::default() });
             let excused = self.excused.lock().clone();
-            let round = Round { count: peers.count(), me: peers.me, heard, excused: &excused, campaigns_over };
+            let round = Round { count: peers.count(), me: peers.me, heard, excused: &excused, campaigns_over, begun };
+            begun |= !round.heard.values().all(Standing::blank);
             match round.plan() {
                 Plan::Wait(silent) => *self.silent.lock() = silent,
                 Plan::Adopt { from, leap } => {
@@ -208,7 +218,7 @@ mod tests {
     /// Replica 0's plan, when the first replicas of `count` answer.
     fn plan(count: u64, heard: &[Standing], excused: &[ReplicaId], campaigns_over: bool) -> Plan {
         let (heard, excused) = ((0..).zip(heard.iter().copied()).collect(), excused.iter().copied().collect());
-        Round { count, me: 0, heard, excused: &excused, campaigns_over }.plan()
+        Round { count, me: 0, heard, excused: &excused, campaigns_over, begun: true }.plan()
     }
 
     const fn adopt(from: ReplicaId, leap: bool) -> Plan {
@@ -246,6 +256,16 @@ mod tests {
         assert_eq!(plan(3, &[restarted(2, 50), Standing::default(), restarted(3, 9)], &[], false), adopt(2, false));
         assert_eq!(plan(3, &[Standing::default(); 3], &[], false), adopt(0, false));
         assert_eq!(plan(1, &[restarted(2, 50)], &[], false), adopt(0, false));
+    }
+
+    #[test]
+    fn a_first_start_is_not_taken_for_lost_logs() {
+        let (recovering, waiting) = (Standing::default(), Standing { member: true, ..Standing::default() });
+        assert_eq!(plan(5, &[recovering, waiting, waiting, follower(1, 30), waiting], &[], false), adopt(3, false));
+        // Two answered before they elected the leader whose entries the next one shows.
+        let heard = (0..).zip([recovering, recovering, recovering, follower(1, 30), waiting]).collect();
+        let round = Round { count: 5, me: 0, heard, excused: &BTreeSet::new(), campaigns_over: true, begun: false };
+        assert_eq!(round.plan(), Plan::Wait(Vec::new()));
     }
 
     #[test]
