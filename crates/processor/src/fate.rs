@@ -18,7 +18,8 @@ const WAKE_AFTER: Duration = Duration::from_millis(100);
 const KILL_AFTER: Duration = Duration::from_secs(5);
 
 /// A process's exit costs tens of times more than its notice. So failed tasks put theirs off, by this much for each
-/// other task of this processor that must hear first.
+/// other task of this processor that must hear first. That and the step below suit a processor with a core to itself,
+/// and are as many times longer as there are processors on each.
 const TEARDOWN_DELAY_EACH: Duration = Duration::from_millis(1);
 const TEARDOWN_DELAY_MAX: Duration = Duration::from_millis(100);
 
@@ -72,8 +73,8 @@ impl<H: Host> Processor<H> {
     /// Gives tasks their notices. The switch and each controller replica bring them, and only the first counts.
     pub(crate) fn notify_all(&mut self, now: Time, notices: Vec<(TaskId, String)>) {
         let others = u32::try_from(notices.len().saturating_sub(1)).unwrap_or(u32::MAX);
-        let mut teardown = now + TEARDOWN_DELAY_EACH.saturating_mul(others).min(TEARDOWN_DELAY_MAX);
-        let step = TEARDOWN_STEP.min(TEARDOWN_SPAN_MAX / others.max(1));
+        let mut teardown = now + (TEARDOWN_DELAY_EACH * self.crowd).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
+        let step = (TEARDOWN_STEP * self.crowd).min(TEARDOWN_SPAN_MAX / others.max(1));
         for (id, cause) in notices {
             self.notify(now, id, cause, teardown);
             teardown = teardown + step;

@@ -36,6 +36,8 @@ pub struct Processor<H> {
     pub(crate) name: String,
     pub(crate) rack: RackId,
     pub(crate) timing: Timing,
+    /// The processor blades that its host has for each core, and at least one.
+    pub(crate) crowd: u32,
     /// Set once it has been asked to shut down.
     pub(crate) leave_by: Option<Time>,
     exit: Option<Exit>,
@@ -83,6 +85,7 @@ impl<H: Host> Processor<H> {
             name: join.name.clone(),
             rack,
             timing,
+            crowd: 1,
             leave_by: None,
             exit: None,
             uplink: Uplink::new(rack, controllers, timing, join),
@@ -108,6 +111,11 @@ impl<H: Host> Processor<H> {
             askers: BTreeMap::new(),
             replies: Vec::new(),
         }
+    }
+
+    /// Says that this is one of `processors` on a host with so many `cores`.
+    pub fn share_host(&mut self, processors: usize, cores: usize) {
+        self.crowd = u32::try_from(processors.div_ceil(cores)).unwrap_or(u32::MAX).max(1);
     }
 
     /// Its host.

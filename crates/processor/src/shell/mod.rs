@@ -57,6 +57,7 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let keeper = Keeper::new(config, part, authority.clone(), driver.mailbox())?;
     let clients = Clients::new(name, part.rack, authority);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
+    processor.share_host(config.local_processors(part.rack).count(), config.cores.len());
     run_urgently();
 
     let (mut heard, mut inherited) = (Vec::new(), true);

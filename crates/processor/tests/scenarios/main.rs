@@ -176,6 +176,16 @@ fn a_task_that_fails_alone_may_exit_at_once_and_a_crowd_leaves_in_turn() {
 }
 
 #[test]
+fn a_few_tasks_make_way_for_those_of_processors_on_the_same_cores() {
+    let mut bench = Bench::new();
+    bench.processor.share_host(32, 4);
+    let ids = [10, 20, 30, 40, 50, 60];
+    let gates = ids.map(|id| bench.open(id, Library));
+    bench.switch_says(&notice(&ids));
+    assert!(gates.iter().all(|gate| gate.teardown().since(bench.now) >= SECOND / 25));
+}
+
+#[test]
 fn crashes_gather_while_a_batch_is_with_the_controller() {
     let mut bench = Bench::new();
     [10, 20, 30].into_iter().for_each(|id| drop(bench.open(id, Library)));
