@@ -154,7 +154,11 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
 
         def drain(moved: Json = moved) -> None:
             blade = rack.victim("memory")
-            rack.run("drain", blade["name"])
+            # `drain` would wait by asking for the whole status again and again, which costs the tenants too.
+            seen = len(rack.events("rebuilt"))
+            rack.run("drain", "--no-wait", blade["name"])
+            while len(rack.events("rebuilt")) == seen:
+                time.sleep(0.1)
             took_ns = rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]
             moved.update(gib=round(blade["placed_bytes"] / 2**30, 2), seconds=round(took_ns / 1e9, 2))
             moved["gib_per_s"] = round(blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2)
@@ -217,6 +221,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second")
     parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
     parser.add_argument("--clients", type=int, default=0, help="tasks that share the load, if not one for each core")
+    parser.add_argument("--up", action="append", default=[], help="one more argument for `up`, as --up=--links=shared")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--only", default="", help="a pattern for the cases of `stalls`, such as crash or switch")
     parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
@@ -224,7 +229,7 @@ def main() -> None:
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
         rack = Rack(args.binary, folder, args.rate, args.size, args.clients)
-        rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}")
+        rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}", *args.up)
         try:
             print(json.dumps(modes[args.mode](rack, args)))
         finally:

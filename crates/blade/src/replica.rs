@@ -10,9 +10,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
-static CHUNK: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("K_CHUNK").map_or(CHUNK_PAGES, |it| it.parse().unwrap()));
-
 /// Why a frame was not carried out.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
@@ -179,7 +176,7 @@ impl<P: Pages> Replica<P> {
     /// What makes a copy with the sorted digests `have` equal to this one from the start of `range`,
     /// and the range that a next chunk should cover.
     pub fn export(&mut self, range: Range<u32>, have: &[Digest]) -> Result<(Export, Range<u32>), StoreError> {
-        let (pages, end) = self.chunk(range.clone(), *CHUNK);
+        let (pages, end) = self.chunk(range.clone(), CHUNK_PAGES);
         let (mut export, mut cursor) = (Export::default(), range.start);
         export.data.reserve(pages.len() * PAGE_SIZE);
         for page in pages {
@@ -192,7 +189,7 @@ impl<P: Pages> Replica<P> {
             }
         }
         export.shape.holes.extend((cursor < end).then_some(cursor..end));
-        Ok((export, end..self.chunk(end..self.length, *CHUNK).1))
+        Ok((export, end..self.chunk(end..self.length, CHUNK_PAGES).1))
     }
 
     /// Applies a patch and takes `position`, in one step.

@@ -11,6 +11,7 @@ pub mod shared;
 
 pub mod anchor;
 pub mod frames;
+pub mod heap;
 pub mod ptrace;
 mod raw;
 pub mod stretch;

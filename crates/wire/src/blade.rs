@@ -14,7 +14,7 @@ use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 pub const GROUP_WINDOW: usize = 1024;
 
 /// The most pages in one [`Patch`] of a rebuild.
-pub const CHUNK_PAGES: usize = 28;
+pub const CHUNK_PAGES: usize = 64;
 
 /// The most pages in one list of digests.
 pub const DIGEST_PAGES: usize = 256;

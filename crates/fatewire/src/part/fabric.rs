@@ -15,6 +15,7 @@ use signal_hook::iterator::Signals;
 
 /// What a part needs to listen and to join.
 fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
+    fatewire_sys::heap::keep_slack();
     let also_local = |listener: Listener| {
         let advertised = part.address(listener.address().port());
         listener.with_local(advertised)

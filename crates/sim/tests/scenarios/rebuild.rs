@@ -5,8 +5,7 @@ use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex};
 
 /// The messages of a rebuild, after the one at which its newcomer joins. Some come once for each chunk.
-const STEPS: [&str; 10] =
-    ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "Whole"];
+const STEPS: [&str; 8] = ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "Whole"];
 
 /// Fills the region, crashes B, and runs until C has been told to join and `steps` more have been taken.
 fn rebuild(it: &mut Scene, steps: usize) {

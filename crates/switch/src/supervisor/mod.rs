@@ -102,7 +102,7 @@ impl Supervisor {
             (Role::Standby(_), Some(active)) => {
                 self.role = Role::Active(Box::new(Reign::begin(now, base, active.epoch, io)))
             }
-            (Role::Standby(_), None) => {}
+            (Role::Standby(standby), None) => standby.rouse(update, io),
         }
     }
 
@@ -186,7 +186,7 @@ impl Machine for Supervisor {
             }
             (Event::Closed { link, .. }, _) => self.visitor_left(link),
             (Event::Mail(Mail(letter)), Role::Active(reign)) => reign.mail(base, letter, io),
-            // A port that dials too early wakes a standby's pipeline, which then reports that it has done nothing.
+            // A standby's pipeline that has been woken reports that it has done nothing.
             (Event::Mail(_), Role::Standby(_)) => {}
         }
     }

@@ -4,10 +4,12 @@
 //! the rows have changed, so asking for promotion, and being refused, costs the active switch nothing.
 
 use super::Base;
+use crate::mail::{Letter, Mail};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Active, PartKind, PartRow, PartState};
-use fatewire_wire::{LinkId, SwitchEpoch, Time};
+use fatewire_wire::view::{Active, Change, PartKind, PartRow, PartState, Update};
+use fatewire_wire::{Io, Lane, LinkId, PipelineId, SwitchEpoch, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -29,6 +31,8 @@ pub struct Standby {
     contact: Option<Contact>,
     asking: Option<RequestId>,
     ask_at: Time,
+    /// Pipelines whose threads have been started.
+    roused: BTreeSet<PipelineId>,
 }
 
 impl Standby {
@@ -39,6 +43,17 @@ impl Standby {
         base.watch.heard(active.switch.part);
         self.contact = Some(Contact { reign, link: Some(link), hears_blades });
         true
+    }
+
+    /// Starts the pipelines that a takeover would need. Starting them then would put off the wait for the old lease.
+    pub fn rouse(&mut self, update: &Update, io: &mut impl Io<Mail>) {
+        for change in &update.changes {
+            if let Change::Group(_, Some(row)) = change
+                && self.roused.insert(row.pipeline)
+            {
+                io.post(Lane::Data(row.pipeline), Mail(Letter::Assign(Vec::new())));
+            }
+        }
     }
 
     pub fn closed(&mut self, link: LinkId) {

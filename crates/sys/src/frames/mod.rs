@@ -3,15 +3,17 @@
 //! A memory blade holds millions of pages for owners that come and go. Taking them from one pool of huge pages
 //! makes a first write cheap, wastes little, and lets the kernel tear a killed blade down quickly.
 
+mod toucher;
+
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
+use rustix::thread::sched_getaffinity;
 use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::ops::{Deref, DerefMut};
 use std::ptr;
-use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Mutex, MutexGuard};
+use toucher::Toucher;
 
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
@@ -19,12 +21,11 @@ const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
 /// Blocks reserved with one system call, which may have to wait for a first touch.
 const BLOCKS_PER_RESERVATION: usize = 512;
 
-/// A huge page's first touch takes milliseconds in a virtual machine, so other threads touch blocks ahead of need.
-/// One more starts whenever they have fallen behind, up to this many, and each keeps a few blocks ready.
-const TOUCHERS_MAX: usize = 12;
-const BLOCKS_PER_TOUCHER: usize = 2;
-/// A thread that has had nothing to touch for this long gives its blocks back, and ends.
-const TOUCHER_IDLE: Duration = Duration::from_secs(1);
+/// One more toucher starts whenever they have fallen behind, up to one for this many cores, and this many in all.
+const CORES_PER_TOUCHER: u32 = 4;
+const TOUCHERS_MAX: u32 = 4;
+/// Blocks that must be ready for the pool to count as stocked. One toucher can keep this many.
+const STOCK: usize = 2;
 
 /// Address space is never unmapped, so an address from the pool stays valid for the life of the process.
 struct Pool {
@@ -32,73 +33,21 @@ struct Pool {
     partial: BTreeMap<usize, Vec<usize>>,
     /// Blocks with no frame in use and no memory behind them.
     unused: Vec<usize>,
-    /// Blocks with no frame in use, that have been touched.
-    ready: Vec<usize>,
-    being_touched: usize,
-    touchers: usize,
+    touchers: Vec<Toucher>,
     blocks_in_use: usize,
 }
 
-static POOL: Mutex<Pool> = Mutex::new(Pool {
-    partial: BTreeMap::new(),
-    unused: Vec::new(),
-    ready: Vec::new(),
-    being_touched: 0,
-    touchers: 0,
-    blocks_in_use: 0,
-});
-static READY_TAKEN: Condvar = Condvar::new();
+static POOL: Mutex<Pool> =
+    Mutex::new(Pool { partial: BTreeMap::new(), unused: Vec::new(), touchers: Vec::new(), blocks_in_use: 0 });
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-static STOCK: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_STOCK", 2));
-static TOUCHERS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_TOUCHERS", TOUCHERS_MAX));
-
-/// Whether a few blocks' worth of frames can be had without a page fault. If not, more are being touched.
+/// Whether some blocks' worth of frames can be had without a page fault. If not, more are being touched.
 pub fn stock_up() -> bool {
     let mut pool = Pool::lock();
-    let stocked = pool.ready.len() >= *STOCK;
-    if !stocked && pool.being_touched >= pool.touchers {
+    let stocked = pool.touchers.iter().map(Toucher::ready).sum::<usize>() >= STOCK;
+    if !stocked {
         pool.add_toucher();
     }
     stocked
-}
-
-fn touch_ahead() {
-    use crate::priority::{Priority, set};
-    let _ = match knob("K_PRIO", 1) {
-        0 => Ok(()),
-        1 => set(Priority::Prompt(Duration::from_micros(100))),
-        2 => set(Priority::Nice(10)),
-        3 => set(Priority::Nice(19)),
-        4 => set(Priority::Nice(5)).and(set(Priority::Prompt(Duration::from_micros(100)))),
-        _ => set(Priority::Nice(10)).and(set(Priority::Prompt(Duration::from_micros(100)))),
-    };
-    // The thread starts on its parent's one core, which is the core that it is meant to relieve.
-    let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cores| sched_setaffinity(None, &cores));
-    let mut pool = loop {
-        let enough = |pool: &mut Pool| pool.ready.len() + pool.being_touched >= pool.touchers * BLOCKS_PER_TOUCHER;
-        let waited = READY_TAKEN.wait_timeout_while(Pool::lock(), TOUCHER_IDLE, enough);
-        let (mut pool, wait) = waited.expect("nothing panics under the lock");
-        // Without address space, the next frame's taker meets the same error and reports it.
-        let Some(Ok(block)) = (!wait.timed_out()).then(|| pool.unused_block()) else { break pool };
-        pool.being_touched += 1;
-        drop(pool);
-        // Asking the kernel to populate it would lock the whole address space against every lane's allocator.
-        for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
-            // SAFETY: the block is mapped, and out of the pool, so nobody else uses it.
-            unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
-        }
-        let mut pool = Pool::lock();
-        pool.being_touched -= 1;
-        pool.ready.push(block);
-    };
-    pool.touchers -= 1;
-    let kept = pool.ready.len().min(pool.touchers * BLOCKS_PER_TOUCHER);
-    let surplus = pool.ready.split_off(kept);
-    drop(pool);
-    surplus.into_iter().for_each(release);
 }
 
 /// Frees the memory of a block that the caller has taken out of the pool, and puts it back as unused.
@@ -133,9 +82,16 @@ impl Pool {
         Ok(self.unused.pop().expect("just reserved"))
     }
 
+    /// If that fails, takers touch their own blocks, and meet any lack of address space themselves.
     fn add_toucher(&mut self) {
-        if self.touchers < *TOUCHERS {
-            self.touchers += usize::from(std::thread::Builder::new().name("touch".into()).spawn(touch_ahead).is_ok());
+        let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
+        if self.touchers.len() >= (cores.count() / CORES_PER_TOUCHER).clamp(1, TOUCHERS_MAX) as usize {
+            return;
+        }
+        let blocks: Vec<_> = (0..toucher::BLOCKS).map_while(|_| self.unused_block().ok()).collect();
+        match Toucher::start(&blocks, cores) {
+            Ok(toucher) => self.touchers.push(toucher),
+            Err(_) => self.unused.extend(blocks),
         }
     }
 
@@ -148,13 +104,13 @@ impl Pool {
                 }
                 return Ok(frame);
             }
-            let block = self.ready.pop().map_or_else(|| self.unused_block(), Ok)?;
+            let fresh = self.unused_block()?;
+            let block = self.touchers.iter().find_map(|toucher| toucher.trade(fresh)).unwrap_or(fresh);
             self.partial.insert(block, (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES).collect());
             self.blocks_in_use += 1;
-            if self.blocks_in_use > 1 && self.ready.is_empty() {
+            if self.blocks_in_use > 1 && self.touchers.iter().all(|toucher| toucher.ready() == 0) {
                 self.add_toucher();
             }
-            READY_TAKEN.notify_all();
         }
     }
 
