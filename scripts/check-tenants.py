@@ -20,7 +20,7 @@ SMALL = ("--processors", "1", "--memory", "3", "--pipelines", "2")
 REMOTE_SHARE_MIN = 0.25
 """The share of a job's peak that must be on the blades when one of them is killed."""
 CPYTHON = ["test_mmap", "test_threading", "test_subprocess"]
-STRESSORS = ["vm", "mmap", "mremap", "madvise", "mprotect", "brk", "malloc", "fork", "vfork", "pthread", "futex"]
+STRESSORS = ["vm", "mmap", "mremap", "madvise", "mprotect", "mincore", "malloc", "fork", "vfork", "pthread", "futex"]
 REDIS_UNITS = [
     *(f"unit/type/{name}" for name in ("string", "hash", "set", "list-2", "stream-cgroups")),
     *(f"unit/{name}" for name in ("keyspace", "dump", "multi", "scan", "pubsub", "lazyfree")),
@@ -70,9 +70,9 @@ def suites(name: str, args: argparse.Namespace, scratch: Path) -> str:
     """Runs other people's tests with little memory local. Each unit must pass."""
     local, summary = 8, r"Total tests: .*|Tests result: .*"
     if name in CPYTHON:
-        local, command = 12, [sys.executable, "-m", "test", name]
+        local, command = 12, [sys.executable, "-m", "test", "--verbose", name]
     elif name in STRESSORS:
-        sizes = [f"--{name}-bytes", "32M"] if name in ("vm", "mmap", "mremap", "brk") else []
+        sizes = [f"--{name}-bytes", "32M"] if name in ("vm", "mmap", "mremap") else []
         sizes += ["--malloc-bytes", "16K", "--malloc-max", "2048"] if name == "malloc" else []
         local, summary = 4, r"successful run completed.*"
         command = ["stress-ng", f"--{name}", "2", *sizes, "--verify", "--timeout", "5", "--stdout"]
@@ -88,7 +88,15 @@ def suites(name: str, args: argparse.Namespace, scratch: Path) -> str:
         summary = r"All tests passed without errors"
         command = ["sh", "-c", f'cd "$0" && TERM=dumb exec tclsh tests/test_helper.tcl {options}', str(tree)]
     output, remote = scratch / f"{name.replace('/', '-')}.out", 0
-    job = Job(["sh", "-c", '"$@" > "$0" 2>&1 || { tail -n 12 "$0" >&2; exit 1; }', str(output), *command])
+    job = Job(
+        [
+            "sh",
+            "-c",
+            '"$@" > "$0" 2>&1 || { { tail -n 8 "$0"; grep -A 9 ^FAIL: "$0"; } >&2; exit 1; }',
+            str(output),
+            *command,
+        ]
+    )
     with scratch_rack(args.fatewire, *SMALL) as rack, ThreadPoolExecutor(1) as pool:
         run = pool.submit(measure, job, paged(rack, local), args.limit, 1)
         while not run.done():

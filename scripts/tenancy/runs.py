@@ -95,7 +95,7 @@ def measure(job: Job, prefix: Sequence[str] = (), limit: float = 900, period: fl
         if child.wait() and result.seconds > limit:
             raise TimeoutError(f"unfinished after {limit:.0f} s")
         if child.returncode or complaint:
-            raise Failed(f"status {child.returncode}. {complaint} {(folder / 'err').read_text()[-600:]}".strip())
+            raise Failed(f"status {child.returncode}. {complaint} {(folder / 'err').read_text()[-1500:]}".strip())
         answer = (folder / "out").read_text() + said + job.afterwards(folder)
         result.answer = hashlib.sha256(answer.encode()).hexdigest()
     return result

@@ -47,13 +47,12 @@ impl Tracer {
         }
         let mut registers = id.registers()?;
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
+        let is_short = result > 0 && registers.rax < registers.rdx;
         let is_unseen = || signal == 0 || proc::ignores(id, signal);
         let timeout_ms = u32::try_from(registers.r10 & u64::from(u32::MAX)).map_or(0, u32::cast_signed);
         match call {
-            libc::SYS_write | libc::SYS_sendto if result > 0 && registers.rax < registers.rdx => {
-                if proc::is_stream(id, registers.rdi) && is_unseen() {
-                    return self.do_rest(id, registers, None);
-                }
+            libc::SYS_write | libc::SYS_sendto if is_short && proc::is_stream(id, registers.rdi) && is_unseen() => {
+                return self.do_rest(id, registers, None);
             }
             // Starting afresh at each of a stream of signals would starve an event loop's timers.
             libc::SYS_epoll_wait | libc::SYS_epoll_pwait if result == INTERRUPTED && timeout_ms > 0 && is_unseen() => {
