@@ -1,5 +1,7 @@
 //! One thread's event loop.
 
+mod input;
+
 use crate::credentials::Credentials;
 use crate::door::{Door, Listener};
 use crate::error::LinkError;
@@ -7,10 +9,10 @@ use crate::handshake::{self, Dialling};
 use crate::idle::{Idle, wait};
 use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
 use crate::mail::{Mailbox, Post};
-use crate::polled::{Polled, READS_BEFORE_OFFER, Room};
-use crate::queue::{Queue, Spares, next_frame};
+use crate::polled::Polled;
+use crate::queue::{Queue, Spares};
 use crate::serve::Outbox;
-use crate::stream::{Input, Scratch, Stream};
+use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -295,95 +297,6 @@ impl<Mail> Driver<Mail> {
         }
     }
 
-    fn read_post(&mut self, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
-        let mut post = mem::take(&mut self.post);
-        self.mailbox.collect(&mut post);
-        let time = now();
-        post.mail.drain(..).for_each(|mail| handle(time, Event::Mail(mail), self));
-        for (peer, mut stream) in post.links.drain(..) {
-            let input = stream.take_held();
-            let offer_in = (self.offers_rings && stream.unix).then_some(READS_BEFORE_OFFER);
-            if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer), offer_in) {
-                handle(now(), Event::Accepted(id, peer), self);
-                self.deliver(now(), id, input, handle);
-            }
-        }
-        self.post = post;
-    }
-
-    fn read(
-        &mut self,
-        id: LinkId,
-        signalled: bool,
-        scratch: &mut Scratch,
-        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
-    ) {
-        let Some(link) = self.links.get(id) else { return };
-        if link.stream.is_encrypted() {
-            // TLS may have something to say in return.
-            self.dirty.push(id);
-        }
-        let had_rings = link.stream.carrier.rings().is_some();
-        let input = match link.stream.read(scratch, signalled) {
-            Ok(input) => input,
-            Err(error) => return self.fail(id, error),
-        };
-        let time = now();
-        link.heard = time;
-        if !had_rings && link.stream.carrier.rings().is_some() {
-            self.polled.links.push(id);
-        }
-        link.offer_in = link.offer_in.map(|reads| reads - 1);
-        if link.offer_in == Some(0) {
-            self.offer_rings(time, id);
-        }
-        self.deliver(time, id, input, handle);
-    }
-
-    /// A link that gets none now is considered again after as many more reads.
-    fn offer_rings(&mut self, time: Time, id: LinkId) {
-        let room = self.polled.room(&self.links, time);
-        if let Room::InPlaceOf(stale) = room {
-            self.fail(stale, LinkError::TimedOut);
-        }
-        let link = self.links.get(id).expect("it has just been read, and so is not stale");
-        link.offer_in = Some(READS_BEFORE_OFFER);
-        if !matches!(room, Room::None) && link.stream.carrier.offer_rings().is_ok() {
-            link.offer_in = None;
-            self.polled.note_offer(id);
-        }
-    }
-
-    /// `time` was read after `input` arrived.
-    fn deliver(
-        &mut self,
-        time: Time,
-        id: LinkId,
-        input: Input<'_>,
-        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
-    ) {
-        let mut bytes = input.bytes();
-        while let Some(link) = self.links.get(id) {
-            let limit = match link.phase {
-                Phase::Open | Phase::Deaf => link.limits.frame,
-                Phase::Dialling(_) => handshake::FRAME_BYTES_MAX,
-                Phase::Lingering => return,
-            };
-            match next_frame(&mut bytes, limit) {
-                Ok(Some(frame)) if matches!(link.phase, Phase::Dialling(_)) => match finish_dial(link, frame) {
-                    Ok(()) => self.dirty.push(id),
-                    Err(error) => self.fail(id, error),
-                },
-                Ok(Some(frame)) => handle(time, Event::Frame(id, frame), self),
-                Ok(None) => {
-                    let unused = bytes.len();
-                    return link.stream.hold(input, unused);
-                }
-                Err(error) => self.fail(id, error),
-            }
-        }
-    }
-
     fn write(&mut self, id: LinkId) {
         let Some(link) = self.links.get(id) else { return };
         link.dirty = false;
@@ -471,17 +384,6 @@ impl<Mail> Driver<Mail> {
     pub fn identity(&self) -> &Identity {
         self.credentials.identity()
     }
-}
-
-fn finish_dial(link: &mut Link, answer: &[u8]) -> Result<(), LinkError> {
-    if let Phase::Dialling(dial) = &link.phase {
-        let proof = dial.handshake.finish(answer, &link.stream.binding(dial.address)?)?;
-        link.stream.output.push(&proof.0, &[]);
-        link.stream.output.append(&dial.early);
-        link.stream.carrier.takes_rings = link.stream.unix;
-        link.phase = Phase::Open;
-    }
-    Ok(())
 }
 
 impl<Mail> Io<Mail> for Driver<Mail> {
