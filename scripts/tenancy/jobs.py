@@ -176,7 +176,7 @@ def sort(inputs: Path, scale: float) -> Job:
     draw = random.Random(1)
     with (inputs / "lines").open("wb") as file:
         file.writelines(base64.b64encode(draw.randbytes(1500)) + b"\n" for _ in range(int(150_000 * scale)))
-    return Job(["sh", "-c", f"LC_ALL=C sort -S 4G --parallel=4 {inputs}/lines | sha256sum"])
+    return Job(["bash", "-o", "pipefail", "-c", f"LC_ALL=C sort -S 4G --parallel=4 {inputs}/lines | sha256sum"])
 
 
 JOBS: dict[str, Callable[[Path, float], Job]] = {
