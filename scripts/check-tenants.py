@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import time
+import venv
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -70,7 +71,9 @@ def suites(name: str, args: argparse.Namespace, scratch: Path) -> str:
     """Runs other people's tests with little memory local. Each unit must pass."""
     local, summary = 8, r"Total tests: .*|Tests result: .*"
     if name in CPYTHON:
-        local, command = 12, [sys.executable, "-m", "test", "--verbose", name]
+        # One test fails, natively too, if a site package has imported `threading`.
+        venv.create(scratch / name, symlinks=True)
+        local, command = 12, [str(scratch / name / "bin/python"), "-m", "test", "--verbose", name]
     elif name in STRESSORS:
         sizes = [f"--{name}-bytes", "32M"] if name in ("vm", "mmap", "mremap") else []
         sizes += ["--malloc-bytes", "16K", "--malloc-max", "2048"] if name == "malloc" else []

@@ -12,15 +12,18 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{STATE_BYTES, Tracee};
 use gdbstub::arch::{Arch, Registers};
-use gdbstub::common::{Signal, Tid};
+use gdbstub::common::{Pid, Signal, Tid};
 use gdbstub::conn::ConnectionExt;
 use gdbstub::stub::run_blocking::{BlockingEventLoop, Event, WaitForStopReasonError};
-use gdbstub::stub::{DisconnectReason, GdbStub, MultiThreadStopReason};
+use gdbstub::stub::{GdbStub, MultiThreadStopReason};
 use gdbstub::target::ext::auxv::{Auxv, AuxvOps};
 use gdbstub::target::ext::base::BaseOps;
 use gdbstub::target::ext::base::multithread::{
     MultiThreadBase, MultiThreadResume, MultiThreadResumeOps, MultiThreadSchedulerLocking,
     MultiThreadSchedulerLockingOps, MultiThreadSingleStep, MultiThreadSingleStepOps,
+};
+use gdbstub::target::ext::extended_mode::{
+    Args, AttachKind, CurrentActivePid, CurrentActivePidOps, ExtendedMode, ExtendedModeOps, ShouldTerminate,
 };
 use gdbstub::target::{Target, TargetError, TargetResult};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -81,11 +84,7 @@ impl Debuggee {
 
     /// Answers gdb until it detaches or the process ends.
     pub fn serve(mut self, gdb: UnixStream) -> Result<(), Error> {
-        match GdbStub::new(gdb).run_blocking::<Self>(&mut self) {
-            Ok(DisconnectReason::Kill) => self.process.signal_process(libc::SIGKILL).map_err(|_| Error::HungUp),
-            Ok(_) => Ok(()),
-            Err(error) => Err(Error::Gdb(error.to_string())),
-        }
+        GdbStub::new(gdb).run_blocking::<Self>(&mut self).map(drop).map_err(|error| Error::Gdb(error.to_string()))
     }
 
     fn send(&self, request: &Request) -> Result<(), Error> {
@@ -221,6 +220,43 @@ impl Target for Debuggee {
 
     fn support_auxv(&mut self) -> Option<AuxvOps<'_, Self>> {
         Some(self)
+    }
+
+    fn support_extended_mode(&mut self) -> Option<ExtendedModeOps<'_, Self>> {
+        Some(self)
+    }
+}
+
+/// Only this mode can name the process. gdb would otherwise take it for process 1, and read that one's `/proc`.
+impl ExtendedMode for Debuggee {
+    fn run(&mut self, _: Option<&[u8]>, _: Args<'_, '_>) -> TargetResult<Pid, Self> {
+        Err(TargetError::NonFatal)
+    }
+
+    fn attach(&mut self, _: Pid) -> TargetResult<(), Self> {
+        Err(TargetError::NonFatal)
+    }
+
+    fn query_if_attached(&mut self, _: Pid) -> TargetResult<AttachKind, Self> {
+        Ok(AttachKind::Attach)
+    }
+
+    fn kill(&mut self, _: Option<Pid>) -> TargetResult<ShouldTerminate, Self> {
+        Ok(self.process.signal_process(libc::SIGKILL).map(|()| ShouldTerminate::Yes)?)
+    }
+
+    fn restart(&mut self) -> Result<(), Error> {
+        Err(Error::Gdb("a tenant cannot be restarted from gdb".into()))
+    }
+
+    fn support_current_active_pid(&mut self) -> Option<CurrentActivePidOps<'_, Self>> {
+        Some(self)
+    }
+}
+
+impl CurrentActivePid for Debuggee {
+    fn current_active_pid(&mut self) -> Result<Pid, Error> {
+        tid(self.process.0).ok_or(Error::NotATenant(self.process.0))
     }
 }
 

@@ -19,6 +19,7 @@ fn gdb_stops_steps_reads_and_writes_a_tenant_that_then_carries_on() {
     let said = debug(&["thread apply all backtrace", "print pages[100][0]", "print pages[8000][0]"]);
     assert!(said.contains("in main (") && said.contains("$1 = 101\n$2 = 8001\n"), "{said}");
     assert_eq!(said.matches("\nThread ").count(), 4, "{said}");
+    assert!(said.contains(&format!("(process {pid}) detached")), "{said}");
     // Three threads race for the breakpoint, and none may be left with a trap when gdb goes.
     let said = debug(&["break visit", "ignore 1 200", "continue", "info breakpoints", "delete", "stepi", "finish"]);
     assert!(said.contains("already hit 201 times") && said.contains("work ("), "{said}");
