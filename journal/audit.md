@@ -54,7 +54,16 @@ within about 4 ms. An earlier worst of 49.9 ms made us suspect a timer.
 We found none on that path. A single-threaded watcher then repeated the scene 331 times, with six exports each, on the same binary
 at a load average of about 40: the median was 3.1 ms and the worst 12.7 ms. The audit's watcher is one of dozens of Python threads
 under one interpreter lock, on a machine that had no core to spare, so we think that the time went there. That is not proven. The
-audit and its bound are unchanged, and we did not rerun the seed. Its watcher should become a process of its own.
+audit and its bound are unchanged, and we did not rerun the seed. 
+The watcher is now a real-time process of its own, which reads the clock once the kernel reports a connection's end. A Unix
+socket has no receive timestamp for that. The bound, the workload and the seeds are the same, and the self-test shows that it
+rejects a notice at 51 ms and one that never comes.
+
+With the watcher out of the way, part of the delay proved to be the rack's. Every part on the notice's path was real-time, but an
+export's workers were ordinary threads. Beside 40 spinning processes on four cores, seed 102's `domains` took at worst 19.7 ms
+over 45 notices. Now the export's first thread waits at real-time priority and raises its workers when the notice comes. In a
+run at the same time, the worst of 44 was 4.3 ms. Workers that were always real-time would starve the lanes that they share
+cores with.
 
 ## Not covered
 

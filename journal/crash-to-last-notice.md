@@ -79,5 +79,24 @@ about 20 ms of walking cold rows in the switch and the controller, with a commit
 a core for each process that must wake. Programs take 83 ms from the kill, because 3,000 pagers and their programs must each
 wake and freeze before anything can be declared.
 
-The bystanders with a copy on the dead blade still wait for the whole update, some 60 ms, since their group's new row
-travels with the 3,000 tasks' rows. Sending group rows ahead, as the notices are, is the next thing to try.
+## Survivors go on at the ruling
+
+The figures here are from 12 cores that compilers shared, with the rack's session given priority.
+
+A profile by the millisecond showed what a bystander with a copy on the dead blade waited for after the ruling: 16 ms in
+which the leader retired rows, 12 to 22 in which its front cut the update into shares, and 10 in which the switch applied it.
+Each was flat. Splitting the update would give one command two versions, and old logs would not replay.
+
+So a replica now sends the switch the declaration's *outcome* with the notices, which an older switch takes as it always has.
+The switch knows which blades it proposed, and reopens their memory groups without them. Those bystanders resumed 14 to 26 ms
+after the kill in five runs, where the longest stall had been 37 to 49 ms. What remained were stalls of up to 100 ms that began
+some 40 ms after the kill, while the rebuild touched fresh memory, and that hit bystanders on other blades as well.
+
+| Also tried | Result | Verdict |
+| --- | --- | --- |
+| Replicas drop to ordinary priority for the rows | The last notice came 14.0 ms after the ruling, not 17.9, in medians of five | Not kept. On a busy machine the leader's heartbeats would wait behind 3,000 waking processes. |
+| Held pagers wait at real-time priority (f2d82dd) | The last signal came 26 to 29 ms after the ruling, not 29 to 36. But the ruling came 60 to 62 ms after the kill, not 50 to 54. | Removed. They queued with the parts. |
+| Held pagers ask for slices of 100 µs | With 8 programs beside 40 spinners on four cores, the worst of ten runs was 10 and 12 ms, not 12 and 17 | Kept |
+
+The rest is the kernel's waking of processes. A library task's notice costs its processor about 24 µs and the task about 40.
+A program costs about 130 µs to freeze and 100 to kill. Those costs divide by the cores, and we found nothing else of size.

@@ -16,5 +16,13 @@ promotion. Without that, a one-way cut has the switches depose each other in tur
 
 A processor went silent, its lease ran out, its death was proposed, and then the partition healed. The switch answered its
 next heartbeat with a lease, the program thawed, and the commit landed 6 ms later (simulator seed 3349). We had reasoned that
-the hold travels ahead of the lease on the same link, and that this was enough. Now a processor that has not confirmed its
-hold gets no lease.
+the hold travels ahead of the lease on the same link, and that this was enough. So a processor that had not confirmed its
+hold got no lease.
+
+That let one program that never confirms freeze all its neighbours. Now the switch grants as usual, and the processor
+passes no lease to a held task, which is the narrower form of the same rule. We could not make seed 3349 fail again, even
+at the commit before its fix, so we cannot say which step went wrong in it. 40,000 seeds pass with the new rule.
+
+The old rule had also bounded the wait: with no new lease, every hold bound when the last one ended. Without it, each
+crash that brought another laggard put the declaration off by a further lease, and a scenario showed that a stream of them
+does so for as long as it lasts. Crashes that arrive while a hold is unconfirmed now wait for the next declaration.

@@ -27,7 +27,8 @@ reach the same size. Copying the log in pieces would remove the limit, but chang
 
 ## Fixed later
 
-Each of these has a test that failed first, except the ledger's and the pidfd's, which test calls that are new.
+Each of these has a test that failed first, except those of the ledger, the pidfd and the refused connections,
+which were written with their fixes.
 
 | Finding | Fix | Passed over |
 | --- | --- | --- |
@@ -37,7 +38,8 @@ Each of these has a test that failed first, except the ledger's and the pidfd's,
 | Requests for a page past the end waited without bound, and so did those for a made-up mapping. 200 links parked 51,200. | A pipeline keeps 2,048. The rest go back to their ports with the reason. | Refusing them. The switch cannot tell a made-up row from one that is on its way. |
 | A program that never confirmed its hold froze its processor's other programs, for good if no majority answered. | The switch goes on granting leases, and the processor passes none to a held task. See [leases](leases.md). | Killing the laggard, whose hold may yet be lifted. |
 | A client's pidfd was opened from its pid. | It comes from the socket. | |
-| A tenant could fill a processor with connections whose admission it had refused. | They count as strangers again, and the oldest goes. | |
+| A tenant could fill a processor with connections that had been refused a task. | They count as strangers again, and the oldest goes. | |
+| With every log lost, ids start again, and a new volume of one tenant read back another's old one. Found while looking into tickets. | A volume that has never served refuses a copy that has writes, and says why. | Erasing the copy, which the operator may want back with a restored log. |
 | A mounted volume could be exported or mapped, around ext4's cache. | The controller refuses both orders. | A check in each client, which cannot tell a mount from an export. |
 
 A new refusal changes the state machine, and the first release's logs must replay as they ran. A command that turns the

@@ -27,7 +27,7 @@ mod tasks;
 use balance::Pins;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Change, PartKind, TableSizes, Update, View};
+use fatewire_wire::view::{Change, LEAP, PartKind, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId, Version};
 use index::Index;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -214,11 +214,10 @@ impl Rack {
     /// Moves every counter far ahead, after a recovery that may have lost the end of the log. Nothing granted from now
     /// on can be mistaken for something granted in the lost part.
     pub fn leap(&mut self) -> Update {
-        const FAR: u64 = 1 << 40;
         self.state.leaps += 1;
-        self.state.view.version.0 += FAR;
-        self.state.view.last_id += FAR;
-        self.state.history.skip(FAR);
+        self.state.view.version.0 += LEAP;
+        self.state.view.last_id += LEAP;
+        self.state.history.skip(LEAP);
         self.end_switches("its tables may hold rows that the controller has lost");
         self.take_update()
     }

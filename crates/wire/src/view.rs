@@ -237,6 +237,9 @@ impl Default for TableSizes {
     }
 }
 
+/// How far versions and ids jump after a recovery that may have lost the end of the controller's log.
+pub const LEAP: u64 = 1 << 40;
+
 /// A rack's rows at one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {

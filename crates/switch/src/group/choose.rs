@@ -7,7 +7,8 @@
 //! 2. it has every flush that this switch remembers acknowledging;
 //! 3. if the switch remembers nothing, every member has answered, since any of them may be the only honest one.
 
-use fatewire_wire::Position;
+use fatewire_wire::view::LEAP;
+use fatewire_wire::{Position, Version};
 
 /// What a switch remembers of a volume that it has served.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +31,15 @@ const ABSENT: &str =
     "the volume waits for a storage blade that holds it to be started, since no other copy is known to be current";
 const OUTDATED: &str =
     "every copy of the volume is older than its last acknowledged flush: its blades' folders were wiped or replaced";
+
+pub const FOREIGN: &str = "the volume's blades hold another under its number, from before the controller lost its log; \
+    restore that log, or delete this volume, which erases the other, and create it again";
+
+/// Whether a volume that has never served has a copy with writes. Ids start again if every log is lost, so that copy
+/// is another volume's, unless a forced recovery since then may have lost only the record that this one served.
+pub fn is_foreign(answers: &[Position], floor: Position, now: Version) -> bool {
+    floor == Position::default() && answers.iter().any(|copy| copy.seq > 0 && copy.term / LEAP >= now.0 / LEAP)
+}
 
 /// Chooses among the `answers` of a group that has `members` and `floor`.
 pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Remembered>) -> Choice {
@@ -75,6 +85,13 @@ mod tests {
         assert_eq!(choose(&[at(3, 19)], 2, FLOOR, PAST), Choice::Wait(ABSENT));
         assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 20)));
         assert_eq!(choose(&[at(3, 30)], 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
+    }
+
+    #[test]
+    fn writes_on_a_new_volumes_blades_are_its_own_only_after_a_leap() {
+        assert!(is_foreign(&[WIPED, at(3, 1)], WIPED, Version(9)));
+        assert!(!is_foreign(&[WIPED, at(3, 1)], WIPED, Version(LEAP + 9)));
+        assert!(!is_foreign(&[at(3, 0)], WIPED, Version(9)) && !is_foreign(&[at(3, 20)], FLOOR, Version(9)));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! others need only its tail. If a volume has no such member, [`choose`] picks among the disks; the winners begin a
 //! new term, the controller makes them the members, and the group opens again in the ordinary way.
 
-use super::choose::{Choice, Remembered, choose};
+use super::choose::{Choice, FOREIGN, Remembered, choose, is_foreign};
 use super::sequence::Stream;
 use super::{Group, Past, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Holder, Mail};
@@ -155,6 +155,10 @@ impl Group {
     fn recover(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let row = &self.assignment.row;
         let answers: Vec<_> = opening.candidates.iter().map(Candidate::position).collect();
+        if is_foreign(&answers, row.floor.unwrap_or_default(), self.assignment.version) {
+            opening.obstacle = Some(FOREIGN);
+            return None;
+        }
         let remembered = self.past.as_ref().map(|past| Remembered { confirmed: past.confirmed, flushed: past.flushed });
         let (winner, lost_writes) = match choose(&answers, row.members.len(), row.floor.unwrap_or_default(), remembered)
         {
