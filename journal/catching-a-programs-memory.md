@@ -70,6 +70,8 @@ and the event is ignored.
 - A program whose own filter kills for `setsid` died when it grew enough to need an evictor. One is now started as the
   filter is about to be installed. Suspending the filter for the stub would have needed `CAP_SYS_ADMIN`, and would have
   given a sandboxed program a way out, since it can rewrite the stub.
+- The kernel does not let a fault kill the first process of a pid namespace while that is traced, so it faulted for ever.
+  The tracer now kills it.
 - We left `mincore` alone. It says what it would of swap, and the tests use it to see that a page has really gone.
 - `UFFDIO_MOVE` refuses unwritable mappings. [Taking those](taking-read-only-pages.md) was a problem of its own.
 - `MADV_FREE` raises the event of a discard, but the page may stay and be written. It becomes `MADV_DONTNEED`.

@@ -6,8 +6,8 @@ The tracer costs a program two things: time in each memory call, and its one ptr
 
 ## Memory calls
 
-An `mmap` and `munmap` of 64 KiB took 60 and 84 µs under `run` in two runs, and 4 natively. That is three sleeps of the
-calling thread: at entry, at exit, and for the unmapping's event. We had rejected seccomp notification because a signal
+An `mmap` and `munmap` of 64 KiB took 60 to 140 µs under `run` on a busy machine, and 4 to 5 natively. That is three sleeps
+of the calling thread: at entry, at exit, and for the unmapping's event. We had rejected seccomp notification because a signal
 makes it fail with `EINTR`. That reason was wrong: the tracer sees every signal first and could restart the call. So we
 measured the ways of intercepting in a C prototype, which does nothing else, and has no event at `munmap`. These are
 three runs on a busy machine.

@@ -154,6 +154,13 @@ impl Tracee {
         self.signal_information().is_ok_and(|words| words[2] == libc::SI_KERNEL.cast_unsigned())
     }
 
+    /// Whether the signal of a [`Stop::Signal`] comes from the thread's own fault, and not from a sender or a terminal.
+    pub fn has_faulted(self) -> bool {
+        let faults = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
+        self.signal_information()
+            .is_ok_and(|words| faults.contains(&words[0].cast_signed()) && words[2].cast_signed() > 0)
+    }
+
     /// The other thread in a [`Stop::Spawned`] (the new one) or a [`Stop::Exec`] (this one's former id).
     pub fn other(self) -> io::Result<Self> {
         // SAFETY: this request fills an unsigned long.

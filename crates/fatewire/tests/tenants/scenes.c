@@ -258,6 +258,21 @@ static void a_wait_times_out_under_a_stream_of_ignored_signals(void) {
     MUST(waitpid(sender, NULL, WNOHANG) == 0 && !kill(sender, SIGKILL));
 }
 
+static void the_first_process_of_a_namespace_dies_only_of_a_fault(void) {
+    int status;
+    struct rlimit cores;
+    MUST(!getrlimit(RLIMIT_CORE, &cores) && !setrlimit(RLIMIT_CORE, &(struct rlimit){cores.rlim_max, cores.rlim_max}));
+    pid_t first = syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
+    if (first == 0) {
+        MUST(!kill(1, SIGQUIT));
+        char *memory = fill(map(LARGE, 0), PAGES);
+        expect_cap();
+        MUST(!setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) && !mprotect(memory, PAGE, PROT_NONE));
+        _exit(*(volatile char *)memory);
+    }
+    MUST(waitpid(first, &status, 0) == first && WIFSIGNALED(status));
+}
+
 /* A child's end is an ignored signal, which a traced writer would feel. A handled one ends the write. */
 static void only_a_handled_signal_cuts_a_write_short(void) {
     char *memory = fill(map(MIB, 0), MIB / PAGE), *copy = map(MIB, 0);
@@ -362,7 +377,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_pinned_page_that_is_made_read_only_still_gets_its_writes),
     SCENE(files_replace_read_only_memory_as_it_is_evicted),
     SCENE(only_a_handled_signal_cuts_a_write_short), SCENE(a_program_starts_under_a_filter_that_refuses_unknown_calls),
-    SCENE(a_wait_times_out_under_a_stream_of_ignored_signals),
+    SCENE(a_wait_times_out_under_a_stream_of_ignored_signals), SCENE(the_first_process_of_a_namespace_dies_only_of_a_fault),
 };
 
 int main(int count, char **arguments) {

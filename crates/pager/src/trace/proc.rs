@@ -53,6 +53,12 @@ pub fn is_about_to_get(id: Tracee, signal: i32) -> bool {
     is_in_set(id, "SigPnd", signal) && !is_in_set(id, "SigBlk", signal)
 }
 
+/// Whether the thread's process is the first of a pid namespace.
+pub fn leads_namespace(id: Tracee) -> bool {
+    read(id, "status")
+        .is_ok_and(|status| status.lines().any(|line| line.starts_with("NStgid:") && line.ends_with("\t1")))
+}
+
 pub fn tracer(id: Tracee) -> Option<i32> {
     status_field(id, "TracerPid")?.parse().ok()
 }

@@ -39,8 +39,13 @@ pub(super) fn dumps_core(signal: i32) -> bool {
 impl Tracer {
     /// Lets a thread go on from a signal, or from a freeze if `signal` is zero.
     pub(super) fn resume_interrupted(&mut self, id: Tracee, signal: i32) -> Handled {
-        if dumps_core(signal) && proc::leaves_to_default(id, signal) && proc::core_limit(id) > 0 {
-            return self.dump_core(id, signal);
+        if dumps_core(signal) && proc::leaves_to_default(id, signal) {
+            match proc::leads_namespace(id) {
+                // The kernel shields it from signals, and while it is traced even from a fault, which would recur for ever.
+                true if id.has_faulted() => return Ok(id.signal_process(libc::SIGKILL)?),
+                false if proc::core_limit(id) > 0 => return self.dump_core(id, signal),
+                _ => {}
+            }
         }
         if let Phase::Dumping { .. } = self.thread(id).phase {
             self.release(id);
