@@ -1,14 +1,15 @@
 //! Building a new copy while the group serves.
 //!
 //! The newcomer joins at a mark in the sequence, with the ledger as of that mark, and from there every write waits
-//! for it too. The older pages follow in paced chunks. It answers no read until the controller has committed it as
+//! for it too. The older pages follow in paced chunks, one being exported while the last is imported.
+//! It answers no read until the controller has committed it as
 //! whole, and until then it keeps term zero, so that its disk can never pass for a copy. Any stop starts it again.
 
 use super::transfer::Job;
 use super::{Group, Replica};
 use crate::mail::{Commit, Mail};
 use crate::pipeline::Turn;
-use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
+use fatewire_wire::blade::{CHUNK_PAGES, Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Position, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -19,12 +20,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How soon to look again while the last step waits for a lagging member.
 const LAG_POLL: Duration = Duration::from_millis(1);
 
-fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-static IMPORTS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_IMPORTS", 2));
-static SLACK: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_SLACK", 200));
-static REST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("K_REST", 100));
+/// Chunks that the newcomer may owe a confirmation for. It holds those back while it is short of memory to take more.
+const IMPORTS_MAX: u8 = 2;
+
+/// The longest rest for the tenants' sake, so that one slow chunk does not leave the group a copy short for long.
+const REST_MAX: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -46,7 +46,7 @@ pub struct Rebuild {
     /// The next chunk. All before it has been copied.
     pub next: Range<u32>,
     /// Chunks that the newcomer has yet to confirm.
-    imports: u64,
+    imports: u8,
     /// The least time that a full chunk has taken to export.
     quickest: Duration,
     mark: u64,
@@ -111,7 +111,7 @@ impl Group {
                 rebuild.step = Step::Opening(self.ask_to_open(turn, &holder, rebuild.call));
             }
             Step::Resting(at) if at > turn.now => turn.wake_at(at, self.id),
-            Step::Resting(_) if rebuild.imports >= *IMPORTS => {}
+            Step::Resting(_) if rebuild.imports >= IMPORTS_MAX => {}
             Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
                 let source = self.replicas.iter().rfind(|replica| replica.whole).expect("a group serves from a member");
                 rebuild.step = Step::Copying(turn.now);
@@ -162,11 +162,11 @@ impl Group {
         let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
         let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
         let took = turn.now.since(began);
-        if patch.pages.len() >= 14 {
+        if patch.pages.len() == CHUNK_PAGES {
             rebuild.quickest = rebuild.quickest.min(took);
         }
-        let delay = took.saturating_sub(rebuild.quickest.min(took) * u32::try_from(*SLACK).unwrap() / 100);
-        let rest = (delay * u32::try_from(*REST).unwrap() / 100).min(Duration::from_millis(10));
+        // An export queues among the tenants' requests, so its delay is theirs too. Distance alone causes none.
+        let rest = (took.saturating_sub(rebuild.quickest.saturating_mul(2)) / 2).min(REST_MAX);
         let due = (began + Duration::from_nanos(nanos)).max(turn.now + rest);
         (rebuild.next, rebuild.step) = (next, Step::Resting(due));
         rebuild.imports += 1;
