@@ -6,9 +6,14 @@ pub const GARBAGE: u64 = u64::MAX;
 const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The words of an image after its first, which is the value itself.
-fn words(place: u64, value: u64) -> impl Iterator<Item = u64> {
+fn words(place: u64, value: u64) -> impl FnMut() -> u64 {
     let first = (value ^ place.wrapping_mul(STRIDE).rotate_left(32)).wrapping_mul(STRIDE);
-    (1_u64..).map(move |index| first.wrapping_add(index.wrapping_mul(STRIDE)))
+    // Adding a step each time, and not multiplying an index, lets the compiler use vector instructions.
+    let mut word = first;
+    move || {
+        word = word.wrapping_add(STRIDE);
+        word
+    }
 }
 
 /// Fills `image` with the stamp of `value`, for the page that `place` names.
@@ -16,7 +21,8 @@ pub fn fill(image: &mut [u8], place: u64, value: u64) {
     let (chunks, _) = image.as_chunks_mut::<8>();
     let Some((head, rest)) = chunks.split_first_mut() else { return };
     *head = value.to_le_bytes();
-    rest.iter_mut().zip(words(place, value)).for_each(|(chunk, word)| *chunk = word.to_le_bytes());
+    let mut next = words(place, value);
+    rest.iter_mut().for_each(|chunk| *chunk = next().to_le_bytes());
 }
 
 /// The value stamped on `image`: zero for a hole, and [`GARBAGE`] unless every byte is right for `place`.
@@ -24,9 +30,10 @@ pub fn read(image: &[u8], place: u64) -> u64 {
     let (chunks, _) = image.as_chunks::<8>();
     let mut found = chunks.iter().map(|chunk| u64::from_le_bytes(*chunk));
     let value = found.next().unwrap_or(0);
+    let mut next = words(place, value);
     let wrong_bits = match value {
         0 => found.fold(0, |bits, word| bits | word),
-        _ => found.zip(words(place, value)).fold(0, |bits, (word, wanted)| bits | (word ^ wanted)),
+        _ => found.fold(0, |bits, word| bits | (word ^ next())),
     };
     if wrong_bits == 0 { value } else { GARBAGE }
 }
