@@ -33,8 +33,20 @@ static double mean(void (*call)(void), int times) {
     return (micros() - began) / times;
 }
 
+/* The pager has gone to sleep by then. */
+static double median_after_a_pause(void (*call)(void)) {
+    float times[201];
+    for (int i = 0; i < 201; i++) {
+        for (double began = micros(); micros() - began < 2000;) {}
+        times[i] = mean(call, 1);
+    }
+    qsort(times, 201, sizeof *times, ascending);
+    return times[100];
+}
+
 int main(void) {
     printf("{\"mmap_munmap\": %.1f", mean(map_and_unmap, 2000));
+    printf(", \"after_a_pause\": %.1f", median_after_a_pause(map_and_unmap));
     printf(", \"with_256_kib_written\": %.1f", mean(map_touch_and_unmap, 500));
     printf(", \"brk\": %.1f", mean(grow_heap, 1000));
     printf(", \"mprotect_twice\": %.1f", mean(flip_protection, 1000));
