@@ -22,10 +22,6 @@ use crate::{Failure, Privilege};
 pub const LOCAL_BYTES_MIN: u64 = 1 << 20;
 /// How long the tracer polls after a stop. Stops come in bursts, and waking a sleeping core costs more than a stop.
 const SPIN: Duration = Duration::from_micros(300);
-/// How long it polls while stops keep coming within this time, as they do from a program whose heap is growing.
-const LONG_SPIN: Duration = Duration::from_millis(4);
-/// A yield that takes this long has found another use for the core, which ends a long poll.
-const CONTENDED: Duration = Duration::from_micros(50);
 /// The longest that the tracer goes without letting its caller look at the task's fate.
 const TURN: Duration = Duration::from_micros(200);
 /// Two copies of a signal from one sender within this time are one signal to the whole process group.
@@ -74,7 +70,6 @@ pub struct Tenant {
     stopped: Option<i32>,
     stop_asked: bool,
     active: Instant,
-    spin: Duration,
 }
 
 impl Tenant {
@@ -110,7 +105,6 @@ impl Tenant {
             stopped: None,
             stop_asked: false,
             active: Instant::now(),
-            spin: SPIN,
         })
     }
 
@@ -156,7 +150,7 @@ impl Tenant {
     pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
         let began = Instant::now();
         // A frozen tenant has no next stop to be quick for, and thousands may be freezing at once.
-        let spin = if self.tracer.frozen { Duration::ZERO } else { self.spin };
+        let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
         let waiting = loop {
             if !self.take_stops() {
                 return Some(self.conclude());
@@ -168,11 +162,7 @@ impl Tenant {
             if self.active.elapsed() > spin || began.elapsed() > TURN {
                 break waiting;
             }
-            let yielded = Instant::now();
             std::thread::yield_now();
-            if yielded.elapsed() > CONTENDED {
-                self.spin = SPIN;
-            }
         };
         let limit = match self.active.elapsed() {
             quiet if quiet < spin => Duration::ZERO,
@@ -208,9 +198,6 @@ impl Tenant {
                 Wait::Stopped(thread, stop) => {
                     if thread == self.first.thread && self.exit.is_none() {
                         self.note_first(thread, stop);
-                    }
-                    if self.active.elapsed() > SPIN {
-                        self.spin = if self.active.elapsed() < LONG_SPIN { LONG_SPIN } else { SPIN };
                     }
                     self.tracer.handle(thread, stop);
                     self.active = Instant::now();
