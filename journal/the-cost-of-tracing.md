@@ -6,44 +6,54 @@ The tracer costs a program two things: time in each memory call, and its one ptr
 
 ## Memory calls
 
-An `mmap` and `munmap` of 64 KiB took 60 to 140 µs under `run` on a busy machine, and 4 to 5 natively. That is three sleeps
-of the calling thread: at entry, at exit, and for the unmapping's event. We had rejected seccomp notification because a signal
-makes it fail with `EINTR`. That reason was wrong: the tracer sees every signal first and could restart the call. So we
-measured the ways of intercepting in a C prototype, which does nothing else, and has no event at `munmap`. These are
-three runs on a busy machine.
+An `mmap` and `munmap` of 64 KiB take 5 µs natively. Under `run` they took 60 to 140 µs in a loop, and 170 to 270 after
+a pause of 2 ms, when the pager has gone to sleep. The calling thread sleeps three times: at entry, at exit, and for the
+unmapping's event. We had rejected seccomp notification because a signal makes it fail with `EINTR`. That reason was
+wrong: the tracer sees every signal first and could restart the call. So we measured the ways of intercepting in a C
+prototype, which does nothing else, and has no event at `munmap`. All figures here are from a busy machine, and each
+cell has three runs.
 
-| Interception | µs for the pair | What it can do |
-| --- | --- | --- |
-| None | 4, 11, 20 | Register late, by polling |
-| Notification with synchronous wake-ups | 10, 12, 13 | Count bytes, and register late |
-| Notification | 13, 13, 25 | The same |
-| ptrace, at entry only | 15, 25, 27 | The same, or hand out memory that was mapped ahead |
-| Notification, and an interrupt to see the result | 22, 42, 47 | Register at once |
-| ptrace, at entry and exit | 19, 21, 30 | Register at once. This is what ships. |
+| Interception | µs in a loop | After a pause | What it can do |
+| --- | --- | --- | --- |
+| None | 4, 11, 20 | 5, 6, 6 | Register late, by polling |
+| Notification with synchronous wake-ups | 10, 12, 13 | 13, 14, 14 | Count bytes, and register late |
+| Notification | 13, 13, 25 | 72, 77, 79 | The same |
+| ptrace, at entry only | 15, 25, 27 | 78, 80, 106 | The same, or hand out memory that was mapped ahead |
+| Synchronous notification, and an interrupt to see the result | 22, 42, 47 | 66, 84, 85 | Register at once |
+| ptrace, at entry and exit | 19, 21, 30 | 74, 84, 88 | Register at once. This is what ships. |
 
-Whatever registers at once costs what we pay now. The cheap rows never learn the address, so they must find new mappings
-in `/proc/PID/maps` and adopt their pages while other threads unmap and replace them. With no interception the cap is
-also soft: 15 MiB escaped in 10 ms. And a process can have only one notification listener, which some container managers
-have taken. Mapping ahead leaves memory where the program believes there is none.
+The cost is waking idle cores, and only the first two rows avoid it. Neither learns the mapping's address, so they must
+find new mappings in `/proc/PID/maps` and adopt their pages while other threads unmap and replace them. With no
+interception the cap is also soft: 15 MiB escaped in 10 ms. And a process can have only one notification listener, which
+some container managers have taken.
 
 Then we counted what there is to gain, with `perf stat` on native runs of the benchmark's jobs:
 
-| Job | Seconds | `mmap`, `brk` and `mremap` | `munmap` and `madvise` | At 60 and 30 µs, as a share of its processor time |
+| Job | Processor seconds | `mmap`, `brk`, `mremap`, `munmap` and `madvise` | Share of that time, at 100 µs each |
+| --- | --- | --- | --- |
+| g++ | 28.5 | 6,229 | 2% |
+| rustc | 14.3 | 1,928 | 1% |
+| Redis | 3.8 | 136 | 0.4% |
+| DuckDB | 5.5 | 1,335 | 2% |
+| JVM | 4.9 | 1,515 | 3% |
+| Go | 4.3 | 325 | 1% |
+| SQLite | 5.4 | 1,888 | 3% |
+| CPython | 0.8 | 1,062 | 13% |
+
+The last column is an estimate. Stops are far too few to be why Redis and DuckDB ran at 1.28 and 1.63 times native with
+everything local. So we kept ptrace, and did not take on late registration's races for a few percent. Synchronous
+notification is the design to build if that changes.
+
+We did try having the tracer poll for 4 ms, not 300 µs, while stops kept coming and nobody wanted its core (`d44ea9a`).
+With no cap in reach, the medians of alternating runs did not separate, and it burns a core, so we removed it:
+
+| Seconds | CPython | JVM | SQLite | g++ |
 | --- | --- | --- | --- | --- |
-| g++ | 7.5 | 6,156 | 73 | 1.3% |
-| rustc | 4.4 | 946 | 982 | 0.6% |
-| Redis | 5.5 | 127 | 9 | 0.2% |
-| DuckDB | 3.2 | 629 | 706 | 1.1% |
-| JVM | 1.4 | 1,459 | 56 | 1.8% |
-| Go | 1.3 | 316 | 9 | 0.4% |
-| SQLite | 5.9 | 1,883 | 5 | 2.1% |
-| CPython | 0.8 | 594 | 468 | 6.3% |
+| Native | 0.91 | 2.06 | 1.18 | 1.68 |
+| Short poll | 1.01 | 3.17 | 1.32 | 2.28 |
+| Long poll | 1.03 | 3.18 | 1.34 | 2.04 |
 
-The last column is an estimate, and a high one, since mappings of files are counted and mostly not stopped. We had
-guessed that the stops were why Redis and DuckDB ran at 1.28 and 1.63 times native with everything local. They are
-far too few. So we kept ptrace, and built none of the cheaper rows into the pager.
-
-What does suffer is a script of many tiny programs: starting one took 3.5 ms, against 0.8. Leaving a process unattached
+What does suffer is a script of many tiny programs: starting one took about 3 ms, against 1. Leaving a process unattached
 until it grows would save most of that. But by then it may have filled its descriptors or forbidden inspection, and
 attaching would fail where today it cannot.
 
