@@ -4,7 +4,7 @@
 //! A declared domain is exact if it is closed under the certain edges, and if each of its members can be reached
 //! from what died along possible edges, without leaving the domain.
 
-use crate::record::{Action, Clock, Death, NEVER, Nanos, Op, Record, RegionIndex, Span, Task, TaskIndex};
+use crate::record::{Action, Clock, Death, NEVER, Nanos, Op, Outcome, Record, RegionIndex, Span, Task, TaskIndex};
 use crate::{Promise, Tally};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -260,7 +260,8 @@ impl Oracle<'_> {
         let fresh = &ops[ops.partition_point(|op| op.start < certainly_from)..];
         Support::of(
             fresh.iter().any(|op| op.acknowledged() < now.start),
-            self.record.tasks[task].unrecorded || ops.iter().rev().any(|op| op.end >= possibly_from),
+            self.record.tasks[task].unrecorded
+                || ops.iter().rev().any(|op| op.end >= possibly_from || op.outcome == Outcome::TimedOut),
         )
     }
 

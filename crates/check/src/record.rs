@@ -66,6 +66,8 @@ pub enum Outcome {
     Done,
     /// The answer was that the region is broken.
     Broken,
+    /// The client gave up at its deadline, so the request may still be on its way.
+    TimedOut,
     /// Any other error.
     Failed,
     /// There was no answer.

@@ -185,6 +185,17 @@ fn edges_end_with_a_detach_a_clean_end_or_an_untaint() {
 }
 
 #[test]
+fn a_request_that_was_given_up_may_land_after_an_untaint_and_one_that_was_refused_may_not() {
+    for (outcome, may_land) in [(Outcome::TimedOut, true), (Outcome::Failed, false), (Outcome::Done, false)] {
+        let mut record = chain();
+        record.ops[2].outcome = outcome;
+        record.regions[DOWNSTREAM].healed.push(Span::at(50));
+        assert!(exact(&record, "m0", &[0], &[]));
+        assert_eq!(exact(&record, "m0", &[0], &[DOWNSTREAM]), may_land);
+    }
+}
+
+#[test]
 fn an_undeclared_crash_an_answer_from_a_tainted_region_and_an_endless_wait_are_caught() {
     let mut record = chain();
     record.tasks[3].crashed = 50;

@@ -319,6 +319,7 @@ impl Client {
         let outcome = match &result {
             Ok(_) => Outcome::Done,
             Err(Error::Broken(_)) => Outcome::Broken,
+            Err(Error::TimedOut(_)) => Outcome::TimedOut,
             Err(_) => Outcome::Failed,
         };
         if let Err(error) = &result {

@@ -46,6 +46,7 @@ fn complete(op: &mut Op, Completion { at, result, .. }: Completion<'_>) {
             Outcome::Done
         }
         Err(Error::Broken(_)) => Outcome::Broken,
+        Err(Error::TimedOut(_)) => Outcome::TimedOut,
         Err(_) => Outcome::Failed,
     };
 }

@@ -10,7 +10,7 @@ use fatewire_check::record::{Clock, NEVER, Region, RegionIndex, Span};
 use fatewire_check::{Promise, Record};
 use fatewire_config::Config;
 use fatewire_controller::Client;
-use fatewire_rack::status::{PartHealth, RegionHealth, Status};
+use fatewire_rack::status::{PartHealth, RegionHealth, Status, TaskHealth};
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};
@@ -228,6 +228,14 @@ impl Scene {
         self.record().expect(promise, result.is_ok(), || format!("the scrub failed: {:#}", result.unwrap_err()));
     }
 
+    /// The tasks that the rack has as running, with their own word on why they wait.
+    fn running_tasks(&self) -> String {
+        let status = stage::output(self.fatewire().args(["status", "--json"])).ok();
+        let status: Status = status.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
+        let running = status.tasks.into_iter().filter(|task| task.state == TaskHealth::Running);
+        format!("{:?}", running.map(|task| (task.name, task.pid, task.waiting)).collect::<Vec<_>>())
+    }
+
     /// Requires recovery, ends the clients, reads every page back, and scrubs.
     pub fn finish(&self, workers: Vec<JoinHandle<()>>, own_parts: bool) -> anyhow::Result<()> {
         self.say("waiting for the rack to heal, and reading everything back");
@@ -238,7 +246,8 @@ impl Scene {
             std::thread::sleep(Duration::from_millis(20));
         }
         for worker in &workers {
-            let complaint = || format!("a {} client still waits", worker.thread().name().unwrap_or_default());
+            let kind = worker.thread().name().unwrap_or_default();
+            let complaint = || format!("one of the {kind} still waits; running: {}", self.running_tasks());
             self.record().expect(Promise::Resumes, worker.is_finished(), complaint);
         }
         // A crash just before the end may yet taint a region, so the read-back starts again if one breaks.
