@@ -294,7 +294,7 @@ impl Core {
                 self.send(now, index, io);
                 return Ok(None);
             }
-            Status::Waiting if let Some(owner) = reply.owner() => {
+            Status::Waiting if let Some(owner) = reply.owner(body) => {
                 self.learn_owner(index, owner, io);
                 return Ok(None);
             }

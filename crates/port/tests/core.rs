@@ -189,6 +189,16 @@ fn a_deadline_names_the_reason_and_closes_the_link_before_the_slot_is_reused() {
 }
 
 #[test]
+fn a_reason_to_wait_is_no_word_of_a_move_whatever_the_regions_generation() {
+    let mut scene = Scene::writing(Options::default());
+    let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
+    let reply = Reply { status: Status::Waiting, slot, serial, generation: 9.into() };
+    scene.event(Event::Frame(LinkId(1), &[reply.as_bytes(), b"m0 is silent"].concat()));
+    scene.pass(1000);
+    assert_eq!((scene.port.waiting(), scene.io.dialled.len()), (Some("m0 is silent"), 1));
+}
+
+#[test]
 fn a_port_takes_no_more_than_its_credits_and_nothing_malformed() {
     let mut scene = Scene::new(Options::default());
     for op in [

@@ -128,9 +128,10 @@ impl Reply {
         Self { status: Status::Waiting, slot, serial, generation: (u32::from(owner.0) + 1).into() }
     }
 
-    /// The pipeline that a [`Reply::crossing`] names.
-    pub fn owner(&self) -> Option<PipelineId> {
-        let number = self.generation.get().checked_sub(1).filter(|_| self.status == Status::Waiting)?;
+    /// The pipeline that a [`Reply::crossing`] names. A wait that has a reason in its `body` carries a true generation.
+    pub fn owner(&self, body: &[u8]) -> Option<PipelineId> {
+        let crossing = self.status == Status::Waiting && body.is_empty();
+        let number = self.generation.get().checked_sub(1).filter(|_| crossing)?;
         number.try_into().ok().map(PipelineId)
     }
 
