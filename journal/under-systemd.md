@@ -27,3 +27,4 @@ Debian 12 (systemd 252) in a container with no network, and follows the install 
 
 `run` died under the container's own seccomp filter even with userfaultfd and io_uring allowed, and worked with that filter off.
 The stub called the tracer by a system call number that no kernel has, and an allow-list's refusal outranks a request to trace.
+It now uses a real call, and the check runs under the filter.
