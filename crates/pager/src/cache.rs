@@ -24,9 +24,11 @@ use crate::crew::lock;
 use crate::shelves::{Label, Shelves};
 use crate::slots::Slot;
 
-/// The cache's least, first and greatest share of the cap.
-const PERCENTS: [usize; 3] = [2, 6, 75];
-/// Ordinary pages keep at least this much of the cap.
+/// A shard begins with this much, and never has less. It grows only for a reason.
+const SHARD_BYTES_MIN: usize = 128 << 10;
+/// Pages that shrink to a third bring their own room at first, up to this share of the cap.
+const CREDIT_SHARE: usize = 8;
+/// Ordinary pages keep at least this much of the cap, and a quarter.
 const ORDINARY_BYTES_MIN: usize = 4 << 20;
 /// "Only just" means within this share of the cap.
 const MARGIN_SHARE: usize = 32;
@@ -124,6 +126,7 @@ struct Shard {
     clock: u32,
     limit: usize,
     limits: (usize, usize),
+    credit: usize,
     margin: usize,
     /// The pages that have only just been dropped, with the memory that each took.
     ghosts: LruCache<Slot, usize, RandomState>,
@@ -133,14 +136,15 @@ struct Shard {
 
 impl Shard {
     fn new(cap: usize) -> Self {
-        let [least, first, most] =
-            PERCENTS.map(|percent| (cap / 100 * percent).min(cap.saturating_sub(ORDINARY_BYTES_MIN)));
+        let most = (cap / 4 * 3).min(cap.saturating_sub(ORDINARY_BYTES_MIN));
+        let least = SHARD_BYTES_MIN.min(most);
         Self {
             shelves: Shelves::default(),
             spent: Vec::new(),
             clock: 0,
-            limit: first,
+            limit: least,
             limits: (least, most),
+            credit: cap / CREDIT_SHARE,
             margin: cap / MARGIN_SHARE,
             ghosts: LruCache::unbounded_with_hasher(RandomState::default()),
             ghost_bytes: 0,
@@ -154,6 +158,10 @@ impl Shard {
         self.bury(slot);
         // Without the memory for it, the page is fetched like any other.
         let _ = self.shelves.insert(slot, self.clock, &page.0);
+        let lack = self.shelves.filled().min(self.limits.1).saturating_sub(self.limit);
+        if page.0.len() <= PAGE_BYTES / 3 && lack <= self.credit {
+            (self.limit, self.credit) = (self.limit + lack, self.credit - lack);
+        }
         while self.shelves.filled() > self.limit {
             self.drop_one();
         }

@@ -17,6 +17,8 @@ pub struct Fetcher<'a> {
     pager: &'a Pager,
     /// Opened at the first miss, which many tasks never have.
     link: Option<Box<dyn Link>>,
+    /// Runs to be started when there is room.
+    pub queued: VecDeque<Run>,
     /// The runs that lack pages, by number, and when each was begun.
     waiting: HashMap<u64, (Run, Instant)>,
     next_run: u64,
@@ -30,12 +32,12 @@ pub struct Fetcher<'a> {
 
 impl<'a> Fetcher<'a> {
     pub fn new(pager: &'a Pager) -> Self {
-        let (waiting, unsent, ready) = Default::default();
-        Self { pager, link: None, waiting, next_run: 0, reads: 0, unsent, ready }
+        let (queued, waiting, unsent, ready) = Default::default();
+        Self { pager, link: None, queued, waiting, next_run: 0, reads: 0, unsent, ready }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.ready.is_empty()
+        self.queued.is_empty() && self.waiting.is_empty() && self.ready.is_empty()
     }
 
     /// Whether something must be tried again, of which no descriptor will tell.
@@ -85,6 +87,10 @@ impl<'a> Fetcher<'a> {
 
     /// Takes the pages that have come, and checks each against what was stored. Says whether there were any.
     pub fn collect(&mut self) -> Result<bool, Failure> {
+        let room = if self.queued.is_empty() { 0 } else { self.room() };
+        if let Some(run) = self.queued.pop_front_if(|run| run.sources.len() <= room) {
+            return self.start(run).map(|()| true);
+        }
         let (pager, expected, mut wrong) = (self.pager, self.reads, None);
         let readable: Vec<_> = self.unsent.extract_if(.., |(_, slot)| lock(&pager.slots).is_readable(*slot)).collect();
         readable.into_iter().try_for_each(|(token, slot)| self.read(token, slot))?;

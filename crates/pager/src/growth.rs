@@ -14,6 +14,8 @@ pub const GROWTH_PAGES_MIN: u32 = 4096;
 pub const GRAIN_PAGES: u32 = 256;
 /// The lanes for a lone thread's faults: enough to halve the wait behind writes, and few enough to stay warm.
 const LANES_MIN: u16 = 2;
+/// A lane in use keeps its core busy, so most cores must be left to the tenant.
+const CORES_PER_LANE: usize = 8;
 /// How long a refusal is believed. The tenant's other tasks may give room back.
 const REFUSAL_STANDS: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(50);
@@ -39,8 +41,10 @@ impl Parallelism {
         self.changes.fetch_add((self.last_thread.swap(thread, Relaxed) != thread).into(), Relaxed);
     }
 
-    fn take_lanes(&self) -> u16 {
-        if self.changes.swap(0, Relaxed) * 8 > self.faults.swap(0, Relaxed) { LANES_MAX } else { LANES_MIN }
+    fn take_lanes(&self, cores: usize) -> u16 {
+        let is_mixed = self.changes.swap(0, Relaxed) * 8 > self.faults.swap(0, Relaxed);
+        let lanes = if is_mixed { u16::try_from(cores / CORES_PER_LANE).unwrap_or(u16::MAX) } else { 0 };
+        lanes.clamp(LANES_MIN, LANES_MAX)
     }
 }
 
@@ -58,7 +62,8 @@ pub fn grow_ahead(pager: &Pager) {
     }
     let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
     let Some(mut growth) = turn else { return };
-    let (mut step, lanes, mut waited) = ((capacity() / 2).max(GROWTH_PAGES_MIN), pager.parallelism.take_lanes(), false);
+    let (mut step, lanes, mut waited) =
+        ((capacity() / 2).max(GROWTH_PAGES_MIN), pager.parallelism.take_lanes(pager.cores), false);
     while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
         match pager.remote.grow(capacity().saturating_add(step.next_multiple_of(GRAIN_PAGES)), lanes) {
             Ok(()) => lock(&pager.slots).extend(pager.remote.stripes()),

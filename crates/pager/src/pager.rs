@@ -13,6 +13,7 @@ use crate::abi::PAGE;
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::crew::{self, Crew, lock};
+use crate::fill::Run;
 use crate::growth::{Growth, Parallelism};
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
@@ -39,6 +40,8 @@ pub struct Pager {
     pub growth: Mutex<Growth>,
     pub key: DigestKey,
     pub places: u32,
+    /// How many cores the pager may use.
+    pub cores: usize,
     /// By their places in their anchors.
     spaces: RwLock<BTreeMap<u32, Arc<Space>>>,
 
@@ -48,6 +51,9 @@ pub struct Pager {
     pub listening: Mutex<()>,
     /// Pages that the tracer needs, to be served as faults are.
     pub requests: Mutex<VecDeque<Fault>>,
+    /// Runs that an escort has left to other servers, so that its thread can go on meanwhile.
+    pub errands: Mutex<VecDeque<Run>>,
+    /// Rings for both.
     pub request_bell: OwnedFd,
     pub servers: Crew,
     /// Servers that are polling with nothing else to do.
@@ -84,10 +90,12 @@ impl Pager {
             growth: Mutex::default(),
             key: DigestKey::random(),
             places,
+            cores,
             spaces: RwLock::default(),
             faults,
             listening: Mutex::default(),
             requests: Mutex::default(),
+            errands: Mutex::default(),
             request_bell,
             servers: Crew::new((1 + afford(8 << 10)).min(cores).min(SERVERS_MAX)),
             idle_servers: 0.into(),
@@ -162,7 +170,7 @@ impl Pager {
     pub fn make_room(self: &Arc<Self>) {
         let excess = self.budget.excess();
         if excess > 0 {
-            let enough = 1 + usize::try_from(excess * 8 / self.budget.reserve()).unwrap_or(0);
+            let enough = 1 + usize::try_from(excess).unwrap_or(0) / (2 * self.budget.batch());
             self.recruit_reclaimer(enough);
         }
     }

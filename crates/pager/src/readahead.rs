@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crate::abi::PAGE;
 use crate::clock::{self, Moment};
+use crate::fill::RUN_PAGES_MAX;
 use crate::table::{CHUNK_PAGES, Entry, State, Table, index};
 
 /// A window doubles with each fault of a stream after the second, until the streak is this long.
@@ -23,6 +24,8 @@ const RECENT_FAULTS: u16 = 256;
 const BLOCK_POWER_MAX: u32 = 7;
 /// How much lower than the page that was wanted a guess ranks. A wrong one should not stay.
 const GUESS_PENALTY: u8 = 6;
+/// A smaller window is not worth a further fault.
+const TRIPWIRE_WINDOW_MIN: u64 = 32;
 /// How many pages a stream may skip.
 const GAP_MAX: u64 = 2;
 
@@ -89,7 +92,11 @@ pub fn plan(
     let crowd =
         if is_coming || (is_remote && streak == 0) { page..page } else { crowded_block(table, page, is_remote) };
     let is_stream = stream.end - stream.start >= crowd.end - crowd.start;
-    let wanted = if is_stream { stream } else { crowd };
+    let (wanted, tripwire) = match (is_stream, is_long) {
+        (true, true) => get_ahead(table, page, stream),
+        (true, false) => (stream, None),
+        (false, _) => (crowd, None),
+    };
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
     let (above, below) = (page + 1..wanted.end.min(mapping.end), wanted.start.max(mapping.start)..page);
 
@@ -103,7 +110,7 @@ pub fn plan(
         (clock::USUAL, clock::USUAL)
     };
     let (trail, mut pages) = (Trail { fault: table.faults, streak }, Vec::new());
-    for other in std::iter::once(page).chain(above).chain(below) {
+    for other in std::iter::once(page).chain(above).chain(below.rev()).filter(|other| Some(*other) != tripwire) {
         let entry = table.get(other);
         let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
         if entry.state() == State::Absent && is_alike && is_ready(entry) && pages.len() < most {
@@ -112,6 +119,10 @@ pub fn plan(
             entry.standing.arrive(if other == page { rank } else { guess_rank });
             pages.push(other);
         }
+    }
+    // Runs are filled upwards, and the nearest goes first.
+    if let Some(first) = pages.iter().position(|other| *other < page) {
+        pages[first..].chunks_mut(RUN_PAGES_MAX).for_each(<[u64]>::reverse);
     }
     Plan { pages, is_scan, awaited: (!is_long).then_some(page) }
 }
@@ -141,6 +152,16 @@ fn stream(table: &mut Table, address: u64, entry: Entry, streak: i8, most: u64) 
     }
     let window = most.min(1 << power);
     if streak < 0 { (page + 1).saturating_sub(window)..page + 1 } else { page..page + window }
+}
+
+/// Moves a long stream's window past the pages that have come already, and picks one in it to leave out. The thread's
+/// fault on that page asks for the next window, while it still has this one to work through.
+fn get_ahead(table: &Table, page: u64, window: Range<u64>) -> (Range<u64>, Option<u64>) {
+    let (length, is_upwards) = (window.end - window.start, window.start == page);
+    let at = |distance: u64| if is_upwards { page + distance } else { page.saturating_sub(distance) };
+    let lead = (1..length).take_while(|distance| table.get(at(*distance)).state() != State::Absent).count() as u64;
+    let last = at(lead + length - 1);
+    (page.min(last)..page.max(last) + 1, (length >= TRIPWIRE_WINDOW_MIN).then(|| at((lead + 1).max(length / 2))))
 }
 
 fn is_recent(table: &Table, entry: &Entry) -> bool {
@@ -181,21 +202,29 @@ mod tests {
 
     const PAGES: u64 = 1 << 17;
 
-    /// Touches addresses in memory that is all remote, and returns the faults and the pages fetched.
-    fn replay(addresses: impl Iterator<Item = u64>) -> (usize, usize) {
+    fn remote_table() -> Table {
         let mut table = Table::default();
         table.map(0..PAGES);
         (0..PAGES).for_each(|page| table.set(page, State::Absent).slot = Some(Slot::at(0)));
-        let (mut faults, mut fetched) = (0, 0);
-        for address in addresses {
-            if table.get(address / PAGE).state() == State::Absent {
-                let pages = plan(&mut table, address, false, 256, 1000, |_| true).pages;
-                assert_eq!(pages[0], address / PAGE);
-                (faults, fetched) = (faults + 1, fetched + pages.len());
-                pages.into_iter().for_each(|page| _ = table.set(page, State::Resident));
-            }
+        table
+    }
+
+    /// Returns the pages that this brings in.
+    fn touch(table: &mut Table, address: u64) -> Vec<u64> {
+        if table.get(address / PAGE).state() != State::Absent {
+            return Vec::new();
         }
-        (faults, fetched)
+        let pages = plan(table, address, false, 256, 1000, |_| true).pages;
+        assert_eq!(pages[0], address / PAGE);
+        pages.iter().for_each(|page| _ = table.set(*page, State::Resident));
+        pages
+    }
+
+    /// Touches addresses in memory that is all remote, and returns the faults and the pages fetched.
+    fn replay(addresses: impl Iterator<Item = u64>) -> (usize, usize) {
+        let mut table = remote_table();
+        let fetches = addresses.map(|address| touch(&mut table, address).len());
+        fetches.fold((0, 0), |(faults, fetched), pages| (faults + usize::from(pages > 0), fetched + pages))
     }
 
     fn scattered() -> impl Iterator<Item = u64> {
@@ -206,7 +235,20 @@ mod tests {
     fn interleaved_streams_are_followed_in_both_directions() {
         let (faults, fetched) =
             replay((0..5000).flat_map(|step| [step, 40_000 + step, 90_000 - step]).map(|page| page * PAGE));
-        assert!(faults < 120 && fetched < 16_000, "{faults} faults fetched {fetched} pages");
+        // Each stream may end up to two windows ahead.
+        assert!(faults < 120 && fetched <= 3 * (5000 + 2 * 256), "{faults} faults fetched {fetched} pages");
+    }
+
+    #[test]
+    fn a_long_stream_is_asked_for_a_window_before_it_is_reached() {
+        for (start, step) in [(0, 1), (PAGES - 1, -1)] {
+            let (mut table, mut leads) = (remote_table(), Vec::new());
+            for page in (0..20_000).map(|index| start.wrapping_add_signed(index * step)) {
+                let others = touch(&mut table, page * PAGE).into_iter().skip(1);
+                leads.extend(others.map(|other| other.abs_diff(page)).min());
+            }
+            assert!(leads.len() < 120 && leads[20..].iter().all(|lead| *lead > 100), "{leads:?}");
+        }
     }
 
     #[test]

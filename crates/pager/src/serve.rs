@@ -17,13 +17,14 @@ use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::escort::{self, Escort};
 use crate::fetch::Fetcher;
-use crate::fill::Run;
-use crate::pager::{Pager, REQUESTS, silence};
+use crate::fill::{RUN_PAGES_MAX, Run};
+use crate::pager::{Pager, REQUESTS, ring, silence};
 use crate::readahead;
 use crate::space::{Fault, Space, addresses};
 use crate::table::{Entry, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, growth};
 
+const ERRANDS_AT_ONCE: usize = 4;
 /// How long a server polls after its last work. Waking it would cost about as much as a whole fault.
 const SPIN: Duration = Duration::from_millis(1);
 /// How often a sleeping server looks again at faults that had to wait.
@@ -189,6 +190,7 @@ impl Server<'_> {
             if key == REQUESTS {
                 silence(&pager.request_bell);
                 self.faults.append(&mut lock(&pager.requests));
+                self.take_errands();
             } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
                 space.receive(&mut self.faults)?;
                 if lock(&space.company).wants_escort() {
@@ -198,6 +200,19 @@ impl Server<'_> {
             }
         }
         Ok(!events.is_empty())
+    }
+
+    /// Takes a share of the errands, and leaves the rest to be heard of again.
+    fn take_errands(&mut self) {
+        let mut errands = lock(&self.pager.errands);
+        let share = errands.len().min(ERRANDS_AT_ONCE);
+        self.fetcher.queued.extend(errands.drain(..share));
+        let is_more = !errands.is_empty();
+        drop(errands);
+        if is_more {
+            ring(&self.pager.request_bell);
+            self.pager.recruit_server(2);
+        }
     }
 
     /// Sets about a fault. Returns false if it has to wait.
@@ -245,8 +260,13 @@ impl Server<'_> {
         let most = if is_born { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
         let is_ready = |entry: Entry| entry.slot.is_none() || link_room > 0;
         let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
-        let runs = Run::all(space, &table, &mut lock(&pager.slots), &plan, write);
+        let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan, write);
         drop((table, events));
+        let urgent = usize::from(runs.first().is_some_and(|run| run.pages.contains(&page)));
+        if !self.wakes && plan.pages.len() > RUN_PAGES_MAX / 2 && runs.len() > urgent {
+            lock(&pager.errands).extend(runs.drain(urgent..));
+            ring(&pager.request_bell);
+        }
         runs.into_iter().try_for_each(|run| self.fetcher.start(run))?;
         pager.make_room();
         Ok(true)
