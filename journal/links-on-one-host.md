@@ -47,7 +47,7 @@ scattered load fell from 1.26 to 0.90 M/s in one run each.
 
 ## Polling beside other programs
 
-The lone p99 had two causes. One was waking halted cores, which is also why it fell with the median. The other showed in
+We did not trace the lone p99 request by request. Most of it went with the carrier, as the first table shows. The rest showed in
 a tenant's log of faults: runs of 100 to 500 ms in which every fault took 50 µs more. One yield over 1 ms, to a blade
 that touched fresh memory, had stopped polling for a hundred times as long. Now it takes three in close succession, and
 the pause starts at twice the yield and doubles.

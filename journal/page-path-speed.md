@@ -56,7 +56,7 @@ The first rule (3df199b) gave a link to any pipeline once 256 requests had cross
 to get there are the hottest, so the busiest pipelines would serve a thin stream from every port. We replaced it
 (2e4bd8a) on that reasoning, without a quiet measurement: a pipeline now needs a sixth of a port's recent requests.
 
-What limits scattered load now is one pipeline. With Zipf 0.99 over 8 GiB the top page draws 6% of all requests, and its
+What limited scattered load then was one pipeline. With Zipf 0.99 over 8 GiB the top page draws 6% of all requests, and its
 pipeline about 9%. The median stays near 1 ms while p99 is over 20 ms, since most of what is in flight queues there.
 With 48 in flight for each client, throughput is nearly the same (1.44 against 1.58 M/s) and p99 is 6 ms.
 
@@ -71,8 +71,62 @@ a write sequenced after that fetch cannot have been confirmed yet. That is linea
 task's write was stuck behind a cut-off replica, the task was declared dead, a later read shared the old fetch, and
 the dead task's write appeared afterwards. A write now ends the sharing, which leaves runs of about three reads.
 
-We did not build the absorbing of hot writes in the switch: a replica must hold a prefix of the sequence, with each
-write's retry record. Nor does the controller move a hot group by itself; that would not help one hot page.
+### Absorbing writes
+
+The first release stopped there, because a replica must hold a prefix of the sequence, with each write's retry record.
+
+| Idea | Verdict |
+| --- | --- |
+| Move the hot group | Moves the problem, for one hot page |
+| Serve hot reads from a copy in the switch | Not built. Three in ten requests are writes, which still go to two blades and end each copy's life. |
+| Let a later write replace an earlier one that is still queued | Wrong: a prefix could end with the earlier one's record and neither's data |
+| Let the *earlier* write stand for the later one (chosen, 559272b) | No one has seen a write that is unconfirmed, so a second can count as just before it |
+
+The second write sends only its record, which follows the first in the sequence, so every prefix is sound. It changes
+nothing, so reads go on sharing their fetch, and the readers share one copy of the answer across pipelines. Blades of the
+first release take a write of no bytes as it is meant, so no message changed.
+
+It is linearizable without the rule that the first write's task is not dead, and wrong, in the same way as shared fetches
+were. With that rule out, seed 1320 fails. The seeds missed the rule about discards, so that has a scenario. A task never
+absorbs its own writes: the docs allow it, but on a calm link they had always applied in order.
+
+| Three runs each, alternating, on a machine like A, 2 GiB | Scattered, M/s | Its p99, ms | Scattered and uniform, M/s |
+| --- | --- | --- | --- |
+| As released, TCP | 1.14, 1.50, 1.58 | 40, 27, 23 | 1.34, 1.90, 2.08 |
+| 0dc922a, [Unix sockets](links-on-one-host.md) | 2.17, 2.68, 2.83 | 11.7, 5.3, 5.1 | 1.92, 2.25, 2.35 |
+| 0dc922a, shared memory | 2.73, 3.15, 2.91 | 9.1, 4.8, 5.6 | 2.24, 2.54, 2.42 |
+
+The host took a tenth of the first round's time away. Skewed load is now faster than uniform load, which has more writes,
+so the hot page is no longer the limit. Forced back to TCP, later code did 2.3–2.5 M/s, against 2.3–2.6 M on Unix sockets.
+
+### The limit now is the crossing itself
+
+With shared memory, 28% of all time goes to copying pages, most of which another core wrote last, and 16% to switching
+threads and waking them. A turn has a frame or two for each other pipeline, so little is batched. With 4,096 requests in
+flight, the queue gathers at whichever lane is slowest, and that is the p99: for uniform load, 8 to 31 ms.
+
+| Tried, three runs each on a machine like A | Scattered, M/s | Its p99, ms |
+| --- | --- | --- |
+| Unix sockets, no change | 2.28–2.61 | 5.3–9.7 |
+| A lane that has been busy for 100 µs gets nice −10 | 2.11–2.42 | 6.1–10.6 |
+| That, with each client pinned to a core | 1.94–2.28 | 6.7–10.2 |
+| Blade threads that do not preempt (`SCHED_BATCH`) | 2.45–2.91 | 4.1–8.8 |
+| Shared memory, no change | 2.66–2.90 | 5.0–9.0 |
+| Blade threads that do not preempt | 2.66–2.78 | 9.6–10.6 |
+| A group's share of the pipeline always applies | 2.45–2.68 | 7.8–16.6 |
+
+Only `SCHED_BATCH` helped, and only on sockets, and a blade could then no longer win its core from another program. We
+kept none of them.
+
+## Peak load
+
+Unix sockets took ten cores of B from 1.8 to 2.5 M/s, and all 32 of a machine like A only from 4.3–5.1 to 4.4–5.2 M.
+Shared memory gave 3.7 M and 6.5–7.4 M. **Wrong guess:** that the kernel's accounting of socket buffers, on one counter for
+all cores, ate the gain. It was 7% of the profile on ten cores, and under 4% on 32. Copies were 28%.
+
+The benchmark's own check of a page took 378 ns, 6% of all time, since a multiplication for each word kept it off the
+vector unit. It takes 128 ns now. Yielding before each turn, a higher threshold for slow yields, and pinned clients gave
+nothing or less on B.
 
 ## io_uring against epoll
 
@@ -85,11 +139,19 @@ sends and receives, with deferred task work. Three runs each, on B, with each la
 | One lane, 128 in flight | 197–281 k/s | 218–230 k/s |
 | Four lanes in a mesh, 16 in flight | 122–148 k/s | 107–135 k/s |
 
-It gained nothing, so it never came into the product. The profile agrees: entering the kernel and waiting are under 1%
+Then we built it into the data lanes of the switch and the blades (4aa912f): receives that stay posted, a pool of
+buffers, one call for a turn's sends, and none at all for a poll that finds nothing. Ports stayed on epoll. On ten
+cores of B, over Unix sockets, alternating:
+
+| The product | epoll | io_uring |
+| --- | --- | --- |
+| A lone request, p50 in µs | 26, 23, 24 | 29, 24, 31 |
+| Peak, M/s | 2.53, 2.29, 1.86 | 2.38, 2.31, 1.72 |
+| Scattered, M/s | 1.70, 1.35, 1.26 | 1.25, 1.41, 1.01 |
+
+It gained nothing, so we removed it (9de35ad). The relay's profile agrees: entering the kernel and waiting are under 1%
 of the time, and the rest is copies, TCP and context switches, which io_uring keeps. It also wants a posted buffer for
 each link or a pool of them, and containers often forbid it.
-
-Unix sockets took a lone request in that relay from 45 to 36 µs, in one run. Links in shared memory were not built.
 
 ## A lone request
 
@@ -102,23 +164,25 @@ Unix sockets took a lone request in that relay from 45 to 36 µs, in one run. Li
 
 A tenant's thread is wherever the scheduler put it, so polling stays. One poller keeps the lane's core awake, and the
 blades' threads only took turns with it. A poller yields between looks; if a yield takes over 200 µs, some other thread
-wants the core and a sleeper would be served sooner, so polling stops for a hundred times as long.
+wants the core and a sleeper would be served sooner, so polling stopped for a hundred times as long.
+[That proved too eager](links-on-one-host.md#polling-beside-other-programs).
 
-## Lanes on a busy machine: an open trade
+## Lanes on a busy machine
 
 A pinned lane cannot leave a core that another process has filled. On A, with a spinning process on every core, two runs
 each:
 
 | Lanes run with | A lone request's p99 | Peak ops/s, with no spinners | Scattered p99, 32 in flight, with no spinners |
 | --- | --- | --- | --- |
-| An ordinary share (kept) | 3.2–4.6 ms | 4.2–4.5 M | 3.2–8.6 ms |
+| An ordinary share | 3.2–4.6 ms | 4.2–4.5 M | 3.2–8.6 ms |
 | Slices of 0.3 ms | 2.7–4.0 ms | 4.3 M | 1.8–4.1 ms |
 | Nice −10 | 0.14–0.16 ms | 4.2–4.6 M | 1.9–2.5 ms |
 
-Nice −10 wins every column, and we did not take it. The pager puts a tenant on its lane's core, and a polling pipeline
+Nice −10 wins every column, and at first we did not take it. The pager puts a tenant on its lane's core, and a polling pipeline
 with ten times the weight is slow to yield to it: with everything on one core of B, a lone request's median went from
 44–50 µs to 58–111 µs. That was at a load of 90, so it may be noise, but the tenant's slowdown is the figure that matters
-most. The next thing to try is raising a lane's weight only while it has stopped polling.
+most. It was no noise, and a lane now has that weight only while it does not poll:
+[the figures](links-on-one-host.md#polling-beside-other-programs).
 
 ## One busy tenant
 
@@ -133,3 +197,7 @@ read waited behind all of them on the link to the blade. On B, with one pipeline
 Tenants never share a group, and a group already had a backlog, so this needed no scheduler. The limit applies only
 while two regions use the pipeline: a lone region would pay a copy for each write that waits, and over a long link the
 limit would cap its throughput. Shares are by extent, so a tenant with many extents on one pipeline gets more.
+
+`bench pages --neighbours` found that this limit undid absorbing. Beside ten quiet tasks, the hot page's group was held to
+32 writes that carried no data. Leaving those and shared reads out (0dc922a) took scattered load on ten cores of B from
+1.09 M/s at a p99 of 10.8 ms to 1.60 M/s at 3.7 ms, and the neighbours' p99 from 3.8 to 2.9 ms, in one run each.
