@@ -48,6 +48,10 @@ Each fix loosened the checker, so each was kept as narrow as we could make it. T
 assumption allowed only where *every* copy was out of reach, one seed in 60,000 still failed, and that one was a real
 bug (the third in [simulation.md](simulation.md)).
 
+The oracle also ended a request's chance of making an edge when its client gave up. But a write that timed out behind a
+partition can be admitted later, even after an untaint, and then rightly taints (simulator seed 23691 at f17ee6d). Such a request
+now stays possible. One that was answered with an error does not.
+
 ## Time across hosts
 
 An event's stamp is the leader's wall clock, which is another host's and may jump. We considered estimating the offset.

@@ -78,3 +78,14 @@ record was gone and we could not confirm it. `chaos` now asks the controller.
 In all, twelve runs came to 73 minutes over four builds. Ten were clean, and the two that were not are described here:
 one with the lock and the late notice, and one with the program's end. The simulator passed
 100,000 seeds in a row at 6e4a0e0.
+
+## A bug that chaos found, and nearly excused
+
+A pipeline tells a port that an extent has moved with a wait whose generation field names the new pipeline. A stalled
+group's reason is a wait too, and carries the region's true generation, which is zero until the first untaint. After one,
+a port took the reason for a move, and dialled a lane that does not exist for ever. A wait is now a move only if it gives
+no reason.
+
+Seed 8105 showed it as a program that still waited 90 s after the rack had healed. Seed 8400 had library tasks stuck
+the same way and *passed*, because their requests ended in an error at the deadline, as promise 10 allows. It allows that only
+while something is missing, so `chaos` now fails a request that waits 10 s on a whole rack.

@@ -6,7 +6,7 @@ use crate::cli::complain;
 use crate::launch::process;
 use crate::part::lock;
 use fatewire_check::oracle::Class;
-use fatewire_check::record::{Clock, NEVER, Region, RegionIndex, Span};
+use fatewire_check::record::{Clock, NEVER, Op, Region, RegionIndex, Span};
 use fatewire_check::{Promise, Record};
 use fatewire_config::Config;
 use fatewire_controller::Client;
@@ -28,6 +28,9 @@ pub const OPERATIONS_MAX: u32 = 8 << 20;
 
 /// How long a rack with no fault on it may take to be whole again. It covers a last copy's grace.
 const RECOVERY: Duration = Duration::from_secs(90);
+
+/// The longest that a request may go on waiting once the rack is whole.
+const HEALED_ANSWER: Duration = Duration::from_secs(10);
 
 /// The regions and volumes: name, class, and whether it is a volume.
 const REGIONS: [(&str, Class, bool); 8] = [
@@ -241,7 +244,7 @@ impl Scene {
         self.say("waiting for the rack to heal, and reading everything back");
         self.await_health(own_parts)?;
         self.closing.store(true, Relaxed);
-        let start = Instant::now();
+        let (start, healed) = (Instant::now(), now());
         while start.elapsed() < RECOVERY && !workers.iter().all(JoinHandle::is_finished) {
             std::thread::sleep(Duration::from_millis(20));
         }
@@ -250,6 +253,10 @@ impl Scene {
             let complaint = || format!("one of the {kind} still waits; running: {}", self.running_tasks());
             self.record().expect(Promise::Resumes, worker.is_finished(), complaint);
         }
+        // An error at the deadline is an answer only while something is wrong with the rack.
+        let stuck = |op: &&Op| op.end != NEVER && op.end > op.start.max(healed) + super::nanos(HEALED_ANSWER);
+        let stuck = self.record().ops.iter().find(stuck).copied();
+        self.record().expect(Promise::Resumes, stuck.is_none(), || format!("the rack was whole, and {stuck:?} waited"));
         // A crash just before the end may yet taint a region, so the read-back starts again if one breaks.
         let mut controller = self.controller()?;
         let start = Instant::now();
