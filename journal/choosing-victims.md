@@ -52,6 +52,34 @@ while they last (`3a12a87`).
 That helps only where the hash table fits. In the benchmark's second query the process touches 700 to 970 MiB in every
 100 ms, at random, and 25% of its peak is 450 to 580 MiB. No choice of victims can help there.
 
+## Staying ahead of a stream
+
+An escort fetched a whole window before it woke its thread, so the two never worked at once. Now a long stream leaves one
+page out of each window. The fault on that page brings in only itself, and has another server fetch the next window. Single
+runs on a busy machine: Python filling 471 MiB that all fit went from 1.13 to 0.84 times native, and SQLite scanning at 25%
+from 2.52 to 2.33. A program that does nothing but scan gained nothing.
+
+Two things gained nothing and were dropped: leaving a stream's pages unmarked if they had been written on their last stay
+(2.04 against 2.07), and cutting a batch of victims at 12 or 24 runs so that none stays in transit for long.
+
+## Programs that nearly fit
+
+With a cap equal to its peak, each of six programs that we had not tuned to took 1.5 to 2.1 times its native time. We
+suspected the first touch of each page, but with twice that cap they took 1.0 to 1.3. The cause was the reserve of free
+pages, a fixed 1/32 of the cap, and the cache's least size. A program that touches its memory at random faults on that share
+of all its touches. The reserve now follows the rate of eviction.
+
+| At 100% local | Faults on evicted pages, before | After | Slowdown, before | After |
+| --- | --- | --- | --- | --- |
+| `sort` | 32,000 | 6,600 | 1.94 | 1.00 |
+| memcached | 50,000 | 10,000 | 2.07 | 1.47 |
+| Java | 24,000 | 5,900 | 2.01 | 1.56 |
+| Go | 50,000 | 27,000 | 2.02 | 1.57 |
+| Python | 7,000 | 1,600 | 2.07 | 1.47 |
+| SQLite | 7,700 | 700 | 1.53 | 1.34 |
+
+The counts hold on any machine. The times are single runs on a busy one.
+
 ## Starvation
 
 stress-ng's `mlock` stressor rewrote every page faster than the hand went round, so each was renewed for ever and the other

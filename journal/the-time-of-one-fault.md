@@ -28,8 +28,23 @@ the rack it held a thread for 33 to 45 faults at a time, and served 1-2% of them
 against starvation. Pinning holds a thread for 200 to 400 faults and serves nearly all. Its price is that a pin can be
 seen and inherited, so the tracer now also stops `clone`, `execve` and the affinity calls, and lifts it first.
 
-On the rack, quiet: 104 µs without an escort and 70 µs with one. Threads that fault together in one process get no
-escort, since they share one userfaultfd.
+On the rack, quiet: 104 µs without an escort and 70 µs with one.
+
+## Threads that fault together
+
+They share one userfaultfd, so escorts that slept on it would all wake at each fault. At first such threads had none. Now
+their escorts never sleep. Each yields its core to its thread, and so runs the moment that the thread stops; the listening
+server leaves the fault in a mailbox. On a quiet 32-core machine, with half of all touches faulting, three runs each:
+
+| Threads | No escorts, µs a touch | Escorts, and the first compressed cache |
+| --- | --- | --- |
+| 1, which has an escort in both | 32, 35, 35 | 39, 41, 42 |
+| 4 | 69, 71, 77 | 60, 60, 65 |
+| 8 | 94, 99, 99 | 90, 96, 114 |
+
+The pages did not compress, so the first row is that cache's cost. We expected 30 µs a fault from escorts at any number of
+threads. With eight there is no gain. A profile of four DuckDB threads put 60% of the evictor's time into interrupting
+their cores, which it must do for each run of pages that it takes, and we think that this is the limit.
 
 ## Keeping the lanes awake and clear
 
@@ -50,7 +65,11 @@ in turn, and a lane polls for 1 ms (`d8f4a9b`). On another quiet machine:
 | 4 | 70, 64 | 261, 240 | 22.8 s |
 
 The tail fell, but Redis gained nothing, so that reasoning was wrong or the gain was spent on colder caches. Threads that
-fault in parallel get eight stripes. g++ at 25% went from 5.0 to 3.8 times its native time with them, on different machines.
+fault in parallel got eight stripes, and g++ at 25% went from 5.0 to 3.8 times its native time, on different machines.
+
+That was right only with cores to spare. Each lane in use polls on its own core, and a compiler that lands there takes turns
+with it. Three compilers on ten cores took 14.3 and 14.8 s with eight lanes, 12.8 s with four, and 10.7 and 11.7 s with two; a
+miss took 160, 72 and 45 µs. So a task now takes a lane for each eight cores, and two at least.
 
 A lane stopped polling whenever a yield took over 200 µs, taking that for a busy machine. A blade working through a batch
 on the same core takes that long, so the threshold is now 1 ms.
@@ -62,5 +81,9 @@ random fault: a page that had once been part of a scan resumed the scan's window
 
 ## What is left
 
-A lone request through the switch takes about 40 µs, and the fault 10. Redis at 25% local has 180,000 faults, so its
-run cannot come near twice native without either a faster path or fewer faults than our best policy has.
+A log of each of Redis's faults showed two things that averages had hidden. For half a second at a time, most took 50 to
+65 µs in place of 20: one slow yield had stopped a lane's polling. And while the data was being loaded, one in a hundred waited
+5 ms, behind writes that waited for fresh memory. Both were mended in the rack (`page-path-speed.md`, `fresh-memory.md`).
+
+Redis at 25% local has 165,000 faults that go to the rack. By a count of its distinct keys we reckon that about 110,000 are first
+touches, which no policy avoids. At 40 µs each, those alone take most of its native time.
