@@ -32,6 +32,7 @@ pub struct Session {
     closing: bool,
     output: Vec<u8>,
     sent: usize,
+    acknowledges: bool,
 }
 
 impl Default for Session {
@@ -46,6 +47,7 @@ impl Default for Session {
             closing: false,
             output,
             sent: 0,
+            acknowledges: false,
         }
     }
 }
@@ -100,6 +102,7 @@ impl Session {
     pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>) {
         if let Phase::Transmission(transmission) = &mut self.phase {
             transmission.answer(tag, answer, &mut self.output);
+            self.acknowledges |= answer.is_ok() && !self.output().is_empty();
         }
     }
 
@@ -108,9 +111,15 @@ impl Session {
         &self.output[self.sent..]
     }
 
+    /// Whether [`Session::output`] may tell of a command's success, and so must not leave while the task is held.
+    pub fn acknowledges(&self) -> bool {
+        self.acknowledges
+    }
+
     /// Notes that this many bytes of [`Session::output`] have gone.
     pub fn sent(&mut self, bytes: usize) {
         self.sent += bytes;
+        self.acknowledges &= !self.output().is_empty();
         if self.sent >= self.output.len() / 2 {
             self.output.drain(..std::mem::take(&mut self.sent));
         }
@@ -132,7 +141,7 @@ impl Session {
     /// in the middle of a reply, so then nothing more is sent at all.
     pub fn fail(&mut self, why: &str) {
         let between_replies = self.output().is_empty();
-        (self.output, self.sent) = (Vec::new(), 0);
+        (self.output, self.sent, self.acknowledges) = (Vec::new(), 0, false);
         if let (Phase::Transmission(transmission), true) =
             (std::mem::replace(&mut self.phase, Phase::Over), between_replies)
         {

@@ -19,6 +19,9 @@ pub const CONNECTIONS_MAX: usize = 16;
 /// How long a client may take to choose an export, so that idle strangers cannot use up the connections.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(30);
 
+/// How long acknowledgements may wait for a hold to end. No error can pass them, so then their connection is dropped.
+const WITHHOLDING_TIME: Duration = Duration::from_secs(30);
+
 /// How long commands in progress may take once the server is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
@@ -30,8 +33,8 @@ struct Connection {
     session: Session,
     interest: Option<Interest>,
     readable: bool,
-    /// It is dropped if it has not chosen an export by then.
-    choose_by: Time,
+    /// It is dropped then, unless it has chosen an export and its output is free to leave.
+    drop_at: Time,
 }
 
 /// A place for a connection. It stays taken after that has gone, until the last of its requests has been answered.
@@ -72,8 +75,8 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsi
             match arrivals.try_recv() {
                 Ok((socket, token)) => {
                     let seat = seats.iter_mut().find(|seat| seat.taken.is_none()).expect("the server counts seats");
-                    let (session, choose_by) = (Session::default(), time + HANDSHAKE_TIME);
-                    seat.connection = Some(Connection { socket, session, interest: None, readable: false, choose_by });
+                    let (session, drop_at) = (Session::default(), time + HANDSHAKE_TIME);
+                    seat.connection = Some(Connection { socket, session, interest: None, readable: false, drop_at });
                     seat.taken = Some(token);
                 }
                 Err(TryRecvError::Disconnected) => break stop_at = stop_at.min(time + CLOSING_TIME),
@@ -90,10 +93,10 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsi
                     connection.session.close();
                 }
                 let open = connection.turn(gate, catalog, &mut Submitter { port, seat: index, unanswered });
-                if !open.unwrap_or(false) || connection.choose_by <= time {
+                if !open.unwrap_or(false) || connection.drop_at <= time {
                     *place = None;
                 } else {
-                    wake_at = wake_at.min(connection.choose_by);
+                    wake_at = wake_at.min(connection.drop_at);
                 }
             }
             taken.take_if(|_| place.is_none() && *unanswered == 0);
@@ -132,13 +135,14 @@ impl Connection {
         while self.write(gate)? {
             self.session.advance(catalog, pages);
         }
+        let withheld = self.session.acknowledges() && gate.state() != State::Open;
         if self.session.export().is_some() {
-            self.choose_by = Time::NEVER;
+            self.drop_at = if withheld { self.drop_at.min(now() + WITHHOLDING_TIME) } else { Time::NEVER };
         }
 
         let interest = match (self.session.room().is_empty(), self.session.output().is_empty()) {
             (false, true) => Interest::Read,
-            (false, false) if gate.state() == State::Open => Interest::ReadWrite,
+            (false, false) if !withheld => Interest::ReadWrite,
             // Input that cannot be taken, or room that cannot be used, would otherwise be reported without end.
             _ => Interest::Changes,
         };
@@ -151,13 +155,15 @@ impl Connection {
     /// Sends what the socket takes, and says whether it took any.
     ///
     /// Replies may have waited here since the port checked the gate, so it is checked again just before they leave.
+    /// A hold stops only acknowledgements: it may last for as long as the controller has no majority.
     fn write(&mut self, gate: &Gate) -> io::Result<bool> {
         let cause = match gate.state() {
-            State::Open if !self.session.output().is_empty() => {
+            State::Open | State::Held(_) if self.session.output().is_empty() => return Ok(false),
+            State::Held(_) if self.session.acknowledges() => return Ok(false),
+            State::Open | State::Held(_) => {
                 let sent = unless_blocked(self.socket.send(self.session.output()))?;
                 return Ok(sent.inspect(|&bytes| self.session.sent(bytes)).is_some());
             }
-            State::Open | State::Held(_) => return Ok(false),
             State::Failed => Error::Failed(gate.cause()),
             State::Ended => Error::Ended,
         };

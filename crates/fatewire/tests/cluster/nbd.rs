@@ -158,6 +158,25 @@ except nbd.Error:
 }
 
 #[test]
+fn an_export_that_stays_held_still_greets_clients_and_fails_their_commands_by_the_deadline() {
+    let cluster = Cluster::up();
+    let uri = export(&cluster, "region", "1MiB", &["--fate", "complete"]);
+    output(&mut nbdsh(&cluster, &uri, "h.pwrite(b'touched', 0)")).ok();
+    let blade = cluster.status().regions[0].blades[0].clone();
+    cluster.kill_all(&["ctl0", "ctl1"]);
+    cluster.kill(&blade);
+    cluster.wait_task("nbd", |task| task.waiting.as_ref().is_some_and(|why| why.contains("held")));
+    let script = "
+try:
+    h.pread(1, 0)
+    assert False, 'answered'
+except nbd.Error as error:
+    assert error.errno == 'EIO' and h.aio_is_ready(), error
+";
+    output(&mut nbdsh(&cluster, &uri, script)).ok();
+}
+
+#[test]
 fn a_stop_or_a_signal_ends_an_export_cleanly() {
     let cluster = Cluster::up();
     cluster.ok(&["volume", "create", "data", "--size", "1MiB"]);

@@ -114,6 +114,20 @@ fn a_failure_fails_what_is_pending_and_sends_no_late_acknowledgement() {
 }
 
 #[test]
+fn output_counts_as_an_acknowledgement_until_all_of_it_has_gone_and_an_error_never_does() {
+    let mut rig = Rig::ready(0, true);
+    for (answer, acknowledges) in [(Ok(&[][..]), true), (Err(&fatewire_port::Error::TimedOut("held".into())), false)] {
+        queue(&mut rig, 1);
+        let (tag, ..) = rig.rack.pending.pop().unwrap();
+        rig.session.answer(tag, answer);
+        rig.session.sent(rig.session.output().len() - 1);
+        assert_eq!(rig.session.acknowledges(), acknowledges);
+        rig.session.sent(1);
+        assert!(!rig.session.acknowledges());
+    }
+}
+
+#[test]
 fn a_client_that_does_not_read_holds_a_bounded_backlog() {
     let mut rig = Rig::ready(0, true);
     rig.rack.slots = usize::MAX;
