@@ -118,6 +118,7 @@ impl Rack {
         mut notify: impl FnMut(Ruling),
     ) -> (Outcome, Update) {
         if let Command::EndTasks { tasks } = &command
+            && self.authorise(sender, &command).is_ok()
             && let Some(notices) = self.overtaken(tasks)
         {
             notify(Ruling { notices, declared: None });

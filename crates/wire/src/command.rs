@@ -2,7 +2,7 @@
 //!
 //! Commands and outcomes are stored in Raft logs and snapshots, where a variant is its position. Only append variants.
 
-use crate::class::Spec;
+use crate::class::{Placement, Spec};
 use crate::domain::{Cause, Domain, Seeds, Touch};
 use crate::service::{Account, Ending, NewService, Placed};
 use crate::view::{Extent, PartKind};
@@ -323,6 +323,11 @@ pub const FAILED_STATUS: i32 = 123;
 impl Command {
     /// Whether a controller replica of the first release could not read it.
     pub fn needs_upgrade(&self) -> bool {
-        matches!(self, Self::Balance { .. } | Self::AddTask { task: NewTask { kind: TaskKind::Mount, .. }, .. })
+        match self {
+            Self::Balance { .. } => true,
+            Self::AddTask { task, .. } => task.kind == TaskKind::Mount,
+            Self::ApplySpec { spec, .. } => spec.classes.values().any(|class| class.placement == Placement::Fixed),
+            _ => false,
+        }
     }
 }

@@ -196,6 +196,9 @@ fn a_close_that_a_declaration_overtook_brings_the_notice_again_however_often_it_
         rig.ok(Command::EndTasks { tasks: vec![(overtaken, 0), (clean, 0)] });
         assert_eq!(rig.repeated, std::slice::from_ref(&notice));
     }
+    let tenant = Identity::Tenant("other".into());
+    assert!(rig.send_as(&tenant, Command::EndTasks { tasks: vec![(overtaken, 0)] }).is_err());
+    assert_eq!(rig.repeated, []);
     rig.ok(Command::EndTasks { tasks: vec![(overtaken, 123)] });
     assert_eq!(rig.repeated, []);
 }
