@@ -16,12 +16,10 @@ use signal_hook::iterator::Signals;
 /// What a part needs to listen and to join.
 fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
     fatewire_sys::heap::keep_slack();
-    let also_local = |listener: Listener| {
-        let advertised = part.address(listener.address().port());
-        listener.with_local(advertised)
-    };
-    let listener =
-        Listener::bind(part.bind).and_then(also_local).with_context(|| format!("cannot listen on {}", part.bind))?;
+    let listener = Listener::bind(part.bind).with_context(|| format!("cannot listen on {}", part.bind))?;
+    let advertised = part.address(listener.address().port());
+    let taken = || format!("cannot listen on the Unix socket @fatewire/{advertised}; `ss -xlp` shows who has it");
+    let listener = listener.with_local(advertised).with_context(taken)?;
     let join = config.join(part, listener.address());
     let lane_cores = (0..config.pipelines).map(|lane| Some(config.lane_core(part.rack, PipelineId(lane)))).collect();
     let boot = join.boot;

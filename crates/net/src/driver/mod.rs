@@ -57,8 +57,9 @@ pub struct Ready {
 /// One thread's links, as a [`fatewire_wire::Io`].
 ///
 /// Call [`Driver::turn`] in a loop to run a [`Machine`], or [`Driver::poll`] to take events in a closure. Inside
-/// another loop, call [`Driver::flush`], wait until the driver's own descriptor is readable or [`Driver::deadline`] comes, and then call
-/// either with a time in the past. Output that is queued between turns leaves at [`Driver::flush`] or the next turn.
+/// another loop, call [`Driver::flush`], wait until the driver's own descriptor is readable or [`Driver::deadline`]
+/// comes, and then call either with a time in the past. Output that is queued between turns leaves at
+/// [`Driver::flush`] or the next turn.
 pub struct Driver<Mail = ()> {
     credentials: Credentials,
     tls: Option<Arc<rustls::ClientConfig>>,

@@ -1,9 +1,9 @@
 //! Building a new copy while the group serves.
 //!
 //! The newcomer joins at a mark in the sequence, with the ledger as of that mark, and from there every write waits
-//! for it too. The older pages follow in paced chunks, one being exported while the last is imported.
-//! It answers no read until the controller has committed it as
-//! whole, and until then it keeps term zero, so that its disk can never pass for a copy. Any stop starts it again.
+//! for it too. The older pages follow in paced chunks, one being exported while the last is imported. It answers
+//! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
+//! never pass for a copy. Any stop starts it again.
 
 use super::transfer::Job;
 use super::{Group, Replica};

@@ -138,8 +138,8 @@ impl Group {
     }
 
     /// Whether the request must wait so that other regions get their turn. A volume waits for its disks, not for the
-    /// pipeline, and a deep queue is what lets it commit many writes at once. What shares a fetch or is absorbed adds no page to the
-    /// blades' work, and does not count.
+    /// pipeline, and a deep queue is what lets it commit many writes at once. What shares a fetch or is absorbed adds
+    /// no page to the blades' work, and does not count.
     pub fn over_share(
         &self,
         turn: &Turn<'_, impl Io<Mail>>,

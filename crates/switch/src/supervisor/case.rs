@@ -141,8 +141,10 @@ impl Case {
         Time::NEVER
     }
 
-    /// Takes an outcome, and says whether it is that [`Case::proposed_parts`] have been declared dead.
-    pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome) -> bool {
+    /// Takes an outcome, and says whether [`Case::proposed_parts`] have been declared dead in the version after `seen`.
+    ///
+    /// With a gap, an older row could still arrive, and would make a dead blade a member again.
+    pub fn answered(&mut self, now: Time, seen: Version, id: RequestId, outcome: &Outcome) -> bool {
         if self.in_flight.take_if(|in_flight| *in_flight == id).is_none() {
             return false;
         }
@@ -154,6 +156,6 @@ impl Case {
                 self.not_before.1 = now + RETRY_DELAY;
             }
         }
-        outcome.is_ok()
+        *outcome == Ok(Reply::Done(Version(seen.0 + 1)))
     }
 }

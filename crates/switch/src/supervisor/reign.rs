@@ -94,7 +94,7 @@ impl Reign {
     }
 
     pub fn answered(&mut self, now: Time, view: &View, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
-        if self.case.answered(now, id, outcome) {
+        if self.case.answered(now, view.version, id, outcome) {
             self.groups.go_on_without(view, &self.case.proposed_parts().collect(), io);
         }
         self.groups.answered(id, outcome, io);

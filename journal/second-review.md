@@ -1,0 +1,64 @@
+# A second review
+
+It read what has changed outside the pager since the first release (4326a05), and then the disk store, the NBD server
+and the handshake, which no review had read. It asked, in this order: can a write be lost or a read be stale, can a
+request wait with no reason, does the first release upgrade, can one user harm another, and is the code tidy.
+
+## Found and fixed
+
+**A held export went silent.** A task is held while a death is being declared, and without a controller majority that
+lasts. The port failed each request after 30 s, as promise 10 says, but the NBD worker sent nothing at all through a
+held gate, so the errors stayed in its buffer. With two of three replicas and then a blade killed under a `complete`
+export, `qemu-io` on an open connection was still waiting when it was ended after 38 s, and a new connection was dropped
+after 30 s without a greeting. That code is the first release's.
+
+Closing every connection at the deadline would have been shorter, but a virtual machine would lose its disk for a hold
+that may yet be lifted. So a session now knows whether its unsent output may hold an acknowledgement, and a hold stops
+only that. Errors cannot pass such output in the stream, so that connection alone is closed, after 30 s.
+
+**`placement = "fixed"` passed the upgrade gate.** It is a new variant inside an old command. With one replica still of
+the first release, `fate apply` committed an entry that this replica cannot decode, and nothing said so. It is now
+refused until every replica has joined with this release, and the same file is then accepted.
+
+**A refused `EndTasks` still did work.** The search for overtaken tasks ran before the check of who sent the command.
+Any tenant could have notices repeated for other tenants' failed tasks, and make each replica search up to 2,048
+declarations for every id in the command, ahead of a real declaration. The check now comes first.
+
+**Going on at the ruling assumed that the switch's rows were current.** Were they more than one version behind, an
+older row could follow and name the dead blade as a member again. A replica sends rulings behind its updates, and no
+run showed a gap, so this is by reasoning alone. The switch now checks the version, and otherwise waits for the rows.
+
+**A taken Unix socket name was reported as a taken TCP port.** The error now names the socket.
+
+## The upgrade, on real processes
+
+The first release's binary made a tenant with a quota and a key, a region, a volume with 64 MiB of flushed random data,
+a specification and a detached task. Each way was run twice. The second time, 4,300 more commands came first, which is
+past the point at which a log is snapshotted, and the new parts had `--links shared`.
+
+| Way | Result |
+| --- | --- |
+| `down`, and `up` with the new binary | The volume compared equal, the old key worked, the quota was kept and the task came back. The region was `lost`, as the manual says. |
+| `restart` part by part, replicas and switches mixed with blades, then `restart --all` | The same, and the region compared equal. `fio` verified its blocks throughout, through old and new exports. `status` and `run` of both binaries worked after every step. |
+
+The classes were compared in the second runs, and were equal. In the second rolling run the switches went first, and
+three tasks wrote the same four pages, so that old blades could get absorbed writes. A scrub after each step found no difference.
+
+## Read, and found sound
+
+- An absorbed write on a blade of the first release rewrites the page as it is. On a newcomer that lacks the page it
+  makes zeros, which the page's chunk replaces.
+- A chunk's range stays locked until its import is on the link, so overlapping chunks cannot overwrite a later write.
+- A ring's size is sealed, its positions are checked, and its bytes are copied before they are parsed.
+- Whoever takes a part's abstract name learns a name and a nonce. Proofs are bound to the kind of socket and the address.
+- The disk store overwrites nothing that recovery needs, and stops for good after a failed sync.
+
+## Left
+
+- The 30 s run from when a page request enters the port. An NBD command that waits behind a full port fails later.
+- No real-process test covers the closing of a connection whose acknowledgement a hold has caught.
+- A local user can keep a stopped part from starting by taking its socket name. `up` picks new ports only when the TCP
+  ones are taken.
+- A port of the first release shows an empty reason for a request that was told of a crossing and then waits.
+- The client library's error repeats the port's, and the volume command's arguments the region's. Both
+  are declarations of a public face, with no logic.
