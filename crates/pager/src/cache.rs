@@ -40,6 +40,8 @@ const HIT_COST_NANOS: u64 = 20_000;
 /// A longer wait is a stall of the rack's, which says nothing of the next.
 const MISS_COST_MAX: Duration = Duration::from_millis(2);
 const MISSES_AVERAGED: u64 = 1024;
+/// Scans take the same pages over and over, and store none. Those taken beyond this many are left to grow old.
+const SPENT_MAX: usize = 4096;
 /// Pages that are compared to choose one to drop.
 const SAMPLES: usize = 6;
 
@@ -182,7 +184,7 @@ impl Shard {
 
     fn take(&mut self, slot: Slot, miss_cost: Option<u64>) -> Option<Packed> {
         let taken = self.shelves.get(slot);
-        self.spent.extend(taken.as_ref().map(|_| slot));
+        self.spent.extend(taken.as_ref().map(|_| slot).filter(|_| self.spent.len() < SPENT_MAX));
         let is_new = |label: &Label| (self.clock.wrapping_sub(label.stamp) as usize) < self.margin / PAGE_BYTES;
         let was_needless = taken.as_ref().is_some_and(|(label, _)| is_new(label));
         match (miss_cost, self.bury(slot)) {
@@ -248,6 +250,14 @@ mod tests {
     fn it_grows_until_a_working_set_that_compresses_fits() {
         let (share, misses) = replay(8000, 800, Duration::from_micros(200));
         assert!((25..60).contains(&share) && misses < 600, "it took {share}% and missed {misses} times");
+    }
+
+    #[test]
+    fn taking_a_page_over_and_over_takes_no_more_memory() {
+        let mut shard = Shard::new(CAP_PAGES * PAGE_BYTES);
+        shard.insert(Slot::at(0), &Packed::new(&page(0, 800)));
+        assert!((0..2 * SPENT_MAX).all(|_| shard.take(Slot::at(0), None).is_some()));
+        assert_eq!(shard.spent.len(), SPENT_MAX);
     }
 
     #[test]

@@ -130,7 +130,7 @@ pub fn inspect(
     let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
     let mut needs_marks = false;
     for ((page, entry), seen) in (number * CHUNK_PAGES..).zip(entries).zip(seen) {
-        if !matches!(entry.state(), State::Resident | State::Pinned) {
+        if !entry.is_local() {
             continue;
         }
         let is_taken_anyway = any_will_do && entry.state() == State::Resident;

@@ -4,14 +4,18 @@ use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::Failure;
+use crate::abi::BATCH_PAGES;
 use crate::crew::lock;
-use crate::pager::Pager;
+use crate::pager::{Pager, RECLAIMERS_MAX};
 use crate::remote::{LANES_MAX, NoRoom};
 
 /// The region's first size, and the least that it grows by while it may.
 pub const GROWTH_PAGES_MIN: u32 = 4096;
 /// The region grows by multiples of this, so a discard that stays within one stays within one extent.
 pub const GRAIN_PAGES: u32 = 256;
+/// With less room than this, reclaimers wait for more. Each may be about to store a batch when the last of them looks.
+const SPARE_PAGES_MIN: usize = RECLAIMERS_MAX * BATCH_PAGES;
+const _: () = assert!(SPARE_PAGES_MIN <= GROWTH_PAGES_MIN as usize / 2, "growth is due before it is urgent");
 /// The lanes for a lone thread's faults: enough to halve the wait behind writes, and few enough to stay warm.
 const LANES_MIN: u16 = 2;
 /// A lane in use keeps its core busy, so most cores must be left to the tenant.
@@ -55,7 +59,7 @@ pub fn grow_ahead(pager: &Pager) {
         let slots = lock(&pager.slots);
         slots.capacity() - slots.used()
     };
-    let is_urgent = || spare() < GROWTH_PAGES_MIN / 4;
+    let is_urgent = || (spare() as usize) < SPARE_PAGES_MIN;
     let is_due = || spare() < (capacity() / 8).max(GROWTH_PAGES_MIN / 2);
     if !is_due() {
         return;

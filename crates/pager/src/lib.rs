@@ -75,7 +75,7 @@ pub enum Failure {
     TooManyProcesses(u32),
     #[error("the pager's code in a process got signal {0}; the program's own seccomp filter may forbid it")]
     StubKilled(i32),
-    #[error("one of its evictors (fatewire-evict) was killed")]
+    #[error("one of its evictors (fatewire-evict) was killed, or was refused a call that it needs")]
     LostEvictor,
     #[error("a read-only page that was being evicted stayed pinned by a device, or could not be made writable")]
     StrandedPage,

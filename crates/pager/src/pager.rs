@@ -27,7 +27,7 @@ const SPACES_MAX: u32 = 8192;
 /// Each address space takes a userfaultfd, an anchor, a channel and a page map.
 const DESCRIPTORS_PER_SPACE: u64 = 4;
 const SERVERS_MAX: usize = 16;
-const RECLAIMERS_MAX: usize = 12;
+pub const RECLAIMERS_MAX: usize = 12;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 

@@ -178,6 +178,13 @@ impl Space {
     }
 }
 
+impl Drop for Space {
+    /// Pages stay charged past [`Space::close`] if the evictor was killed before it had answered for them.
+    fn drop(&mut self) {
+        self.pager.budget.record(lock(&self.table).census(), Census::default());
+    }
+}
+
 /// Whether a forking thread has come to wait on the userfaultfd.
 ///
 /// It reports the fork some time after the copy is made. A discard that another thread began in between must not be

@@ -32,6 +32,33 @@ fn gdb_stops_steps_reads_and_writes_a_tenant_that_then_carries_on() {
 }
 
 #[test]
+fn a_debugger_must_still_have_its_right_when_it_calls() {
+    // Opens the memory as root, calls as the given user, and asks to hold the process.
+    const CALLER: &str = "
+import os, socket, sys
+pid, user = map(int, sys.argv[1:])
+memory = os.open(f'/proc/{pid}/mem', os.O_RDWR)
+tracer = open(f'/proc/{pid}/status').read().split('TracerPid:')[1].split()[0]
+door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+os.seteuid(user)
+door.connect('\\0fatewire-debug-' + tracer)
+os.seteuid(0)
+socket.send_fds(door, [b'0'], [memory])
+try:
+    door.send(bytes(1))
+    print(bool(door.recv(1024)))
+except ConnectionError:
+    print(False)
+";
+    let cluster = Cluster::up_with(SMALL);
+    let _run = cluster.spawn(&["run", "--local", "4MiB", "--name", "idle", "--", "sleep", "600"]);
+    let pid = cluster.wait_task("idle", |task| task.pid.is_some()).pid.unwrap().to_string();
+    for (user, is_answered) in [("65534", "False\n"), ("0", "True\n")] {
+        assert_eq!(output(cluster.program("python3").args(["-c", CALLER, &pid, user])).ok(), is_answered);
+    }
+}
+
+#[test]
 fn a_core_dump_has_the_pages_that_were_remote() {
     let pattern = std::fs::read_to_string("/proc/sys/kernel/core_pattern").unwrap();
     if pattern.contains(['/', '|', '@']) {

@@ -25,7 +25,8 @@ fn random_memory_calls_agree_with_a_model() {
     let file = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let file = file.path().to_str().unwrap();
     assert_eq!(output(cluster.program(&model).args(["1", "4", "400", file])).ok(), "right\n", "the model is wrong");
-    for (seed, threads, local) in [("1", "1", "1MiB"), ("2", "4", "4MiB"), ("3", "8", "8MiB")] {
+    // The cache needs a cap above 4 MiB, and a second escort one of 32 MiB.
+    for (seed, threads, local) in [("1", "1", "1MiB"), ("2", "4", "4MiB"), ("3", "8", "8MiB"), ("4", "16", "32MiB")] {
         assert_eq!(cluster.ok(&["run", "--local", local, "--", &model, seed, threads, "400", file]), "right\n");
     }
 }

@@ -11,6 +11,7 @@ typedef struct { char *base; int count; Page pages[PAGES_MAX]; } Region;
 typedef struct { uint64_t random; int depth, pipe[2], file; off_t offset; Region regions[REGIONS]; } Model;
 
 static long steps;
+static pthread_barrier_t together;
 
 static uint64_t draw(Model *model) { return mix(++model->random); }
 static int below(Model *model, int bound) { return draw(model) % bound; }
@@ -28,11 +29,18 @@ static void check(Region *region, int index, const char *when) {
     }
 }
 
+/* The more low bits a tag lacks, the further its page compresses. */
+static uint64_t new_tag(Model *model) {
+    static const int shifts[] = {0, 0, 0, 40, 48, 55, 56, 57};
+    int shift = shifts[below(model, 8)];
+    return below(model, 16) ? draw(model) << shift : 0;
+}
+
 static void rewrite(Model *model, Region *region, int index) {
     Page *page = &region->pages[index];
     if (!(page->protection & PROT_WRITE)) return;
     check(region, index, "before a write");
-    stamp(at(region, index), page->tag = below(model, 16) ? draw(model) : 0);
+    stamp(at(region, index), page->tag = new_tag(model));
     page->flags &= ~FREED;
 }
 
@@ -210,11 +218,23 @@ static void step(Model *model) {
     }
 }
 
+/* Faults with no call between them, from every thread at once, which earn each an escort. */
+static void storm(Model *model) {
+    pthread_barrier_wait(&together);
+    for (long i = 0; i < 8 * steps; i++) {
+        Region *region = &model->regions[below(model, REGIONS)];
+        int index = below(model, region->count);
+        if (below(model, 4)) check(region, index, "in a storm");
+        else rewrite(model, region, index);
+    }
+}
+
 static void *drive(void *argument) {
     Model *model = argument;
     MUST(!pipe(model->pipe));
     for (int i = 0; i < REGIONS; i++) renew(model, &model->regions[i]);
     for (long i = 0; i < steps; i++) step(model);
+    storm(model);
     check_all(model, "at the end");
     return NULL;
 }
@@ -223,7 +243,7 @@ int main(int count, char **arguments) {
     MUST(count == 5);
     int threads = atoi(arguments[2]), file = open(arguments[4], O_RDWR | O_CREAT | O_DIRECT, 0600);
     pthread_t ids[threads];
-    MUST(file >= 0);
+    MUST(file >= 0 && !pthread_barrier_init(&together, NULL, threads));
     steps = atol(arguments[3]);
     for (int i = 0; i < threads; i++) {
         Model *model = calloc(1, sizeof *model);

@@ -299,6 +299,36 @@ static void a_program_starts_under_a_filter_that_refuses_unknown_calls(void) {
     MUST(!execl("/proc/self/exe", "scenes", "cold_code_runs", NULL));
 }
 
+static void a_child_that_may_not_start_an_evictor_stays_local(void) {
+    filter(500, SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM);
+    pid_t child = fork();
+    if (child == 0) {
+        char *memory = fill(map(2 * CAP, 0), 2 * CAP / PAGE);
+        MUST(!mprotect(memory, 2 * CAP, PROT_READ));
+        verify(memory, 2 * CAP / PAGE);
+        _exit(0);
+    }
+    reap(child);
+}
+
+static void children_that_die_during_evictions_leave_the_cap_whole(void) {
+    for (int i = 0; i < 100; i++) {
+        pid_t child = fork();
+        if (child == 0) {
+            /* Read-only pages take the longest to evict. */
+            char *memory = fill(map(CAP + MIB, 0), (CAP + MIB) / PAGE);
+            MUST(!mprotect(memory, CAP + MIB, PROT_READ));
+            ualarm(3000 + 50 * i, 0);
+            for (;;) verify(memory, (CAP + MIB) / PAGE);
+        }
+        int status;
+        MUST(waitpid(child, &status, 0) == child && status == SIGALRM);
+    }
+    fill(map(CAP / 2, 0), CAP / 2 / PAGE);
+    usleep(50000);
+    MUST(local_bytes() >= CAP / 2);
+}
+
 static void *count_cores(void *unused) {
     cpu_set_t cores;
     MUST(!sched_getaffinity(0, sizeof cores, &cores));
@@ -378,6 +408,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(files_replace_read_only_memory_as_it_is_evicted),
     SCENE(only_a_handled_signal_cuts_a_write_short), SCENE(a_program_starts_under_a_filter_that_refuses_unknown_calls),
     SCENE(a_wait_times_out_under_a_stream_of_ignored_signals), SCENE(the_first_process_of_a_namespace_dies_only_of_a_fault),
+    SCENE(a_child_that_may_not_start_an_evictor_stays_local), SCENE(children_that_die_during_evictions_leave_the_cap_whole),
 };
 
 int main(int count, char **arguments) {

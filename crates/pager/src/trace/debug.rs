@@ -102,7 +102,7 @@ impl Tracer {
         if session.process.is_none() {
             let memory = receive_descriptor(&session.socket);
             if !memory.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock) {
-                session.process = memory.ok().and_then(|memory| owner(memory, &self.threads));
+                session.process = memory.ok().and_then(|memory| owner(memory, &session.socket, &self.threads));
                 self.session.take_if(|session| session.process.is_none());
             }
             return;
@@ -202,12 +202,16 @@ impl Tracer {
 }
 
 /// The process whose `mem` file this is. To open that for writing, the caller passed the kernel's own test for ptrace.
-fn owner(memory: OwnedFd, threads: &HashMap<Tracee, super::Thread>) -> Option<Tracee> {
+///
+/// It may have passed before an exec gave the process more privilege, so the file must still be the caller's own.
+fn owner(memory: OwnedFd, socket: &OwnedFd, threads: &HashMap<Tracee, super::Thread>) -> Option<Tracee> {
     let is_writable = rustix::fs::fcntl_getfl(&memory).ok()? & OFlags::RWMODE == OFlags::RDWR;
     // Looking at another file system's file could block.
     let path = std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&memory))).ok()?;
     let id = Tracee(path.to_str()?.strip_prefix("/proc/")?.strip_suffix("/mem")?.parse().ok()?);
     let thread = threads.get(&id).filter(|thread| thread.leads_process && thread.image.is_some() && is_writable)?;
-    let (given, real) = (File::from(memory).metadata().ok()?, std::fs::metadata(path).ok()?);
+    let (real, caller) = (std::fs::metadata(path).ok()?, net::sockopt::socket_peercred(socket).ok()?);
+    (caller.uid.is_root() || (caller.uid.as_raw(), caller.gid.as_raw()) == (real.uid(), real.gid())).then_some(())?;
+    let given = File::from(memory).metadata().ok()?;
     ((given.dev(), given.ino()) == (real.dev(), real.ino()) && !matches!(thread.phase, Phase::Launcher)).then_some(id)
 }

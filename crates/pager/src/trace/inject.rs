@@ -212,7 +212,11 @@ impl Tracer {
             Step::Done => Ok(()),
             // Without an evictor, the clock counts the space's cold pages as pinned.
             Step::StartEvictor => {
-                self.image(id).inspect(|image| image.space.under_clock.store(true, SeqCst));
+                if let Some(image) = self.image(id) {
+                    // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
+                    lock(&image.space.evictor).take_if(|evictor| evictor.process.is_none());
+                    image.space.under_clock.store(true, SeqCst);
+                }
                 self.pager.make_room();
                 self.give_back(id, false)
             }

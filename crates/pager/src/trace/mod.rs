@@ -230,8 +230,9 @@ impl Tracer {
             if let Some(&Thread { phase: Phase::Evictor(place), .. }) = self.threads.get(&id) {
                 match stop {
                     Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
-                    Stop::Killed(_) => self.bereaved.push((place, Instant::now())),
-                    _ => {}
+                    // One that was never given orders leaves by itself.
+                    _ if self.images.get(&place).is_some_and(|image| lock(&image.space.evictor).is_none()) => {}
+                    _ => self.bereaved.push((place, Instant::now())),
                 }
             }
             self.leave_image(id);

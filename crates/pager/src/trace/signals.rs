@@ -7,7 +7,7 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::{Handled, Hitch, Phase, Tracer, proc};
 use crate::abi::PAGE;
-use crate::table::{CHUNK_PAGES, State, Table};
+use crate::table::{CHUNK_PAGES, Table};
 
 const INTERRUPTED: i64 = -4;
 const RESTART_AS_HANDLER_SAYS: i64 = -512;
@@ -161,6 +161,6 @@ fn missing(table: &Table, first: u64) -> impl Iterator<Item = u64> {
     let chunks = std::iter::successors(table.next_chunk(first / CHUNK_PAGES), |chunk| table.next_chunk(chunk + 1));
     chunks.flat_map(move |chunk| first.max(chunk * CHUNK_PAGES)..(chunk + 1) * CHUNK_PAGES).filter(|page| {
         let entry = table.get(*page);
-        entry.slot.is_some() && !matches!(entry.state(), State::Resident | State::Pinned)
+        entry.slot.is_some() && !entry.is_local()
     })
 }
