@@ -222,7 +222,7 @@ def costs(args: argparse.Namespace, scratch: Path) -> None:
             print(f"{system} `run -- true`: median {starts[15]:.1f} ms, {starts[0]:.1f} to {starts[-1]:.1f}")
             for size in (mib // 8, mib * 2):
                 pager = measure(Job([fault_time, str(size), "2000"]), paged(rack, size / 4)).first_mib
-                print(f"{system} pager, for {size} MiB with a quarter local: {pager:.1f} MiB")
+                print(f"{system} pager with its cache, for {size} MiB with a quarter local: {pager:.1f} MiB")
             faults = [*paged(rack, mib / 4), fault_time, mib, 10_000]
             print(f"{system} fault, idle rack:", call(scratch, *faults), end="", flush=True)
             options = ["--json", "--rate", str(args.rate), "--seconds", str(args.seconds), "--size", f"{4 * mib}MiB"]
