@@ -26,3 +26,14 @@ at the commit before its fix, so we cannot say which step went wrong in it. 40,0
 The old rule had also bounded the wait: with no new lease, every hold bound when the last one ended. Without it, each
 crash that brought another laggard put the declaration off by a further lease, and a scenario showed that a stream of them
 does so for as long as it lasts. Crashes that arrive while a hold is unconfirmed now wait for the next declaration.
+
+## A processor that hears no controller
+
+It learnt of a new switch only from the controller. So when it was cut off from that alone, a failover left it dialling
+the dead switch, and the new one declared it silent: a second fault cost all its tasks. Now the new switch dials whoever
+has not reported after 20 ms, and names its reign.
+
+That is safe because it is no authority. A switch knows its reign only from a committed promotion, and the processor
+follows only a later reign than its last, just as when a replica tells it. The report, the holds and the lease all follow
+as usual. Having processors try the standby's address in turn would also work, but that address changes at each restart,
+and a cut-off processor would not know it. Two scenarios cover it, one with a deposed switch's word arriving late.
