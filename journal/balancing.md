@@ -41,7 +41,15 @@ has the form of a reply that old ports ignore.
 
 ## What it gives
 
-BALANCE
+`scripts/bench-faults.py balance`: two tenants start on one pipeline, one of them as busy as it can be. One run, on 12 cores
+beside compilers:
+
+| The second tenant | Placement | Both, operations a second | Its p50, µs | Its p99, µs |
+| --- | --- | --- | --- | --- |
+| 5,000 a second | Fixed | 286,000 | 428 | 1,720 |
+| | Balanced | 237,000 | 118 | 967 |
+| As busy as it can be | Fixed | 366,000 | 627 | 1,319 |
+| | Balanced | 700,000 | 350 | 836 |
 
 On one host a blade's threads run on their pipelines' cores, so leaving a blade gains nothing there, and we have no figure
 for it. A test on real processes shows the move, with every read checked.

@@ -26,11 +26,41 @@ machine's host takes free memory back after about two seconds, and is slow to re
 counters then showed five to seven touching threads keeping up, and the lanes waiting for their cores. On the idle machine it
 gives 0.84 to 1.01 GiB/s; we have no idle figure for the one thread, so the gain is not shown.
 
+## Rebuilding beside tenants
+
+Tenants' p99 went from 2.5 ms to as much as 500 during a rebuild, and the benchmark flattered the rate: its load could end
+first, which freed the regions and so "finished" the rebuild. A first trial of eight settings gave 1.05 GiB/s for nearly all, which
+is how we noticed. The load now lasts exactly as long as the rebuild.
+
+**The touching threads stalled the lanes that they were to relieve.** `MADV_POPULATE_WRITE` holds the address space's lock for the
+whole 6.5 ms, and a lane's allocator needs that lock to grow its heap. Writing a byte to each page needs no such lock. On 12 busy
+cores that took the rate from 0.24 to 0.44 GiB/s, and p99 from 7.3 to 5.2 ms. The threads also shared the pool's mutex with the
+lanes, and now trade blocks through atomic words.
+
+The next export now leaves while the last import is under way, and a newcomer holds its confirmation back until it has touched
+memory ready. Then, at 2 M operations a second on a quiet 32-core machine, with two runs each and a p99 of 0.5 to 2.0 ms
+beforehand (5da6e63, where variables select these):
+
+| Pages in a chunk | Rest after a chunk | Touching threads | GiB/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| 28 | None | Up to 12 | 0.46, 0.44 | 2.4, 2.3 |
+| 28 | As long as its export was delayed | Up to 12 | 0.24, 0.29 | 5.9, 5.4 |
+| 64 | None | Up to 12 | 0.73, 0.75 | 2.9, 2.6 |
+| 64 | As long as its export was delayed | Up to 12 | 0.52, 0.64 | 15.9, 2.3 |
+| 64 | The same | Up to 3 | 0.76, 0.89 | 2.0, 2.0 |
+| 128 | The same | Up to 12 | 0.96, 1.05 | 9.8, 11.9 |
+
+**Wrong guesses:** that smaller chunks would spare the tenants, and that more threads would help. Chunks stay at 64, and there is a
+thread for every four cores, up to four. Resting gains nothing in this table. It stays, at half the delay, because on 12
+overloaded cores a rebuild without it left its tenants 0.7 s behind. Holding confirmations back showed no gain either, with 12
+threads; it is there for a blade that has one.
+
+NICE
+
 ## What is left
 
-The target is 2 GiB/s. A blade's groups sit on four pipelines, and each copies one chunk of 64 pages at a time, in two round trips
-through a lane that is also serving tenants: about 1 ms a chunk. Exporting the next chunk while the last is being imported is the
-next thing to try. Larger chunks would lengthen tenants' waits, which already miss their target.
+The target of 2 GiB/s is not met under load. A blade's groups sit on four pipelines, each of which shares one core with its blades'
+threads and its tenants. With almost no load, 12 cores rebuilt at 2.1 GiB/s. To do that beside tenants, the pages would have to go
+from blade to blade on other cores, which needs a new rule for writes that race the copy. That is not built.
 
-With no fault at all, the slowest request of a run takes about 30 ms on this machine, at the baseline too. We suspect the host's
-handling of free memory and have not confirmed it. It hides whether a blade's crash costs under 20 ms.
+The longest request with no fault at all is followed in [stalls](stalls.md).
