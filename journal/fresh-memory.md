@@ -55,7 +55,10 @@ thread for every four cores, up to four. Resting gains nothing in this table. It
 overloaded cores a rebuild without it left its tenants 0.7 s behind. Holding confirmations back showed no gain either, with 12
 threads; it is there for a blade that has one.
 
-NICE
+The threads run in slices of 100 µs at nice 5, which in that trial did as well as nice 0. With all of that, and with lanes that had
+meanwhile been given priority (e73e91e), three runs gave 0.43, 0.74 and 0.88 GiB/s, at a p99 of 217, 12 and 10 ms against 0.5 to 1.3
+beforehand. That is worse than the table. The host was taking cores away at times, and we have not separated that from the changes.
+The first release gave 0.27 and 0.55 GiB/s just before, under a worse host still.
 
 ## What is left
 
