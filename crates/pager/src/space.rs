@@ -170,6 +170,12 @@ impl Space {
         self.pager.add_space(uffd, Arc::clone(&self.origin), child)
     }
 
+    /// Leaves the pages local from now on, as the evictor has given up. Returns false if it has yet to answer for some.
+    pub fn dismiss_evictor(&self) -> bool {
+        *lock(&self.evictor) = None;
+        self.table().census().moving == 0
+    }
+
     /// Gives back all that the space holds.
     pub fn close(&self) {
         self.exclusive().closed = true;

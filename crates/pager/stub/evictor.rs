@@ -46,11 +46,15 @@ fn prepare(base: u64) -> Result<()> {
     const USER_MODE_ONLY: u64 = 1;
     const FEATURE_MOVE: u64 = 1 << 16;
     const GROWS_DOWN: u64 = 0x100;
+    const IS_VERDICT_KNOWN: u64 = 2;
+    static ALLOW: u32 = 0x7FFF_0000;
     // SAFETY: each pointer is to a value of the size that its call expects, and the stack is the evictor's alone.
     unsafe {
         call(kernel::CLOSE_RANGE, [0, u32::MAX.into(), 0, 0, 0])?;
         kernel::channel_to_pager(0)?;
         call(kernel::SETSID, [0; 5])?;
+        // An evictor that could not confine itself would leave with orders unanswered.
+        call(kernel::SECCOMP, [IS_VERDICT_KNOWN, 0, &raw const ALLOW as u64, 0, 0])?;
         call(kernel::PRCTL, [SET_NAME, c"fatewire-evict".as_ptr() as u64, 0, 0, 0])?;
         // The staging area has a userfaultfd of its own, so emptying it is not reported to the pager.
         call(kernel::USERFAULTFD, [USER_MODE_ONLY, 0, 0, 0, 0])?;

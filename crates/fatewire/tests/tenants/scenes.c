@@ -299,8 +299,8 @@ static void a_program_starts_under_a_filter_that_refuses_unknown_calls(void) {
     MUST(!execl("/proc/self/exe", "scenes", "cold_code_runs", NULL));
 }
 
-static void a_child_that_may_not_start_an_evictor_stays_local(void) {
-    filter(500, SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM);
+static void fork_a_large_child_without(unsigned call) {
+    filter(500, call, SECCOMP_RET_ERRNO | EPERM);
     pid_t child = fork();
     if (child == 0) {
         char *memory = fill(map(2 * CAP, 0), 2 * CAP / PAGE);
@@ -310,6 +310,9 @@ static void a_child_that_may_not_start_an_evictor_stays_local(void) {
     }
     reap(child);
 }
+
+static void a_child_that_may_not_start_an_evictor_stays_local(void) { fork_a_large_child_without(SYS_userfaultfd); }
+static void a_child_that_may_not_confine_an_evictor_stays_local(void) { fork_a_large_child_without(SYS_seccomp); }
 
 static void children_that_die_during_evictions_leave_the_cap_whole(void) {
     for (int i = 0; i < 100; i++) {
@@ -408,6 +411,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(files_replace_read_only_memory_as_it_is_evicted),
     SCENE(only_a_handled_signal_cuts_a_write_short), SCENE(a_program_starts_under_a_filter_that_refuses_unknown_calls),
     SCENE(a_wait_times_out_under_a_stream_of_ignored_signals), SCENE(the_first_process_of_a_namespace_dies_only_of_a_fault),
+    SCENE(a_child_that_may_not_confine_an_evictor_stays_local),
     SCENE(a_child_that_may_not_start_an_evictor_stays_local), SCENE(children_that_die_during_evictions_leave_the_cap_whole),
 };
 

@@ -230,8 +230,7 @@ impl Tracer {
             if let Some(&Thread { phase: Phase::Evictor(place), .. }) = self.threads.get(&id) {
                 match stop {
                     Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
-                    // One that was never given orders leaves by itself.
-                    _ if self.images.get(&place).is_some_and(|image| lock(&image.space.evictor).is_none()) => {}
+                    Stop::Exited(_) if self.images.get(&place).is_some_and(|image| image.space.dismiss_evictor()) => {}
                     _ => self.bereaved.push((place, Instant::now())),
                 }
             }
