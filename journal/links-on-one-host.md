@@ -57,7 +57,7 @@ mean · p99 in µs, with two or three runs each:
 
 | The lane's core also has | The client | A steady spinner | 5 ms bursts, half the time | A rare 1.5 ms burst |
 | --- | --- | --- | --- | --- |
-| As released | 20–34 · 38–89 | 82–109 · 1,500–2,900 | 56–74 · 105–193 | 20–31 · 65–115 |
+| Backing off as first released | 20–34 · 38–89 | 82–109 · 1,500–2,900 | 56–74 · 105–193 | 20–31 · 65–115 |
 | Back off on evidence | 18–28 · 32–73 | 84–106 · 210–2,600 | 43–55 · 108–225 | 15–21 · 29–60 |
 | That, always at nice −10 | 26–29 · 58 | 49–52 · 87–107 | 36–37 · 75–105 | 15–17 · 28 |
 | That, always at nice −20 | 89–94 · 146–161 | 44–48 · 81–96 | 32–67 · 59–118 | 16–20 · 31–33 |

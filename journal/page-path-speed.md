@@ -118,6 +118,9 @@ flight, the queue gathers at whichever lane is slowest, and that is the p99: for
 Only `SCHED_BATCH` helped, and only on sockets, and a blade could then no longer win its core from another program. We
 kept none of them.
 
+On a third such machine, later code did worse: 2.07–2.71 M/s at a p99 of 5–14 ms on sockets, and 2.22–2.52 M/s at 12–15 ms
+in shared memory, against the release's 1.46–1.52 M/s at 25–33 ms. Its peaks were 4.2–5.1 M, 6.1–6.3 M and 4.2–4.4 M.
+
 ## Peak load
 
 Unix sockets took ten cores of B from 1.8 to 2.5 M/s, and all 32 of a machine like A only from 4.3–5.1 to 4.4–5.2 M.
@@ -201,3 +204,14 @@ limit would cap its throughput. Shares are by extent, so a tenant with many exte
 `bench pages --neighbours` found that this limit undid absorbing. Beside ten quiet tasks, the hot page's group was held to
 32 writes that carried no data. Leaving those and shared reads out (0dc922a) took scattered load on ten cores of B from
 1.09 M/s at a p99 of 10.8 ms to 1.60 M/s at 3.7 ms, and the neighbours' p99 from 3.8 to 2.9 ms, in one run each.
+
+On a machine like A, 32 neighbours had a p99 of 0.53–0.73 ms beside 2 M operations a second, and 4.4–5.8 ms beside
+scattered load at its limit. In shared memory that was 0.30, 0.38 and 3.3 ms, and 4.2–5.1 ms. Those runs have no idle core,
+so a neighbour's own thread waits too, and we did not separate the two.
+
+## NBD at a fixed rate: open
+
+On that machine `bench pages --nbd --depth 16` does 2.6 M/s at a p99 of 0.3 ms. Yet at a fixed 0.5 M/s, counted from when
+each request was due, the median is 1.2 ms and p99 6 to 7 ms, on either kind of link. On ten cores of B at 0.15 M/s the median
+is 0.17–0.34 ms, and 0.38 ms against the first release's rack. Neither the workers' pinning, their polling, nor the
+pipelines' polling is the cause: without each it was 0.20–0.27 ms. We have not found it, and it may lie in the benchmark.
