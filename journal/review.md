@@ -2,8 +2,8 @@
 
 The switch, the blades, the uplink, the rack's state machine, the processor, and the controller's Raft glue, recovery and
 web server were read by someone who had written none of them. The questions were whether an acknowledged write can be
-lost, whether a tenant can see or harm another, and whether a tenant's input can stop a part. The pager, the disk store,
-the NBD server and the links' handshake were not read.
+lost, whether a tenant can see or harm another, and whether a tenant's input can stop a part. [The pager](#the-pager) had a
+reader of its own. The disk store, the NBD server and the links' handshake were not read.
 
 Nothing turned up in sequencing, opening, rebuilds, leases or holds, which the simulator drives. Every finding lay where
 it does not go: in what a hostile or merely heavy tenant can send. All were found by reading, none on a running cluster.
@@ -59,3 +59,30 @@ capacity, which every release stores, and the rule holds once all replicas have.
 
 Two likenesses stay on purpose. The NBD clients in `chaos` and in the tests are written from the protocol's text, so that
 they share no mistake with the server. The library's error repeats the port's, because it is the public one.
+
+## The pager
+
+A second reader asked whether a program can read a wrong page, wait for ever, pass its cap or panic its pager, and
+whether one user can reach another's process. No wrong read turned up. The waits all lay where an evictor ends early.
+
+| Finding | How it showed | Fix |
+| --- | --- | --- |
+| A process that ended during an eviction left that batch charged for good. | 100 short children under 4 MiB hung the task in 5 runs of 5. The model test lost a few pages a run, and passed. | A space gives back what is left when it is dropped. |
+| If a program's filter refused `userfaultfd` or `seccomp`, its child got a channel with no evictor behind it. Pages stayed `Moving`. | Both hung at the first try. | Such a child stays local. An evictor that exits with an order unanswered ends the task. |
+| A debugger proves its right with an open `mem` file, which outlives an exec of a setuid program. Under a root pager that lent a user the registers of a root process. | A caller that was not the file's owner got an answer. | The caller must be root, or own the file now. |
+| Twelve reclaimers may hold 1,536 pages, but waited for growth only below 1,024 spare slots. A slow controller could end a task as over its quota. | By reasoning alone, and it has no test. | The threshold is their product. |
+| The cache's list of taken pages was cleared only by an insertion, which a pure scan never makes. | By reasoning. | A bound. |
+
+The model test's pages had been made of words that hardly compress, and its caps allowed one escort. Now five eighths of
+its tags give pages that compress, its threads end by faulting together, and one case has 32 MiB. Counted once on the
+pager's own heap, that case had 17,221 cache hits, 276 background read-aheads, and 162 escorts that began beside another,
+67 of them with mailboxes. Then 118 seeds passed on the heap and 58 on a rack, with caps from 1 to 64 MiB and 2 to 24 threads.
+
+These were left, and none has been reproduced:
+
+- **Any local user can hand the debugger's door a descriptor whose closing blocks**, such as a file of a FUSE server of
+  their own. The tracer would wait, and could not freeze its tenant meanwhile. The cure is to answer the door from another thread.
+- **A `clone3` whose flags the pager may not read** is taken to share memory. If it forks during an eviction, the pager
+  stops at an assertion and the task ends. That needs a pager without root and a program that forbids inspection.
+- **A reclaimer spins** while it is over the cap and a traced call has paused eviction.
+- `/proc/PID/stat` is parsed in `space.rs` as well as in `trace/proc.rs`, which also serves code outside the tracer.
