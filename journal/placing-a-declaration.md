@@ -10,10 +10,15 @@ more than the time being measured, so the first fleet gave no figure from the de
 | Ask for synchronised clocks | Unknown | It is the assumption to be rid of. |
 | Ask each replica for its clocks, keep the quickest of 16 answers, and place every moment as early as that allows | At most that round trip, and in fact its outward half | Chosen |
 
-Placing early can only make a notice look slower and an acknowledgement later. It does not raise false alarms either: the last
-honest acknowledgement comes before the proposal sets out for the leader, and the error is the quickest such trip.
+Placing early can only make a notice look slower and an acknowledgement later.
+
+**Wrong guess:** that this could raise no false alarm, since the last honest acknowledgement comes before the proposal sets out, and
+the error is the quickest such trip. Two of 144 runs on separate machines counted one late acknowledgement each. Both had an error
+of 3.1 ms, twice the usual, so we take it that the proposal was quicker than every question; the runs kept nothing that proves it.
+An acknowledgement is now late from the stamp's *latest* place or the ruling's earliest, whichever is sooner. That is still no later
+than the promise asks, and the report gives the time of the last acknowledgement, so that the margin can be seen.
 
 Replicas on the benchmark's own host have no error, so on one machine the check is as before. Readings are taken before the kill
 and after it, and the earlier placing counts, which covers drift. A stamp that does not land between the kill and the ruling came
 from a clock that was set, or from a new leader, and the ruling stands in for it. If the leader is lost it may have been the first
-to rule, so its stamp stands in for the ruling.
+to rule, so its stamp stands in for the ruling, and the reported error covers the wait for its successor.

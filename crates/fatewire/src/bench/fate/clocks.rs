@@ -1,7 +1,7 @@
 //! Places a declaration on this host's clock, though the replicas that made it may have clocks of their own.
 //!
 //! A replica reads its clocks after it is asked and before its answer comes, which bounds their distance from ours.
-//! Every moment is placed as early as those bounds allow, so an error can only make a notice slower and an
+//! The ruling is placed as early as those bounds allow, so an error can only make a notice slower and an
 //! acknowledgement later. Readings are taken before the kill and after it, which covers a steady drift between them.
 
 use super::scene::Scene;
@@ -27,11 +27,11 @@ pub struct Reading {
 /// A declaration, on this host's clock.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Declaration {
-    /// When the leader took the proposal, where that is known, and otherwise `ruled`.
+    /// When the leader had surely taken the proposal, or when the first replica that answers ruled, if that is sooner.
     pub proposed: Time,
     /// When the first replica applied it.
     pub ruled: Time,
-    /// The most by which either may be too early for want of a common clock.
+    /// The most by which `ruled` may be too early, for want of a common clock or of a witness.
     pub error: Duration,
 }
 
@@ -77,11 +77,15 @@ pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last
     let leader = before.iter().find(|it| it.leads).map(|it| it.replica.as_str());
     let place = |it: &Reading| Some((it.place(stamp, it.theirs.unix_ns, kill)?, it.error));
     let stamped = leader.into_iter().flat_map(readings_of).filter_map(place).min().filter(|(at, _)| *at <= ruled);
-    let Some((proposed, stamp_error)) = stamped else {
+    let Some((stamped, stamp_error)) = stamped else {
         return last.then_some(Declaration { proposed: ruled, ruled, error });
     };
-    let witnessed = last && after.iter().any(|it| Some(it.replica.as_str()) == leader);
-    Some(Declaration { proposed, ruled: if witnessed { ruled } else { proposed }, error: error.max(stamp_error) })
+    // An honest acknowledgement may come just before the proposal sets out, so the stamp's error must not count there.
+    let proposed = ruled.min(stamped + stamp_error);
+    Some(match last && after.iter().any(|it| Some(it.replica.as_str()) == leader) {
+        true => Declaration { proposed, ruled, error },
+        false => Declaration { proposed, ruled: stamped, error: ruled.since(stamped) + error },
+    })
 }
 
 #[cfg(test)]
@@ -108,33 +112,32 @@ mod tests {
         }
     }
 
-    fn placed(after: &[Reading], stamp: u64, last: bool) -> Option<(u64, u64)> {
+    fn placed(after: &[Reading], stamp: u64, last: bool) -> Option<(u64, u64, u128)> {
         let found = place(&[reading(0, 9_000), reading(1, 9_000)], after, KILL, stamp, last)?;
-        assert_eq!(found.error, Duration::from_millis(2));
-        Some((found.proposed.0 / MS, found.ruled.0 / MS))
+        Some((found.proposed.0 / MS, found.ruled.0 / MS, found.error.as_millis()))
     }
 
     #[test]
     fn clocks_that_disagree_cost_only_the_way_to_the_replica() {
-        assert_eq!(placed(&[reading(0, 11_000), reading(1, 11_000)], STAMP, true), Some((10_009, 10_019)));
+        assert_eq!(placed(&[reading(0, 11_000), reading(1, 11_000)], STAMP, true), Some((10_011, 10_019, 2)));
     }
 
     #[test]
     fn a_replica_that_has_not_ruled_yet_does_not_count() {
         let behind = Reading { declared_at: Time(3_600_000 * MS + 5_000 * MS), ..reading(1, 11_000) };
-        assert_eq!(placed(&[reading(0, 11_000), behind], STAMP, true), Some((10_009, 10_019)));
+        assert_eq!(placed(&[reading(0, 11_000), behind], STAMP, true), Some((10_011, 10_019, 2)));
     }
 
     #[test]
     fn the_stamp_stands_for_a_ruling_that_nobody_remembers() {
-        assert_eq!(placed(&[reading(1, 11_000)], STAMP, true), Some((10_009, 10_009)));
-        assert_eq!(placed(&[reading(0, 11_000)], STAMP, false), Some((10_009, 10_009)));
+        assert_eq!(placed(&[reading(1, 11_000)], STAMP, true), Some((10_011, 10_009, 13)));
+        assert_eq!(placed(&[reading(0, 11_000)], STAMP, false), Some((10_011, 10_009, 12)));
     }
 
     #[test]
     fn a_stamp_from_another_clock_is_not_believed() {
         for stamp in [STAMP + 86_400_000 * MS, STAMP - 3_600_000 * MS] {
-            assert_eq!(placed(&[reading(1, 11_000)], stamp, true), Some((10_020, 10_020)));
+            assert_eq!(placed(&[reading(1, 11_000)], stamp, true), Some((10_020, 10_020, 2)));
             assert_eq!(placed(&[reading(1, 11_000)], stamp, false), None);
         }
     }

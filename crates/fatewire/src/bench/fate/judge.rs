@@ -64,10 +64,12 @@ pub fn judge(
         + scene.doomed_regions().iter().filter(|name| !strangers.remove(*name)).count();
     let notices = || rows().filter_map(|row| board.time(row, Field::Notice));
     let last_notice = notices().fold(signal, Time::max);
+    let last_ack = rows().filter_map(|row| board.time(row, Field::Alive)).max();
     Ok(Figures {
         missed,
         extra: strangers.len(),
         late_acks: rows().filter(|row| board.time(*row, Field::Alive) > Some(proposed)).count(),
+        kill_to_last_ack_ms: milliseconds(last_ack.unwrap_or_default().since(timeline.killed)),
         kill_to_declared_ms: milliseconds(declared.since(timeline.killed)),
         declared_to_first_notice_ms: milliseconds(notices().min().unwrap_or(declared).since(declared)),
         declared_to_last_notice_ms: milliseconds(last_notice.since(declared)),

@@ -15,13 +15,14 @@ pub struct Figures {
     pub late_acks: usize,
     /// Bystanders' reads that did not return what they had written.
     pub wrong: u64,
+    pub kill_to_last_ack_ms: f64,
     pub kill_to_declared_ms: f64,
     pub declared_to_first_notice_ms: f64,
     pub declared_to_last_notice_ms: f64,
     pub kill_to_last_notice_ms: f64,
     pub kill_to_last_exit_ms: f64,
     pub bystander_stall_ms: f64,
-    /// The most by which the declaration may have been placed too early, if the controller is on other hosts.
+    /// The most by which the declaration may have been placed too early, as when the controller is on other hosts.
     pub clock_error_ms: f64,
     pub writes_per_s: u64,
 }
@@ -46,6 +47,7 @@ impl Report {
             extra: one.extra + other.extra,
             late_acks: one.late_acks + other.late_acks,
             wrong: one.wrong + other.wrong,
+            kill_to_last_ack_ms: one.kill_to_last_ack_ms.max(other.kill_to_last_ack_ms),
             kill_to_declared_ms: one.kill_to_declared_ms.max(other.kill_to_declared_ms),
             declared_to_first_notice_ms: one.declared_to_first_notice_ms.max(other.declared_to_first_notice_ms),
             declared_to_last_notice_ms: one.declared_to_last_notice_ms.max(other.declared_to_last_notice_ms),
@@ -79,6 +81,7 @@ impl Report {
             all.sort_by(f64::total_cmp);
             let _ = writeln!(text, "{name:<30}{:>10.1}{:>10.1}", all[all.len() / 2], figure(&self.worst));
         };
+        line("kill to last acknowledgement", |run| run.kill_to_last_ack_ms);
         line("kill to declaration", |run| run.kill_to_declared_ms);
         line("declaration to first notice", |run| run.declared_to_first_notice_ms);
         line("declaration to last notice", |run| run.declared_to_last_notice_ms);
