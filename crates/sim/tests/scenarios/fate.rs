@@ -227,3 +227,14 @@ fn a_stream_of_programs_that_never_confirm_does_not_put_off_a_declaration() {
         assert!(it.is_dead(it.c));
     });
 }
+
+#[test]
+fn survivors_do_not_go_on_when_the_declaration_is_refused() {
+    play(|it| {
+        it.controllers().into_iter().for_each(|replica| _ = it.fault(Fault::Pause(replica)));
+        it.fault(Fault::Crash(it.a));
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(5 * SECOND);
+        assert!(!it.rig.task_idle(it.t0), "a write was answered with one copy, on no ruling");
+    });
+}
