@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Holds a Fatewire binary to its promises, from outside: through the command line, NBD and `fatewire run`.
 
-It shares no code with the rack or with `fatewire chaos`. Each scenario has a scratch rack of its own. Needs root
-and redis-server. Exits with 1 if any check failed, and then keeps that scenario's folder.
+It shares no code with the rack or with `fatewire chaos`. Each scenario has a scratch rack of its own. Needs root,
+cc and redis-server. Exits with 1 if any check failed, and then keeps that scenario's folder.
 """
 
 import argparse
@@ -15,7 +15,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from auditor import disks, domains, outages, rebuilds, selftest, storm, surface
+from auditor import crowds, disks, domains, outages, rebuilds, selftest, storm, surface, tenants
 from auditor.ledger import Ledger
 from auditor.rack import Rack
 
@@ -27,15 +27,17 @@ SCENARIOS: dict[str, Scenario] = {
     "rebuilds": rebuilds.play,
     "outages": outages.play,
     "surface": surface.play,
+    "crowds": crowds.play,
+    "tenants": tenants.play,
 }
 
 
-def play(name: str, binary: str, seed: int, seconds: float) -> Ledger:
+def play(name: str, binary: str, seed: int, seconds: float, links: str) -> Ledger:
     """Runs one scenario on a new rack. One that cannot go on has found a rack that did not resume."""
     ledger = Ledger(name)
     rack = Rack(binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
     try:
-        rack.up()
+        rack.up("--links", links, *(crowds.OPTIONS if name == "crowds" else []))
         SCENARIOS[name](rack, ledger, random.Random(f"{seed} {name}"), seconds)
     except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive
         ledger.check("10", False, f"the scenario could not go on: {traceback.format_exc(limit=-4)}")
@@ -53,6 +55,7 @@ def main() -> int:
     parser.add_argument("--binary", default="target/release/fatewire")
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults and graphs, but not their timing")
     parser.add_argument("--seconds", type=float, default=90, help="how long to keep drawing faults")
+    parser.add_argument("--links", choices=["sockets", "shared"], default="sockets", help="as for `fatewire up`")
     parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--self-test", action="store_true", help="only show that the checkers reject wrong records")
     args = parser.parse_args()
@@ -65,7 +68,8 @@ def main() -> int:
         parser.error(f"needs redis-server and {args.binary}; name another build with --binary")
     total = Ledger("all")
     with ProcessPoolExecutor(len(args.only)) as pool:
-        runs = [pool.submit(play, name, str(Path(binary).resolve()), args.seed, args.seconds) for name in args.only]
+        binary = str(Path(binary).resolve())
+        runs = [pool.submit(play, name, binary, args.seed, args.seconds, args.links) for name in args.only]
         for run in runs:
             total.absorb(run.result())
     print(total.report())

@@ -13,11 +13,11 @@ from .nbd import PAGE
 GARBAGE = -1
 
 
-def stamp(region: str, page: int, value: int) -> bytes:
+def stamp(region: str, page: int, value: int, size: int = PAGE) -> bytes:
     """A page whose every byte follows from its place and value. Value 0 is a page never written."""
     if value == 0:
-        return bytes(PAGE)
-    return value.to_bytes(8, "big") + hashlib.shake_128(f"{region} {page} {value}".encode()).digest(PAGE - 8)
+        return bytes(size)
+    return value.to_bytes(8, "big") + hashlib.shake_128(f"{region} {page} {value}".encode()).digest(size - 8)
 
 
 def value_of(region: str, page: int, data: bytes) -> int:

@@ -18,9 +18,10 @@ class Disk:
 
     def __init__(self, uri: str) -> None:
         parts = urlsplit(uri)
-        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket = socket.socket(socket.AF_INET if parts.port else socket.AF_UNIX)
         self.socket.settimeout(PATIENCE)
-        if self.socket.connect_ex(parse_qs(parts.query)["socket"][0]) or self._take(18)[:16] != b"NBDMAGICIHAVEOPT":
+        address = (parts.hostname, parts.port) if parts.port else parse_qs(parts.query)["socket"][0]
+        if self.socket.connect_ex(address) or self._take(18)[:16] != b"NBDMAGICIHAVEOPT":
             raise ConnectionError(f"no NBD server at {uri}")
         name = unquote(parts.path[1:]).encode()
         self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
@@ -35,8 +36,8 @@ class Disk:
             data += more
         return data
 
-    def _ask(self, command: int, page: int, length: int, data: bytes = b"") -> None:
-        self.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, command, 0, page * PAGE, length) + data)
+    def _ask(self, command: int, page: int, length: int, data: bytes = b"", skip: int = 0) -> None:
+        self.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, command, 0, page * PAGE + skip, length) + data)
         _, error, _ = struct.unpack(">IIQ", self._take(16))
         if error:
             raise Refused(error)
@@ -45,8 +46,8 @@ class Disk:
         self._ask(READ, page, pages * PAGE)
         return self._take(pages * PAGE)
 
-    def write(self, page: int, data: bytes) -> None:
-        self._ask(WRITE, page, len(data), data)
+    def write(self, page: int, data: bytes, skip: int = 0) -> None:
+        self._ask(WRITE, page, len(data), data, skip)
 
     def trim(self, page: int) -> None:
         self._ask(TRIM, page, PAGE)

@@ -50,9 +50,9 @@ def has_exited(pid: int) -> bool:
 
 
 class Rack:
-    def __init__(self, binary: str, folder: Path) -> None:
+    def __init__(self, binary: str, folder: Path, cluster: Path | None = None) -> None:
         self.folder = folder
-        self.command = [binary, "--dir", str(folder / "rack")]
+        self.command = [binary, "--dir", str(cluster or folder / "rack")]
         self.pids: dict[str, int] = {}
         self.paused: set[str] = set()
         self.killed: set[str] = set()
@@ -78,8 +78,8 @@ class Rack:
             raise RuntimeError(f"{' '.join(args)}: {done.stderr}")
         return done.stdout
 
-    def up(self) -> None:
-        self.must("up", "--detach", "--pipelines", "2", "--processors", "3", "--blade-size", "2GiB")
+    def up(self, *options: str) -> None:
+        self.must("up", "--detach", "--pipelines", "2", "--processors", "3", "--blade-size", "2GiB", *options)
         (self.folder / "fate.toml").write_text(SPECIFICATION)
         self.must("fate", "apply", str(self.folder / "fate.toml"))
         self.heal()
@@ -207,10 +207,12 @@ class Rack:
 class Program:
     """A program under `fatewire run`, by default the one that checks its memory."""
 
-    def __init__(self, rack: Rack, name: str, *options: str, command: list[str] = PROGRAM) -> None:
+    def __init__(
+        self, rack: Rack, name: str, *options: str, command: list[str] = PROGRAM, local: str = "10MiB"
+    ) -> None:
         self.name = name
         self.out, self.err = rack.folder / f"{name}.out", rack.folder / f"{name}.err"
-        line = [*rack.command, "run", "--local", "10MiB", "--name", name, *options, "--", *command]
+        line = [*rack.command, "run", "--local", local, "--name", name, *options, "--", *command]
         with self.out.open("w") as out, self.err.open("w") as err:
             self.process = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=out, stderr=err)
         rack.programs.append(self)
@@ -223,7 +225,8 @@ class Program:
         return wait_for(lambda: self.process.poll() is not None or self.rounds()[-1:] > [now])
 
     def finish(self) -> int:
-        self.process.communicate(timeout=90)
+        if self.process.returncode is None:
+            self.process.communicate(timeout=90)
         return self.process.returncode
 
     def judge(self, ledger: Ledger, declared: dict[str, int]) -> None:

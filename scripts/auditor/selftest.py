@@ -3,12 +3,17 @@
 import math
 import socket
 import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
+from .moments import Reading, place
 from .oracle import Region, Task, domain
+from .racer import halves, image
 from .rack import PROGRAM, wait_for
 from .surface import REGION, misfits
+from .tenants import build
 from .watcher import watching
 
 
@@ -33,6 +38,10 @@ def notice_ms(delay: float | None) -> float:
     return (ended.get("task", math.inf) - declared) / 1e6
 
 
+def complains(command: list[str]) -> bool:
+    return b"WRONG" in subprocess.run([*command, "--spoil"], input=b"", capture_output=True, check=False).stdout
+
+
 def run() -> int:
     """Returns how many wrong records were rejected, and raises if one was not."""
     page = stamp("r", 0, 1)
@@ -46,6 +55,9 @@ def run() -> int:
     }
     regions = {"r": Region(True, [{"m0", "m1"}])}
     right = not (unlinearizable(landed_late) or unfenced(landed_late, {"dead": 10}) or value_of("r", 0, page) != 1)
+    readings = [Reading(at, at + 1000, at + 2) for at in range(0, 4 * 10**9, 10**8)]
+    jumped = [each._replace(theirs=each.theirs + 10**6 * (at > 20)) for at, each in enumerate(readings)]
+    right &= place(2 * 10**9 + 1000, 2 * 10**9 + 9, readings) == (2 * 10**9, 2 * 10**9 + 2)
     if not right or domain(tasks, regions, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
     rejected = {
@@ -62,11 +74,15 @@ def run() -> int:
         "a dead task's new write": unfenced([unanswered, read(2, 8, 9)], {"dead": 2}),
         "a late notice": 51 <= notice_ms(0.051) < math.inf,
         "a missing notice": notice_ms(None) == math.inf,
+        "a stamp from a clock that was set": not place(2 * 10**9, 2 * 10**9 + 9, jumped),
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
-        "a program's zeroed page": b"WRONG"
-        in subprocess.run([*PROGRAM, "--spoil"], input=b"", capture_output=True, check=False).stdout,
+        "a program's zeroed page": complains(PROGRAM),
+        "halves of two whole writes": GARBAGE in halves("r", 0, image("r", 0, 2) + image("r", 1, 4)),
+        "a half in the wrong place": GARBAGE in halves("r", 0, image("r", 0, 2) + image("r", 0, 3)),
     }
+    with tempfile.TemporaryDirectory() as folder:
+        rejected["a thread's stale page"] = complains(build(Path(folder)))
     if passed := [name for name, complaints in rejected.items() if not complaints]:
         raise AssertionError(f"the checkers accept {passed}")
     return len(rejected)

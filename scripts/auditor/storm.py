@@ -122,11 +122,12 @@ class Load:
                     self.refused.add(name)
 
 
-def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str]) -> None:
+def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
     """Fails one part of each kind, close together, and brings them back."""
     began = time.time_ns()
     status = rack.status()
-    copies = {"memory": MEMORY, "storage": status["volumes"][0]["blades"], "processor": PROCESSORS}
+    storage = [blade for volume in status["volumes"] for blade in volume["blades"]]
+    copies = {"memory": memory, "storage": storage, "processor": PROCESSORS}
     victims = [draw.choice(copies[kind]) if kind in copies else rack.having(kind) for kind in kinds]
     faults = [
         draw.choice(["kill", "pause"] + (["wiped", "earlier"] if kind in ("storage", "leader", "follower") else []))

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""The audit of `audit.py`, for a new rack on several hosts. It makes no faults: break the hosts while it records.
+
+Run `keep` on every host, again after it loses power, and `record` on one that has a processor blade and is not
+stopped or restarted. Both need root. `keep` needs cc, and offers the rack's test data to anyone who can reach it.
+"""
+
+import argparse
+import sys
+from pathlib import Path
+
+from auditor import hosts, keeper, selftest
+from auditor.ledger import Ledger
+from auditor.rack import Rack
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", default="fatewire")
+    parser.add_argument("--dir", required=True, type=Path, help="this host's cluster folder")
+    parser.add_argument("--out", required=True, type=Path, help="a folder for logs and the record")
+    parser.add_argument("--port", type=int, default=8400, help="the first of the three ports that `keep` listens on")
+    roles = parser.add_subparsers(dest="role", required=True)
+    roles.add_parser("keep").add_argument("address", help="this host's address in the topology")
+    record = roles.add_parser("record")
+    record.add_argument("--seconds", type=float, default=180, help="every fault must have been undone by then")
+    record.add_argument("--only-flushes", action="store_true", help="for power cuts of the whole rack")
+    args = parser.parse_args()
+
+    args.out.mkdir(parents=True, exist_ok=True)
+    rack, ledger = Rack(args.binary, args.out, args.dir), Ledger("hosts")
+    if args.role == "keep":
+        keeper.keep(rack, args.address, args.port)
+    print(f"the checkers rejected all {selftest.run()} wrong records")
+    hosts.record(rack, ledger, args.port, args.seconds, args.only_flushes)
+    print(ledger.report())
+    return 1 if ledger.failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

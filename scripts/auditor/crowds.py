@@ -1,0 +1,108 @@
+"""Many tasks on three hot pages, and neighbours that the rack moves away from them, while parts and tasks fail."""
+
+import itertools
+import math
+import multiprocessing
+import random
+import signal
+import time
+from concurrent.futures import Future, ProcessPoolExecutor
+from pathlib import Path
+
+from .history import Op, late_acks, unfenced, unlinearizable
+from .ledger import Ledger
+from .racer import HOT, look, overlaps, race
+from .rack import PROCESSORS, Rack, send
+from .storm import strike
+
+OPTIONS = ["--busy-rate", "10", "--memory", "6"]
+SEATS = ["hot"] * 8 + ["near", "near", "far", "far"]
+CALM = 14  # Seconds without a fault, in which the rack may move a region off a pipeline and off a blade.
+Record = tuple[list[Op], list[str]]
+
+
+def client(task: str, region: str, uri: str, number: int, stop: Path) -> Record:
+    """Every client rests and bursts at the same moments, which keeps the record small and the races many."""
+
+    def going() -> bool:
+        if (phase := time.time() % 0.05) > 0.008:
+            time.sleep(0.05 - phase)
+            return not stop.exists()
+        return True
+
+    return race(task, region, uri, number, going)
+
+
+class Crowd:
+    def __init__(self, rack: Rack, pool: ProcessPoolExecutor) -> None:
+        self.rack, self.pool, self.stop = rack, pool, rack.folder / "stop"
+        self.records: dict[str, Future[Record]] = {}
+        self.seated: dict[int, str] = {}
+        self.homes: dict[str, str] = {}
+        self.crashed: set[str] = set()
+
+    def replenish(self) -> None:
+        for seat, region in enumerate(SEATS):
+            if seat not in self.seated or self.records[self.seated[seat]].done():
+                task = self.seated[seat] = f"racer{len(self.records)}"
+                self.homes[task] = PROCESSORS[seat % len(PROCESSORS)]
+                uri = self.rack.export(task, [region], "--on", self.homes[task])[region]
+                self.records[task] = self.pool.submit(client, task, region, uri, len(self.records), self.stop)
+
+    def crash_writers(self, draw: random.Random) -> None:
+        """Kills tasks whose writes are held up at one copy, with other tasks' writes behind them."""
+        rows = self.rack.rows("tasks")
+        self.rack.pause(draw.choice(self.rack.rows("regions")["hot"]["blades"]))
+        time.sleep(0.06)
+        for seat in draw.sample(range(SEATS.count("hot")), 3):
+            if pid := rows[self.seated[seat]]["pid"]:
+                self.crashed.add(self.seated[seat])
+                send(pid, signal.SIGKILL)
+        time.sleep(draw.choice([0.002, 0.02, 0.1]))
+        if draw.random() < 0.3:
+            self.rack.kill(self.rack.having("active"), settle=0)
+        self.rack.heal()
+
+
+def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    # Regions take pipelines and blades in turn, so the unused ones between these make them meet.
+    for name in ["hot", "gap0", "near", "gap1", "far"]:
+        rack.must("region", "create", name, "--size", "1MiB")
+    with ProcessPoolExecutor(len(SEATS), multiprocessing.get_context("spawn")) as pool:
+        crowd = Crowd(rack, pool)
+        try:
+            crowd.replenish()
+            time.sleep(CALM)
+            for kind in itertools.cycle(["tasks", "memory", "tasks", "active", "tasks", "processor"]):
+                if time.monotonic() > deadline:
+                    break
+                if kind == "tasks":
+                    crowd.crash_writers(draw)
+                else:
+                    strike(rack, ledger, draw, [kind], rack.rows("regions")["hot"]["blades"])
+                crowd.replenish()
+                time.sleep(draw.choice([0.3, 0.3, 4]))
+                scrub = rack.call("scrub")
+                ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+        finally:
+            crowd.stop.touch()
+    ops = [op for record in crowd.records.values() for op in record.result()[0]]
+    for region in sorted(set(SEATS)):
+        task, disk = rack.attach(region)
+        last = [op for page in set(HOT) for op in look(task, region, disk, page)]
+        ledger.tally("1", len(last), unlinearizable([op for op in ops if op.write and op.region == region] + last))
+        ops += last
+
+    declared, events = rack.deaths(), rack.events("declared")
+    ledger.tally("3", len(ops), unlinearizable(ops))
+    ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+    ledger.tally("5", sum(op.task in declared and op.end == math.inf for op in ops), unfenced(ops, declared))
+    for task, home in crowd.homes.items():
+        doomed = task in crowd.crashed or any(task in event["tasks"] and event["part"] == home for event in events)
+        got = (task in declared, bool(crowd.records[task].result()[1]))
+        ledger.check("7", got == (doomed, doomed), f"{task} (declared, got an error) = {got}")
+    ledger.seen["overlapping writes"] += overlaps(ops)
+    moves = [event["cause"] for event in rack.events("balanced")]
+    for place in ("pipeline", "memory blade"):
+        ledger.seen[f"regions moved by the rack to a {place}"] += sum(f"to {place}" in move for move in moves)

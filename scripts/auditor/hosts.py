@@ -1,0 +1,210 @@
+"""Records, on one clock, what clients get from exports on every host of a rack that someone else is breaking."""
+
+import contextlib
+import itertools
+import json
+import math
+import random
+import secrets
+import subprocess
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from http.client import HTTPConnection, HTTPException
+
+from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
+from .keeper import TARGETS
+from .ledger import Ledger
+from .moments import WINDOW, Reading, place
+from .nbd import Disk, Refused
+from .racer import HOT, look, overlaps, race
+from .rack import Json, Rack
+from .watcher import watching
+
+TROUBLE = (RuntimeError, OSError, HTTPException, Refused, json.JSONDecodeError, subprocess.TimeoutExpired)
+SENTINELS, FLUSHED_PAGES = 4, 32
+now = time.monotonic_ns
+
+
+class Flusher:
+    """Writes and flushes a volume, and holds each new export of it to the last flush."""
+
+    def __init__(self, rack: Rack, ledger: Ledger, stop: threading.Event) -> None:
+        self.rack, self.ledger, self.stop = rack, ledger, stop
+        self.name, self.flushed, self.written = f"flushed-{secrets.token_hex(4)}", 0, 0
+        rack.must("volume", "create", self.name, "--size", "1MiB")
+
+    def turn(self) -> None:
+        task, disk = self.rack.attach(self.name)
+        try:
+            for page in range(FLUSHED_PAGES):
+                seen = value_of(self.name, page, disk.read(page))
+                self.ledger.check("2", self.flushed <= seen <= self.written, f"{seen} after flush {self.flushed}")
+                self.ledger.seen["unflushed pages that were dropped"] += seen < self.written - 1
+            until = time.monotonic() + 3
+            while time.monotonic() < until and not self.stop.is_set():
+                self.written += 1
+                for page in range(FLUSHED_PAGES):
+                    disk.write(page, stamp(self.name, page, self.written))
+                if self.written % 8 == 0:
+                    disk.flush()
+                    self.flushed = self.written
+                    self.ledger.seen["flushes"] += 1
+        finally:
+            self.rack.call("stop", task)
+
+
+class Recorder:
+    def __init__(self, rack: Rack, ledger: Ledger, port: int) -> None:
+        self.rack, self.ledger, self.port = rack, ledger, port
+        self.stop, self.pool, self.numbers = threading.Event(), ThreadPoolExecutor(256), itertools.count(1)
+        self.loops: list[Future[None]] = []
+        self.records: list[tuple[str, Future[tuple[list[Op], list[str]]]]] = []
+        self.racing: dict[str, Future[tuple[list[Op], list[str]]]] = {}
+        self.readings: dict[str, list[Reading]] = defaultdict(list)
+        self.leaders: list[tuple[int, str | None]] = []
+        self.first_seen: dict[int, int] = {}
+        self.programs: dict[str, Json] = {}
+        self.sentinels: dict[str, tuple[int, list[str], float]] = {}
+
+    def repeat(self, pause: float, step: Callable[..., None], *args: str) -> None:
+        """Whatever a fault makes fail is tried again."""
+
+        def loop() -> None:
+            while not self.stop.wait(pause):
+                with contextlib.suppress(*TROUBLE):
+                    step(*args)
+
+        self.loops.append(self.pool.submit(loop))
+
+    def ask(self, host: str, address: str) -> None:
+        with contextlib.closing(HTTPConnection(address, self.port, timeout=1)) as keeper:
+            keeper.connect()
+            asked = now()
+            keeper.request("GET", "/")
+            told = json.load(keeper.getresponse())
+        self.readings[host].append(Reading(asked, told["unix_ns"], now()))
+        self.programs |= told["programs"]
+        for task, uris in told["exports"].items():
+            for region, uri in uris.items():
+                if uri not in self.racing or self.racing[uri].done():
+                    args = (task, region, uri, next(self.numbers), lambda: not self.stop.wait(0.003), now)
+                    self.racing[uri] = self.pool.submit(race, *args)
+                    self.records.append((task, self.racing[uri]))
+
+    def read_events(self) -> None:
+        for event in self.rack.events("declared"):
+            self.first_seen.setdefault(event["seq"], now())
+
+    def find_leader(self) -> None:
+        status = self.rack.status()
+        leaders = [part["host"] for part in status["parts"] if part["role"] == "leader" and not status["stale"]]
+        self.leaders.append((now(), leaders[0] if leaders else None))
+
+    def stand_guard(self) -> None:
+        """An export here that must die with either of two blades, or with its processor, and with nothing else."""
+        rack, name = self.rack, f"sentinel-{secrets.token_hex(4)}"
+        live = [part for part in rack.status()["parts"] if part["kind"] == "memory" and part["state"] == "live"]
+        blades = list({part["host"]: part["name"] for part in random.sample(live, len(live))}.values())[:2]
+        rack.must("region", "create", name, "--size", "1MiB", "--on", ",".join(blades))
+        try:
+            idle = Disk(rack.export(name, [name], "--fate", "complete")[name])
+            with watching({name: idle.socket}) as closed:
+                since = json.loads(rack.must("events", "--json").splitlines()[-1])["seq"]
+                status = rack.status()
+                task, region = ({it["name"]: it for it in status[key]}.get(name, {}) for key in ("tasks", "regions"))
+                if status["stale"] or task.get("state") != "running" or region.get("state") != "healthy":
+                    return
+                while not closed and not self.stop.wait(0.01):
+                    pass
+            heard = closed.get(name, math.inf) - (time.time_ns() - now())
+            self.sentinels[name] = since, [*region["blades"], task["processor"]], heard
+        finally:
+            rack.call("stop", name)
+            rack.call("region", "delete", name)
+
+    def moment(self, event: Json) -> tuple[int, int] | None:
+        """When a declaration was proposed, if one leader lasted through it."""
+        seen = self.first_seen[event["seq"]]
+        before = [host for at, host in self.leaders if at < seen - WINDOW][-1:]
+        hosts = {*before, *(host for at, host in self.leaders if abs(at - seen) <= WINDOW)}
+        leader = hosts.pop() if len(hosts) == 1 else None
+        return place(event["unix_ns"], seen, self.readings[leader]) if leader else None
+
+    def judge_sentinels(self, events: list[Json]) -> None:
+        for name, (since, needs, heard) in self.sentinels.items():
+            due = [event for event in events if event["seq"] > since and event["part"] in needs][:1]
+            named = {event["seq"] for event in events if name in event["tasks"]}
+            self.ledger.check("7", named == {e["seq"] for e in due}, f"{name} needs {needs}, and was in {named}")
+            self.ledger.check("4", (heard < math.inf) == bool(named), f"{name} was in {named}, and heard at {heard}")
+            with_home = any(name in e["tasks"] and "-proc" in (e["part"] or "") and e["part"] in needs for e in events)
+            if due and not with_home and (moment := self.moment(due[0])):
+                self.ledger.notices_ms.append(delay := (heard - moment[0]) / 1e6)
+                self.ledger.check("4t", delay <= 50, f"{name} heard of {due[0]['seq']} after {delay:.0f} ms")
+            else:
+                self.ledger.seen["notices that could not be timed"] += len(due)
+
+    def judge(self) -> None:
+        rack, ledger = self.rack, self.ledger
+        ops = [op for _, record in self.records for op in record.result()[0]]
+        for region, kind in TARGETS.items():
+            task, disk = rack.attach(region)
+            last = [op for page in set(HOT) for op in look(task, region, disk, page, now)]
+            writes = [op for op in ops if op.write and op.region == region]
+            ledger.tally("1" if kind == "region" else "2", len(last), unlinearizable(writes + last))
+            ops += last
+        self.read_events()
+        events = [event for event in rack.events("declared") if event["seq"] in self.first_seen]
+        # A declaration that cannot be placed was made, at the latest, when we first saw it.
+        latest = {e["seq"]: (self.moment(e) or (0, self.first_seen[e["seq"]]))[1] for e in events}
+        declared = {task: latest[event["seq"]] for event in events for task in event["tasks"]}
+        (rack.folder / "record.json").write_text(json.dumps([ops, declared, self.first_seen, self.sentinels]))
+        ledger.tally("3", len(ops), unlinearizable(ops))
+        ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+        ledger.tally("5", sum(op.task in declared and op.end == math.inf for op in ops), unfenced(ops, declared))
+        ledger.seen.update({"declarations": len(latest), "overlapping writes": overlaps(ops)})
+        self.judge_sentinels(events)
+
+        rows = rack.rows("tasks")
+        refused = {task for task, record in self.records if "refused" in record.result()[1]}
+        for task in ({task for task, _ in self.records} | set(self.programs)) & set(rows):
+            dead = [event["part"] for event in events if task in event["tasks"]]
+            # A host that loses power kills its processes in turn, so its processor blade may see a task crash.
+            homeless = [latest[event["seq"]] for event in events if event["part"] == rows[task]["processor"]]
+            crashed = dead == [None] and any(0 <= at - declared[task] < 5 * WINDOW for at in homeless)
+            ledger.check("7", not dead or crashed or rows[task]["processor"] in dead, f"{task} died with {dead} alone")
+            ledger.check("7", dead or task not in refused, f"{task} got an error, and was not declared")
+        for name, end in self.programs.items():
+            ledger.tally("8", end["rounds"], [f"{name} read a wrong page"] * end["wrong"])
+            right = end["status"] == (123 if name in declared else 0) or (end["status"] == 125 and not end["rounds"])
+            ledger.check("8", right and (end["said"] or not end["status"]), f"{name}: {end}")
+            ledger.seen[f"programs that ended with {end['status']}"] += 1
+            ledger.seen["programs refused for want of a majority"] += end["status"] == 125 and "majority" in end["said"]
+
+
+def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only_flushes: bool) -> None:
+    rack.heal()
+    recorder = Recorder(rack, ledger, port)
+    flusher = Flusher(rack, ledger, recorder.stop)
+    recorder.repeat(0.1, flusher.turn)
+    if not only_flushes:
+        for name, kind in TARGETS.items():
+            rack.must(kind, "create", name, "--size", "1MiB")
+        for host, address in {it["host"]: it["address"].rpartition(":")[0] for it in rack.status()["parts"]}.items():
+            recorder.repeat(0.1, recorder.ask, host, address)
+        for step in [recorder.read_events, recorder.find_leader, *[recorder.stand_guard] * SENTINELS]:
+            recorder.repeat(0.1, step)
+    print("recording", flush=True)
+    time.sleep(seconds)
+    recorder.stop.set()
+    for loop in recorder.loops:
+        loop.result()
+    rack.heal()
+    flusher.turn()
+    scrub = rack.call("scrub")
+    ledger.check("10", True, "")
+    ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+    if not only_flushes:
+        recorder.judge()

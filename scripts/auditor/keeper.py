@@ -1,0 +1,62 @@
+"""One host's share of an audit of several: it keeps exports and a program running, and tells whoever asks of them."""
+
+import contextlib
+import json
+import random
+import secrets
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from .nbd import Disk
+from .rack import Json, Program, Rack
+from .tenants import CAPS, build
+
+TARGETS = {"hot": "region", "disk": "volume"}
+EXPORTS = 2
+PROGRAM_SECONDS = 20
+
+
+def keep_export(rack: Rack, address: str, port: int, exports: dict[str, dict[str, str]]) -> None:
+    while True:
+        task = f"export-{secrets.token_hex(4)}"
+        with contextlib.suppress(RuntimeError, OSError, subprocess.TimeoutExpired):
+            uris = exports[task] = rack.export(task, list(TARGETS), "--listen", f"{address}:{port}")
+            idle = Disk(uris["hot"])
+            idle.socket.settimeout(None)
+            idle.socket.recv(1)
+        exports.pop(task, None)
+        time.sleep(0.3)
+
+
+def keep_program(rack: Rack, ended: dict[str, Json]) -> None:
+    command = build(rack.folder)
+    while True:
+        program = Program(rack, f"threads-{secrets.token_hex(4)}", command=command, local=random.choice(CAPS))
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            program.process.wait(PROGRAM_SECONDS)
+        program.process.communicate()
+        ended[program.name] = {
+            "status": program.process.returncode,
+            "said": program.err.read_text()[-400:],
+            "rounds": len(program.rounds()),
+            "wrong": "WRONG" in program.out.read_text(),
+        }
+        time.sleep(0.5)
+
+
+def keep(rack: Rack, address: str, port: int) -> None:
+    """Answers on `port` until it is killed. Its exports take the ports after that one."""
+    exports: dict[str, dict[str, str]] = {}
+    ended: dict[str, Json] = {}
+
+    class Teller(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = json.dumps({"unix_ns": time.time_ns(), "exports": exports.copy(), "programs": ended.copy()})
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body.encode())
+
+    for seat in range(EXPORTS):
+        threading.Thread(target=keep_export, args=(rack, address, port + 1 + seat, exports), daemon=True).start()
+    threading.Thread(target=keep_program, args=(rack, ended), daemon=True).start()
+    ThreadingHTTPServer((address, port), Teller).serve_forever()
