@@ -72,6 +72,7 @@ whether one user can reach another's process. No wrong read turned up. The waits
 | A debugger proves its right with an open `mem` file, which outlives an exec of a setuid program. Under a root pager that lent a user the registers of a root process. | A caller that was not the file's owner got an answer. | The caller must be root, or own the file now. |
 | Twelve reclaimers may hold 1,536 pages, but waited for growth only below 1,024 spare slots. A slow controller could end a task as over its quota. | By reasoning alone, and it has no test. | The threshold is their product. |
 | The cache's list of taken pages was cleared only by an insertion, which a pure scan never makes. | By reasoning. | A bound. |
+| Any local user could hand the debugger's door a descriptor whose closing blocks, and so stall the tracer. | By reasoning. | A user who owns none of the task's processes is turned away, and its socket is never closed. |
 
 The model test's pages had been made of words that hardly compress, and its caps allowed one escort. Now five eighths of
 its tags give pages that compress, its threads end by faulting together, and one case has 32 MiB. Counted once on the
@@ -80,8 +81,6 @@ pager's own heap, that case had 17,221 cache hits, 276 background read-aheads, a
 
 These were left, and none has been reproduced:
 
-- **Any local user can hand the debugger's door a descriptor whose closing blocks**, such as a file of a FUSE server of
-  their own. The tracer would wait, and could not freeze its tenant meanwhile. The cure is to answer the door from another thread.
 - **A `clone3` whose flags the pager may not read** is taken to share memory. If it forks during an eviction, the pager
   stops at an assertion and the task ends. That needs a pager without root and a program that forbids inspection.
 - **A reclaimer spins** while it is over the cap and a traced call has paused eviction.

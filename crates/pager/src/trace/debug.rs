@@ -17,6 +17,7 @@ use super::{Handled, Phase, Tracer, proc};
 /// Enough for the ids of 60,000 threads.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 18;
 const REQUEST_BYTES_MAX: usize = 1024;
+const STRANGERS_MAX: u8 = 16;
 
 /// What a debugger asks, after it has sent its descriptor of the process's `mem` file.
 #[derive(Serialize, Deserialize)]
@@ -91,10 +92,28 @@ impl Tracer {
     pub fn serve_debugger(&mut self) {
         self.obey_debugger();
         let caller = self.door.as_ref().and_then(|door| net::accept_with(door, SocketFlags::CLOEXEC).ok());
+        let caller = caller.and_then(|socket| self.unless_stranger(socket));
         if let Some(socket) = caller.filter(|_| self.session.as_ref().is_none_or(|session| session.process.is_none())) {
             let held = HashMap::default();
             self.session = Some(Session { socket, process: None, holding: false, held, step: None, alone: false });
         }
+    }
+
+    /// Turns away a user who owns none of the task's processes. Closing its socket would close any descriptor that it
+    /// has sent, which it could make block. So the socket stays open, and after a few such calls the door is not answered.
+    fn unless_stranger(&mut self, socket: OwnedFd) -> Option<OwnedFd> {
+        let owns =
+            |user: u32, id: &Tracee| std::fs::metadata(format!("/proc/{}", id.0)).is_ok_and(|it| it.uid() == user);
+        let user = net::sockopt::socket_peercred(&socket).map(|caller| caller.uid);
+        if user.is_ok_and(|user| user.is_root() || self.threads.keys().any(|id| owns(user.as_raw(), id))) {
+            return Some(socket);
+        }
+        // It fails only if the caller has gone.
+        let _ = net::shutdown(&socket, net::Shutdown::Both);
+        std::mem::forget(socket);
+        self.strangers += 1;
+        std::mem::forget(self.door.take_if(|_| self.strangers == STRANGERS_MAX));
+        None
     }
 
     fn obey_debugger(&mut self) {

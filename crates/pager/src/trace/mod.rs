@@ -48,6 +48,8 @@ pub struct Tracer {
     bereaved: Vec<(u32, Instant)>,
     /// Where debuggers call, unless someone else has taken its name.
     door: Option<OwnedFd>,
+    /// How many calls there came from users with no right.
+    strangers: u8,
     session: Option<debug::Session>,
     pub frozen: bool,
     dying: bool,
@@ -150,6 +152,7 @@ impl Tracer {
             unevictable: 0,
             bereaved: Vec::new(),
             door: debug::listen().ok(),
+            strangers: 0,
             session: None,
             frozen: false,
             dying: false,
