@@ -41,15 +41,15 @@ has the form of a reply that old ports ignore.
 
 ## What it gives
 
-`scripts/bench-faults.py balance`: two tenants start on one pipeline, one of them as busy as it can be. One run, on 12 cores
-beside compilers:
+`scripts/bench-faults.py balance`: two tenants start on one pipeline, one of them as busy as it can be. One run, on an idle
+32-core machine. A run on 12 cores beside compilers gave 366,000 and 700,000 for the last two rows.
 
 | The second tenant | Placement | Both, operations a second | Its p50, µs | Its p99, µs |
 | --- | --- | --- | --- | --- |
-| 5,000 a second | Fixed | 286,000 | 428 | 1,720 |
-| | Balanced | 237,000 | 118 | 967 |
-| As busy as it can be | Fixed | 366,000 | 627 | 1,319 |
-| | Balanced | 700,000 | 350 | 836 |
+| 5,000 a second | Fixed | 261,000 | 483 | 1,049 |
+| | Balanced | 284,000 | 76 | 220 |
+| As busy as it can be | Fixed | 280,000 | 852 | 1,622 |
+| | Balanced | 547,000 | 440 | 770 |
 
 On one host a blade's threads run on their pipelines' cores, so leaving a blade gains nothing there, and we have no figure
 for it. A test on real processes shows the move, with every read checked.
@@ -57,3 +57,6 @@ for it. A test on real processes shows the move, with every read checked.
 ## What the checkers found
 
 A scrub that met a group between two pipelines called it unread (simulator seed 13389). It now waits for the new owner.
+
+`chaos` found ports stuck for ever. An ordinary wait carries its region's generation in the field that the hint had borrowed, so
+after an `untaint` it read as a pipeline. A hint is now told apart by having no text.

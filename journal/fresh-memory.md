@@ -51,14 +51,15 @@ beforehand (5da6e63, where variables select these):
 | 128 | The same | Up to 12 | 0.96, 1.05 | 9.8, 11.9 |
 
 **Wrong guesses:** that smaller chunks would spare the tenants, and that more threads would help. Chunks stay at 64, and there is a
-thread for every four cores, up to four. Resting gains nothing in this table. It stays, at half the delay, because on 12
+thread for every four cores, up to four. Resting gains nothing in this table. It stays, because on 12
 overloaded cores a rebuild without it left its tenants 0.7 s behind. Holding confirmations back showed no gain either, with 12
 threads; it is there for a blade that has one.
 
-The threads run in slices of 100 µs at nice 5, which in that trial did as well as nice 0. With all of that, and with lanes that had
-meanwhile been given priority (e73e91e), three runs gave 0.43, 0.74 and 0.88 GiB/s, at a p99 of 217, 12 and 10 ms against 0.5 to 1.3
-beforehand. That is worse than the table. The host was taking cores away at times, and we have not separated that from the changes.
-The first release gave 0.27 and 0.55 GiB/s just before, under a worse host still.
+**Then it got worse, and we do not know all of why.** We halved the rest and put the threads at nice 5, while lanes were given
+priority for other reasons (e73e91e). Seven runs on two noisier hosts gave 0.39 to 0.88 GiB/s at a p99 of 10 to 478 ms. At nice 0,
+four runs gave 0.59 to 0.64 GiB/s at 30 to 149 ms, and two without the lanes' priority gave 4 and 81 ms. The first release gave
+0.27 and 0.55 GiB/s on a worse host still. So the whole rest and nice 0 are back, as in the table's best row. That combination has
+not been measured with the later changes.
 
 ## What is left
 

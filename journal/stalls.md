@@ -38,10 +38,16 @@ The last step came from a profile of one failover, cut into slices of 2 ms. The 
 it read the word that begins the wait for the old lease. Then the lanes were off their cores for most of 10 ms, which we put
 down to each growing its heap a page at a time under the address space's lock. We changed both at once.
 
+## A memory blade's crash
+
+On 12 cores it costs 9 to 11 ms. On 32 it cost 16 to 36 on quiet hosts, where the first release took 17 and 21, so no gain is
+shown. On noisy hosts it cost 38 to 95. The rebuild that follows is [part of that](fresh-memory.md).
+
 ## A silent part
 
 A standby looked at the active switch's silence only when a blade's heartbeat woke it, up to 100 ms late. It now wakes when the
 silence ends. The active switch asks the controller the moment that it suspects a blade, and not at its next renewal. A scenario
 holds both to their timeouts, at five phases of the heartbeat.
 
-A paused blade then cost 952 and 1,002 ms. A paused switch cost 1,070 and 1,133, measured before the last three steps above.
+A paused blade then cost 952 and 1,002 ms. A paused switch cost 1,070 and 1,133 before the last three steps above, and 1,057
+and 1,070 after them, on a noisy host.

@@ -166,7 +166,7 @@ impl Group {
             rebuild.quickest = rebuild.quickest.min(took);
         }
         // An export queues among the tenants' requests, so its delay is theirs too. Distance alone causes none.
-        let rest = (took.saturating_sub(rebuild.quickest.saturating_mul(2)) / 2).min(REST_MAX);
+        let rest = took.saturating_sub(rebuild.quickest.saturating_mul(2)).min(REST_MAX);
         let due = (began + Duration::from_nanos(nanos)).max(turn.now + rest);
         (rebuild.next, rebuild.step) = (next, Step::Resting(due));
         rebuild.imports += 1;

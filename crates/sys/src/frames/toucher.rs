@@ -52,7 +52,7 @@ impl Toucher {
 fn run(blocks: &[AtomicUsize], cores: &CpuSet) {
     // It starts on its parent's one core, which is the core that it is meant to relieve. These are only hints.
     let _ = sched_setaffinity(None, cores);
-    let _ = priority::set(Priority::Nice(5)).and(priority::set(Priority::Prompt(Duration::from_micros(100))));
+    let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
     let mut worked = Instant::now();
     loop {
         if let Some(place) = blocks.iter().find(|block| block.load(Acquire) & FRESH != 0) {
