@@ -57,7 +57,7 @@ pub fn blade(config: &Config, part: &Part, store: impl Store) -> anyhow::Result<
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
 }
 
-/// A blade that is asked to stop syncs first, so that `down` keeps even the writes that nobody flushed.
+/// A blade syncs before it stops or starts afresh, so that neither `down` nor a pause loses writes that nobody flushed.
 pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let store = DiskStore::open(&config.data_dir(part))?;
     let (sync, mut signals) = (store.syncer(), Signals::new([SIGINT, SIGTERM])?);
@@ -66,5 +66,10 @@ pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         let synced = sync().inspect_err(|error| tracing::error!(%error, "stopping without a last sync"));
         std::process::exit(synced.is_err().into());
     });
-    blade(config, part, store)
+    let sync = store.syncer();
+    let exit = blade(config, part, store)?;
+    if let Exit::Fenced = exit {
+        sync()?;
+    }
+    Ok(exit)
 }

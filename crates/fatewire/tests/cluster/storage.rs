@@ -244,6 +244,23 @@ fn a_task_whose_unflushed_writes_every_copy_lost_is_failed() {
 }
 
 #[test]
+fn a_pause_of_the_last_copy_loses_no_unflushed_write() {
+    let cluster = Cluster::up_with(SHAPE);
+    let volume = Volume::create(&cluster);
+    let mut writer = volume.client();
+    writer.write(0, 1).unwrap();
+    cluster.kill_all(&BLADES[..1]);
+    writer.write(PAGES, 1).unwrap();
+
+    cluster.pause(BLADES[1]);
+    cluster.wait_part(BLADES[1], PartHealth::Dead);
+    cluster.resume(BLADES[1]);
+
+    writer.flush().unwrap();
+    assert_eq!(writer.read(PAGES).unwrap(), 1);
+}
+
+#[test]
 fn a_wiped_or_earlier_folder_catches_up_in_a_running_rack() {
     let cluster = Cluster::up_with(SHAPE);
     let volume = Volume::create(&cluster);
