@@ -34,3 +34,12 @@ format yet; at ten times this size it would be.
 
 I expected heartbeats, or the replicas' 24 Raft groups, to be the problem. A rack's blades together use about a tenth of
 a core, and the five replicas 0.8 cores for the whole fleet. Half of the idle cost is the two switches of each rack.
+
+## One rack at full size
+
+`scripts/scale.py rack` fills a rack and gives it 10,000 tasks. We expected to have to shrink something, and did not: a blade's overhead
+was 0.6% with 1.9 GiB of pages on each, and the switch's peak about 200 MiB. The overhead has a fixed part of some 3.5 MiB, by our guess the huge
+page in use and buffers, so with 0.18 GiB on each blade it was 2.3%; by those two points it passes 1% at about 0.6 GiB.
+
+The script's count of cores went negative once blades had threads that come and go. It summed the living threads, and now reads the
+process's own clock.

@@ -12,17 +12,52 @@ same checked load (`fatewire chaos --no-faults`) ran in three more settings. No 
 The namespaces found one thing, a blade that rejoined every second while cut from the switch alone
 ([hearing of a crash](hearing-of-a-crash.md)).
 
-## A fleet
+## A fleet, a rack to a machine
 
-We asked for 24 machines for racks and got 21. Racks did not disturb each other's throughput, as a cell design should not.
+The first fleet had 21 racks. Its median from kill to last notice was 79 ms, with 200 tasks on four cores, and we could not split that
+at the declaration. Once the benchmark could ([placing a declaration](placing-a-declaration.md)), a second fleet of 24 showed where it
+went. Its very first start also left five racks without a switch
+([a first start that looked like a loss](a-replica-cannot-trust-its-disk.md#a-first-start-that-looked-like-a-loss)).
 
-Notices did not meet 50 ms there: the median from kill to last notice was 79 ms with 200 tasks on four cores and a controller
-behind tunnels. We could not split that at the declaration. `bench fate` compares the leader's wall-clock stamp with its own, and
-refused nearly every first attempt because the machines' clocks differ by more than the time being measured. We set the
-controllers' clocks a second ahead and kept only the figure that uses one monotonic clock; that also made its check for late
-acknowledgements empty for those runs. The benchmark should place the declaration between two reads, as `chaos` does.
+| Every rack at once, ms | Runs | Declaration to last notice | Runs over 50 ms |
+| --- | --- | --- | --- |
+| Before | 54 | 9 to 110 | 32 |
+| Exits spaced by how many processors share a core | 69 | 5 to 36 | 0 |
+| The same, after the lanes and the rebuild had changed too | 480 | Each rack's median 16 to 39, worst 83 | 10 |
 
-In that first attempt one controller host lost power while every rack was failing. Of the six runs that gave figures, three took
-0.5 to 0.7 s from the kill, which we take to be the wait for an election.
+**Wrong guess:** the tunnels, or the controller. The switch proposes within about 2 ms of the kill. The ruling follows at 7 to 9 ms
+when one rack fails, and at 12 to 25 ms when all do and five 2-core replicas serve them together. The first notice comes some 4 ms
+later. All the rest was on the rack's own machine.
 
-A run with a thousand machines has not been made.
+**Exits got ahead of notices again.** A processor put its failed tasks' exits off by 1 ms for each other task of its own, which had
+been tuned with a core for each processor. Here 32 shared four cores, each had six tasks, and 200 exits began after 6 ms.
+
+| Option | Verdict |
+| --- | --- |
+| Always wait 50 ms | A task that fails alone would linger for nothing, and the exits would still come in a wall. Not built. |
+| The notice says how large the whole domain is | A new message, and the size says nothing of the cores. Not built. |
+| Multiply the delay and the step by the processors for each core | Chosen. It changes nothing where each has a core. |
+
+**The rebuild takes the cores next.** A profile of five machines showed the threads that touch fresh huge pages on 70 to 90% of all
+four cores, 40 ms after the kill. With fewer of them at a lower priority, the bystanders' longest stall fell from about 80 to about
+30 ms. They still take up to half of the cores while the last tasks wake. We did not try holding a rebuild back for the 50 ms of the
+notices, which is the next step; it would lengthen the time with one copy by as much.
+
+A controller replica that is killed with the blades costs almost nothing. One that goes silent costs the racks that it leads an
+election, about 1.2 s, before their declaration.
+
+## A machine for every part
+
+We grew one cluster to 109, 281 and 444 machines; requests for more were refused, so a thousand has not been tried. At each size
+every processor blade ran checked load, while a memory blade and then the active switch of every rack were killed.
+
+| Machines | Racks | Slowest `up` | Survivors' longest stall | Wrong answers, or errors |
+| --- | --- | --- | --- | --- |
+| 109 | 2 | 0.6 s | 147 ms | None |
+| 281 | 5 | 2.0 s | 190 ms | None |
+| 444 | 8 | 2.8 s | 177 ms | None |
+
+The stall is mostly the switch's lease, 110 ms with the round trip that we declared, and does not grow. At 281 we killed a controller
+replica too and forgot to start it again, which `chaos` rightly reported under promise 10; at 444 we did start it.
+
+One cost was quadratic, and we saw it by reading: every host's `up` polled the status of every rack. Each now asks only about its own.
