@@ -15,22 +15,20 @@ from .rack import EXTENT, SIZE, Rack, wait_for
 PAGES = range(EXTENT - 512, EXTENT + 512)
 
 
-def scribble(name: str, disk: Disk, allowed: dict[int, set[int]], stop: threading.Event) -> str | None:
-    """Keeps what each page may hold up to date. Returns which request failed, if one did."""
+def scribble(name: str, disk: Disk, allowed: dict[int, set[int]], stop: threading.Event) -> bool:
+    """Keeps what each page may hold up to date. False if a request failed."""
     for serial in itertools.count(2):
         if stop.wait(0.002):
             break
         page, value = random.choice(PAGES), serial if serial % 5 else 0
         allowed[page].add(value)
-        request = "write"
         try:
             disk.write(page, stamp(name, page, value)) if value else disk.trim(page)
-            request = "flush"
             disk.flush()
         except (Refused, ConnectionError):
-            return request
+            return False
         allowed[page] = {value}
-    return None
+    return True
 
 
 def interrupt(rack: Rack, ledger: Ledger, draw: random.Random, kind: str, name: str) -> None:
@@ -80,13 +78,7 @@ def interrupt(rack: Rack, ledger: Ledger, draw: random.Random, kind: str, name: 
         ledger.check(topic, last_copy and kind == "region", f"{story}: lost")
         ledger.check("3", not any(disk.try_read(page) for page in PAGES[::64]), f"{story}: lost, and answers")
     else:
-        # A volume's last copy also dies of a pause, and with it a write that was acknowledged and not yet flushed.
-        failed = writer.result()
-        dropped = (kind, first, victim, failed) == ("volume", "kill", source, "flush") and any(
-            task in event["tasks"] and "not flushed" in event["cause"] for event in rack.events("declared")
-        )
-        ledger.check("10", not failed or last_copy or dropped, f"{story}: a {failed} failed")
-        ledger.seen["unflushed writes lost with a last copy"] += dropped
+        ledger.check("10", writer.result() or last_copy, f"{story}: a request failed")
         reader, disk = rack.attach(name)
         seen = {page: value_of(name, page, disk.read(page)) for page in PAGES}
         wrong = [f"{story}: page {page} gave {value}" for page, value in seen.items() if value not in allowed[page]]
