@@ -127,7 +127,9 @@ fn obey(staging: u64) -> Result<()> {
                 protect_staging(staging, READABLE | WRITABLE)?;
             }
         }
-        action::REMAP => take_unwritable(pages, staging, &mut outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into())),
+        action::REMAP => {
+            take_unwritable(pages, staging, &mut outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
+        }
         action::UNSHARE => for_each_run(pages, |first, count| {
             let _ = advise(first, count as u64 * PAGE, ADVISE_POPULATE_WRITE);
         }),
