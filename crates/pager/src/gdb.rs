@@ -190,7 +190,7 @@ impl Registers for Bytes {
     }
 }
 
-/// With no description of the target, gdb assumes the registers of [`layout`].
+/// With no description of the target, gdb assumes the registers of `layout`.
 pub enum Linux {}
 
 impl Arch for Linux {
