@@ -89,3 +89,13 @@ no reason.
 Seed 8105 showed it as a program that still waited 90 s after the rack had healed. Seed 8400 had library tasks stuck
 the same way and *passed*, because their requests ended in an error at the deadline, as promise 10 allows. It allows that only
 while something is missing, so `chaos` now fails a request that waits 10 s on a whole rack.
+
+## A request that outlived its sender
+
+Seed 47,965 declared a healthy blade dead. A restarted blade was waiting to join when it lost power, and its last request
+reached the controller after the next process had joined. The controller took that for news of yet another restart. It
+already refused the boots of past lives, but this boot had never had a life. Boots are random, so they cannot be put in order.
+
+A process now has to ask twice before its predecessor is condemned, and a dead one has at most one request on each link. The
+change also shifted that seed's timing, so the proof is a test of the state machine. Two copies of one request, on two links
+and both delayed, could still do it. That costs a needless death and never a wrong answer.

@@ -231,17 +231,17 @@ impl Rack {
 
 /// The stored form of a rack. A release that changes [`State`] appends a variant, and converts the older ones.
 #[derive(Serialize, Deserialize)]
-enum Stored<S, P> {
+enum Stored<S, P, C> {
     V1(S),
-    V2(S, P),
+    V2(S, P, C),
 }
 
 impl Serialize for Rack {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         // Replicas of the first release can take a snapshot for as long as they can take the log.
-        match &self.state.pins {
-            pins if *pins == Pins::default() => Stored::V1(&self.state),
-            pins => Stored::V2(&self.state, pins),
+        match (&self.state.pins, &self.state.claimants) {
+            (pins, claimants) if *pins == Pins::default() && claimants.is_empty() => Stored::V1(&self.state),
+            (pins, claimants) => Stored::V2(&self.state, pins, claimants),
         }
         .serialize(serializer)
     }
@@ -251,7 +251,7 @@ impl<'de> Deserialize<'de> for Rack {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(Self::restore(match Stored::deserialize(deserializer)? {
             Stored::V1(state) => state,
-            Stored::V2(state, pins) => State { pins, ..state },
+            Stored::V2(state, pins, claimants) => State { pins, claimants, ..state },
         }))
     }
 }

@@ -47,7 +47,11 @@ impl Rack {
         if row.boot == *boot || self.state.parts[&id].past_boots.contains(boot) {
             return Err(Refusal::Fenced(format!("this life of {name} was declared dead; it must start afresh")));
         }
-        self.condemn_part(life, Verdict::Restarted);
+        // A request can outlive its sender, and arrive after a later process has joined. Only a live one asks again.
+        let must_ask_again = has_domain(*kind) && row.state == PartState::Live && self.upgraded();
+        if !must_ask_again || self.state.claimants.insert(id, *boot) == Some(*boot) {
+            self.condemn_part(life, Verdict::Restarted);
+        }
         if self.view().alive(life).is_some() {
             return Err(Refusal::Busy(format!("{name} waits for its earlier life to be declared dead")));
         }
@@ -74,6 +78,7 @@ impl Rack {
         let mut past_boots = self.state.parts.remove(&id).map(|info| info.past_boots).unwrap_or_default();
         past_boots.extend(before.as_ref().map(|row| row.boot));
         past_boots.drain(..past_boots.len().saturating_sub(PAST_BOOTS_MAX));
+        self.state.claimants.remove(&id);
         let capacity_pages = capacity / PAGE_SIZE as u64;
         self.state.parts.insert(id, PartInfo { host, pid, data_dir, capacity_pages, past_boots });
 
@@ -248,6 +253,7 @@ impl Rack {
         self.log_part(EventKind::Changed, id, "was removed");
         self.put_part(id, None);
         self.state.parts.remove(&id);
+        self.state.claimants.remove(&id);
         self.state.repairs.returned(id);
         self.state.removed.insert(name.to_owned());
         self.unpark();

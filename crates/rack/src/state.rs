@@ -47,6 +47,9 @@ pub(crate) struct State {
     /// Stored beside the rest, whose form is older.
     #[serde(skip)]
     pub pins: Pins,
+    /// The last boot that asked to replace each blade's present life. Stored beside the rest, too.
+    #[serde(skip)]
+    pub claimants: BTreeMap<PartId, Boot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +189,7 @@ impl State {
             answered: Answered::default(),
             leaps: 0,
             pins: Pins::default(),
+            claimants: BTreeMap::new(),
         }
     }
 

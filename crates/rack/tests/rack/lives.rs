@@ -5,7 +5,9 @@ use fatewire_rack::query::EventKind;
 use fatewire_rack::status::{PartHealth, RegionHealth};
 use fatewire_wire::command::{Command, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::Verdict;
 use fatewire_wire::switch::Health;
+use fatewire_wire::view::PartState;
 use fatewire_wire::*;
 
 fn promote(rig: &Rig, name: &str) -> Command {
@@ -26,6 +28,24 @@ fn a_blade_rejoins_only_after_its_last_life_is_declared_and_no_old_process_comes
     assert_eq!(rig.ok(Command::Join(new)), Reply::Joined(Incarnation { epoch: Epoch(2), ..first }));
     rig.refused(Command::Join(old), "afresh");
     assert_eq!(rig.events(EventKind::Rejoined).len(), 1);
+}
+
+#[test]
+fn the_last_request_of_a_dead_process_does_not_condemn_its_successor() {
+    let mut rig = Rig::new();
+    rig.join("c0").unwrap();
+    let state = |rig: &Rig| rig.rack.view().part_named("m9").unwrap().1.state.clone();
+    let delayed = rig.joining("m9");
+    rig.join("m8").unwrap();
+    rig.join("m9").unwrap();
+    assert!(matches!(rig.send(Command::Join(delayed)), Err(Refusal::Busy(_))));
+    assert_eq!(state(&rig), PartState::Live);
+
+    let restarted = rig.joining("m9");
+    rig.refused(Command::Join(restarted.clone()), "earlier life");
+    rig.rack = decode(&encode(&rig.rack)).unwrap();
+    rig.refused(Command::Join(restarted), "earlier life");
+    assert_eq!(state(&rig), PartState::Condemned(Verdict::Restarted));
 }
 
 #[test]
