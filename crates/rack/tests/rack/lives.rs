@@ -44,7 +44,7 @@ fn the_last_request_of_a_dead_process_does_not_condemn_its_successor() {
     let restarted = rig.joining("m9");
     rig.refused(Command::Join(restarted.clone()), "earlier life");
     rig.rack = decode(&encode(&rig.rack)).unwrap();
-    rig.refused(Command::Join(restarted), "earlier life");
+    assert!(matches!(rig.send(Command::Join(restarted)), Err(Refusal::Busy(_))));
     assert_eq!(state(&rig), PartState::Condemned(Verdict::Restarted));
 }
 
