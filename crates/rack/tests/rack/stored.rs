@@ -10,7 +10,15 @@ use fatewire_wire::service::{Account, Ending, NewService};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/rack/format-1.postcard");
+/// The log and the snapshot that were stored in a format. `FATEWIRE_BLESS=1` writes them for a new one, and never again.
+fn fixture(format: u32, make: impl FnOnce() -> (Vec<Command>, Rack)) -> (Vec<Command>, Rack) {
+    let path = format!("{}/tests/rack/format-{format}.postcard", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("FATEWIRE_BLESS").is_some() && !std::fs::exists(&path).unwrap() {
+        std::fs::write(&path, encode(&make())).unwrap();
+    }
+    decode(&std::fs::read(path).unwrap())
+        .expect("a stored type has changed: append a variant, with a fixture of its own")
+}
 
 /// One command of each kind.
 fn commands(spec: Spec) -> Vec<Command> {
@@ -87,12 +95,7 @@ fn troubled_rack() -> Rack {
 
 #[test]
 fn a_log_and_a_snapshot_of_format_1_open_and_carry_on() {
-    // Only until a format has been released. After that, a change needs a new variant and a fixture of its own.
-    if std::env::var_os("FATEWIRE_BLESS").is_some() {
-        std::fs::write(FIXTURE, encode(&(commands(fatewire_spec::builtin()), troubled_rack()))).unwrap();
-    }
-    let stored = decode::<(Vec<Command>, Rack)>(&std::fs::read(FIXTURE).unwrap());
-    let (log, rack) = stored.expect("a stored type has changed: append a variant, or see FATEWIRE_BLESS above");
+    let (log, rack) = fixture(1, || (commands(fatewire_spec::builtin()), troubled_rack()));
     assert_eq!(log, commands(rack.rules(&Identity::Operator).spec));
 
     let mut rig = Rig::around(rack);
@@ -103,4 +106,30 @@ fn a_log_and_a_snapshot_of_format_1_open_and_carry_on() {
     rig.pass_time();
     rig.finish_rebuilds();
     assert_eq!(["r", "v"].map(|name| rig.shown(name).state), [RegionHealth::Healthy; 2]);
+}
+
+#[test]
+fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_claimants() {
+    let shift = |region, way| Command::Balance { switch: SwitchEpoch(1), shift: Shift { region, neighbours: 2, way } };
+    let commands = vec![
+        shift(RegionId(3), Way::Pipeline { from: PipelineId(4), to: vec![PipelineId(5)] }),
+        shift(RegionId(6), Way::Blade { from: PartId(7), to: vec![PartId(8)] }),
+    ];
+    let claim =
+        |rig: &mut Rig| rig.send(Command::Join(Join { boot: Boot(u64::MAX), ..rig.joining("m3") })).unwrap_err();
+    let (log, rack) = fixture(2, || {
+        let mut rig = Rig::new();
+        rig.join("c0").unwrap();
+        rig.create(region("pinned", "mirrored", &["m0", "m1"]));
+        claim(&mut rig);
+        (commands.clone(), rig.rack)
+    });
+    assert_eq!(log, commands);
+
+    let mut rig = Rig::around(rack);
+    let (region, [from, to]) =
+        (*rig.rack.view().regions.keys().last().unwrap(), ["m0", "m2"].map(|name| rig.life(name).part));
+    rig.refused(shift(region, Way::Blade { from, to: vec![to] }), "placed");
+    claim(&mut rig);
+    assert_ne!(rig.rack.view().part_named("m3").unwrap().1.state, view::PartState::Live);
 }
