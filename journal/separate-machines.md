@@ -1,12 +1,13 @@
 # On separate machines
 
 The simulator and one host leave out real partitions, TLS links, tunnels that lose their state, and disks that lose power. So the
-same checked load (`fatewire chaos --no-faults`) ran in three more settings. No promise was broken in any.
+same checked load (`fatewire chaos --no-faults`) ran in more settings. No promise was broken in any.
 
 | Setting | Faults | Operations | Declarations |
 | --- | --- | --- | --- |
 | Four network namespaces, four runs, 420 s in all | One host at a time cut off, deaf, mute, cut from one peer, paused, dark or replaced. In one run each host's wall clock jumped by up to 400 days every 5 s. | 3.3 M | 385 |
 | Four 2-core machines, 270 s | Two-way and one-way partitions, one of every host from every other; a pause; a power cut of each server; wall clocks moved by 400 days and by an hour; one machine destroyed and replaced after 90 s | 1.4 M | 110 |
+| Four 4-core machines, 260 s, at commit 654a966 | Two-way and one-way partitions, one of every host from every other; a pause; a wall clock moved by 400 days; a power cut of two servers; the third destroyed, and replaced a minute later | 1.7 M | 112 |
 | 24 machines, one part on each, 22 s | The active switch and a memory blade killed | 0.28 M | 16 |
 
 The namespaces found one thing, a blade that rejoined every second while cut from the switch alone
@@ -48,7 +49,8 @@ election, about 1.2 s, before their declaration.
 
 ## A machine for every part
 
-We grew one cluster to 109, 281 and 444 machines; requests for more were refused, so a thousand has not been tried. At each size
+We grew one cluster to 109, 281 and 444 machines. Three requests for more were turned down for the moment, and we stopped there, so a
+thousand has not been tried. At each size
 every processor blade ran checked load, while a memory blade and then the active switch of every rack were killed.
 
 | Machines | Racks | Slowest `up` | Survivors' longest stall | Wrong answers, or errors |
