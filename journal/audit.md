@@ -30,7 +30,7 @@ Two things surprised it as a user. Both are now in the manual:
 
 ## That it can fail
 
-Each run first rejects 14 wrong records. It was also run once against a wrapper around the binary that lied:
+Each run first rejects 20 wrong records. It was also run once against a wrapper around the binary that lied:
 
 | The wrapper | Broke |
 | --- | --- |
@@ -42,9 +42,9 @@ Each run first rejects 14 wrong records. It was also run once against a wrapper 
 | Ignored a tenant's credentials | tenants |
 | Exited with 0 for an unknown task | interface |
 
-The checks of promises 1, 4 and 8 have failed only on the wrong records.
+The checks of promises 1 and 8, and of late acknowledgements, have failed only on the wrong records.
 
-## On the final code
+## On the first release
 
 Seeds 101 and 102 ran at once on 28fd066, 90 s each, beside the test suite and the simulator. They found no wrong answer, lost
 write, late acknowledgement or wrong domain in 227,306 page operations and 114 random deaths. **One notice of 347 took 50.3 ms,**
@@ -54,7 +54,8 @@ within about 4 ms. An earlier worst of 49.9 ms made us suspect a timer.
 We found none on that path. A single-threaded watcher then repeated the scene 331 times, with six exports each, on the same binary
 at a load average of about 40: the median was 3.1 ms and the worst 12.7 ms. The audit's watcher is one of dozens of Python threads
 under one interpreter lock, on a machine that had no core to spare, so we think that the time went there. That is not proven. The
-audit and its bound are unchanged, and we did not rerun the seed. 
+audit and its bound are unchanged, and we did not rerun the seed.
+
 The watcher is now a real-time process of its own, which reads the clock once the kernel reports a connection's end. A Unix
 socket has no receive timestamp for that. The bound, the workload and the seeds are the same, and the self-test shows that it
 rejects a notice at 51 ms and one that never comes.
@@ -65,7 +66,59 @@ over 45 notices. Now the export's first thread waits at real-time priority and r
 run at the same time, the worst of 44 was 4.3 ms. Workers that were always real-time would starve the lanes that they share
 cores with.
 
+The auditor did not make that change, and so checked it. The clock still starts at the leader's stamp, stops after the same
+idle connection has ended, and is held to the same 50 ms. Only the audit's own wait for a core has gone from the figure. The
+self-test stops short of the comparison itself, so `domains` was run with every export stopped for 100 ms around each death:
+7 of 32 notices failed, at 63 to 82 ms. Some times are negative, since a killed export, or one whose processor was killed,
+closes before any declaration. So the worst time means something, and the median does not.
+
+## What the second release added
+
+| Question | Chosen | Passed over, and why |
+| --- | --- | --- |
+| Hot pages | A process for each client, all bursting for the same 8 ms in 50 | Threads under one interpreter lock seldom have writes in flight together. |
+| Writes of part of a page | Each half is judged as a page, and two whole writes may not show at once | With whole writes only, absorbing a write under a partial one would pass. |
+| Time on several hosts | One recorder, which reaches every host's exports over TCP | A recorder on each host needs clocks that agree, and we meant to move them. |
+| A declaration's moment there | The stamp, placed by readings of the leader's clock; failing that, when the recorder first saw it | The stamp alone is on another clock. |
+
+No client can see that a write was absorbed, so the audit counts writes that overlapped another task's. Its first layout of
+regions got no move between pipelines; it now counts the moves, and starts all three busy regions on one.
+
+### A paused last copy lost writes
+
+On a development build, `rebuilds` killed one blade of a volume and paused the other for 2 s, between a write and its flush. The
+rack failed the export for lost writes. They really were lost: a blade that was declared dead started afresh without syncing.
+Aimed at that moment, the loss came in 8 tries of 8, on the first release too.
+
+The loss was named and nothing flushed was harmed, so the auditor first took its own check to be too strict, and excused the
+case (8595150). That was the wrong call: a process that never died had no need to lose anything. The blade now syncs first
+(8431085), the excuse is gone, and the same 8 tries lose nothing.
+
+The recorder for several hosts raised one false alarm while it was being written. It took `version` in `status` to count as
+`seq` does in `events`.
+
+## On the second release
+
+Each seed ran once on each kind of link, for 90 s, on 12 cores of a machine whose load average was 44 to 120. Every check was kept.
+
+| | 654a966 | b773357, which has one more fix |
+| --- | --- | --- |
+| Seeds | 102, 201 to 206 | 102, 301 to 303 |
+| Operations on pages and half pages | 3,464,334 | 1,166,637 |
+| Random deaths held to the oracle | 861 | 315 |
+| Notices timed, and the worst | 2,637, 35.3 ms | 874, 5.0 ms |
+| Overlapping writes | 229,838 | 68,985 |
+| Regions that the rack moved | 79 | 45 |
+| Rounds of the threaded program | 96,283 | 23,390 |
+| Ends without a majority | 56 | 32 |
+
+The two worst notices, 35.3 and 35.0 ms, were in the two runs of seed 206, which ran together. We did not find out why.
+
+`scripts/audit-hosts.py` ran on 654a966 in four network namespaces for 240 s, under 66 of the faults of `scripts/hosts-chaos.py`.
+It kept every check, over 570,506 operations and 128 declarations. The worst of 68 timed notices took 3.3 ms. Another 61 came, and
+could not be timed, since the leader changed or was out of reach.
+
 ## Not covered
 
-Real partitions, several hosts or racks, power cuts that drop the kernel's cache, full tables, the client library,
-`volume mount`, and restarts of detached tasks. Its domains have 8 tasks, so it says nothing of notices to thousands.
+Several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades, trims that race hot
+writes, and clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands.
