@@ -24,6 +24,15 @@ we left them as they were. The name is abstract: it vanishes with the process, n
 reach, and belongs to the network namespace, so hosts that are namespaces still talk through their interfaces. A
 dialler that finds no such name uses TCP, and that is all that an upgrade needs.
 
+**What Unix sockets cost at the peak.** On A they were level with TCP. On all 32 cores of B, idle and on a quick day, they did
+6.4 to 7.1 M/s where the `baseline` build did 9.6 to 9.9 M over TCP. The same build with TCP forced did 9.2 M, so it is the
+carrier. A profile put 24% of all time in `page_counter_charge` and `page_counter_cancel`, against 5% with TCP: each page of a
+Unix socket's buffer is charged to the memory cgroup, and all the parts shared one. We guessed that smaller buffers would
+stay within each core's stock of charges. With 32, 64, 128 and 512 KiB we got 5.6, 6.5, 6.8 and 6.8 M.
+
+We kept Unix sockets, because a lone request takes a third less time and a tenant's slowdown matters most. Next to try: TCP
+for ports that keep many requests in flight, or a cgroup for each part.
+
 ## Rings
 
 **A link starts on its socket and earns its rings.** Rings from the handshake on would be simpler. But a failover
