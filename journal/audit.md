@@ -116,9 +116,12 @@ The two worst notices, 35.3 and 35.0 ms, were in the two runs of seed 206, which
 
 `scripts/audit-hosts.py` ran on 654a966 in four network namespaces for 240 s, under 66 of the faults of `scripts/hosts-chaos.py`.
 It kept every check, over 570,506 operations and 128 declarations. The worst of 68 timed notices took 3.3 ms. Another 61 came, and
-could not be timed, since the leader changed or was out of reach.
+were not timed: the leader changed or was out of reach, or the export's own processor died too.
 
 ## Not covered
 
-Several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades, trims that race hot
-writes, and clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands.
+Separate machines, since none could be had in time. Namespaces share one kernel, so no power cut dropped its cache and no wall
+clock jumped, and `record --only-flushes` has not been run.
+
+Nor does it cover several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades, trims
+that race hot writes, or clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands.
