@@ -44,8 +44,61 @@ four cores, 40 ms after the kill. With fewer of them at a lower priority, the by
 30 ms. They still take up to half of the cores while the last tasks wake. We did not try holding a rebuild back for the 50 ms of the
 notices, which is the next step; it would lengthen the time with one copy by as much.
 
-A controller replica that is killed with the blades costs almost nothing. One that goes silent costs the racks that it leads an
-election, about 1.2 s, before their declaration.
+## Four cores and eight
+
+The 24 racks on 4-core machines, at commit 654a966, with the commands of [the performance page](../docs/performance.md#a-fleet-on-separate-machines):
+
+| What | Result |
+| --- | --- |
+| `up` on every machine at once, with 23 racks | 1.9 s on the slowest |
+| Adding the 24th rack | 0.3 s |
+| `status` of all 1,398 parts | 0.54 s |
+| `bench pages --clients 4 --size 512MiB --seconds 3` in every rack at once, four times | 25.3 M operations a second in all: 0.66 to 1.54 M in each, with a median p99 of 1.1 ms |
+| The same in each rack while the others were idle, once | 26.0 M in all, so together they do 97% of that |
+| Each rack's rate together, over its rate alone | 0.83 to 1.20, and under 0.9 in four racks. One rack's best and worst of four runs typically differ by 17%. |
+| Eight new tasks, after an empty blade was added to a half-full rack | Each had a copy on the new blade |
+
+Times are the median and the worst, in milliseconds.
+
+| Scene | Runs | Declaration to last notice | Runs over 50 ms | Kill to declaration | Kill to last notice | Bystanders' longest stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| Every rack at once | 288 | 22 · 63 | 2 | 13 · 77 | 36 · 118 | 33 · 114 |
+| Under load | 24 | 27 · 67 | 1 | 15 · 65 | 44 · 96 | 43 · 94 |
+| Under load, and a replica killed at that moment | 24 | 27 · 76 | 1 | 12 · 79 | 40 · 119 | 36 · 87 |
+| Under load, with that replica still dead | 24 | 26 · 116 | 1 | 9 · 55 | 38 · 141 | 31 · 91 |
+| Under load, and a replica paused at that moment | 24 | 27 · 56 | 2 | 13 · 57 | 44 · 76 | 35 · 84 |
+
+No run had a wrong answer. The load's own slowest request took 171 ms in the median rack and 531 ms in the worst. We put the seven
+misses down to saturated cores, and ran it again on 8-core machines, at commit b773357.
+
+| Runs that show no lost leader, ms | Runs | Over 50 ms | Declaration to last notice | Of that, to the first | Kill to declaration | Kill to last notice | Kill to last exit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Four cores | 384 | 7 | 23 · 116 | 4 · 28 | 13 · 79 | 37 · 141 | 547 · 755 |
+| Eight cores | 457 | 3 | 15 · 60 | 8 · 46 | 30 · 88 | 45 · 126 | 306 · 481 |
+
+**Wrong guess:** that more cores in the racks would end the misses. They made the racks' share shorter, but the declaration and the
+first notice came twice as late. In two of the three misses, of 60 and 50.2 ms, the first notice alone took 43 and 44 ms. That points to
+the five 2-core replicas, which serve 24 failures at once, but we did not profile them or try larger ones. Both the machines and the
+commit differ between the runs.
+
+**Wrong guess:** that a replica killed with the blades costs almost nothing. The 4-core times show no election in any rack, and we had
+not noted who led. This time we did. Each of the 13 racks that lost its leader had its last notice 201 to 330 ms after the kill. Of ten
+whose leader was paused, five were done within 42 ms, so we take it that they beat the pause, and five waited 1.2 to 1.3 s. The benchmark
+counts the election as part of the notice when the old leader had stamped the proposal ([placing a declaration](placing-a-declaration.md)).
+In all 13 such runs over 50 ms, its reported error covers all but 21 ms or less.
+
+**Not explained:** page rates fell as the run went on. Each pass was two runs together, one in each rack alone, and two more together.
+The 480 failures came between the first pass and the second.
+
+| Pass | Together, M operations a second | Alone | Rack 3, in the order run |
+| --- | --- | --- | --- |
+| First | 27.9, 27.9, 27.5, 27.7 | 26.8 | 1.50, 1.49, 1.36 alone, 1.53, 1.53 |
+| Second | 25.7, 25.3, 22.5, 22.5 | 24.1 | 1.44, 1.51, 1.36 alone, 0.05, 0.06 |
+| Third | 22.4, 22.4, 21.6, 22.1 | 23.8 | 0.07, 0.05, 0.06 alone, 0.11, 0.12 |
+
+Rack 3 fell while it was idle, with no fault in that time, and its p99 went from 0.7 ms to between 29 and 80 ms. Rack 18 ended at 0.43 M,
+from 1.1 M. No part of either was declared dead. A busy host under the virtual machine would look like this, and so might memory that
+Fatewire had fragmented. We kept no record of stolen time or of memory, and the machines were gone when we saw it. The next run should keep both.
 
 ## A machine for every part
 
