@@ -118,10 +118,18 @@ The two worst notices, 35.3 and 35.0 ms, were in the two runs of seed 206, which
 It kept every check, over 570,506 operations and 128 declarations. The worst of 68 timed notices took 3.3 ms. Another 61 came, and
 were not timed: the leader changed or was out of reach, or the export's own processor died too.
 
+## On separate machines
+
+`scripts/audit-hosts.py` then ran on b773357, with one rack over five 4-core virtual machines. The audit's author was refused
+machines twice, so one of Fatewire's authors ran it, unchanged, and chose the faults. In 215 s there were two two-way and two
+one-way partitions, two pauses, two power cuts, a host that came back with nothing on its disk, and a wall clock that jumped an
+hour forward and back. It kept every check, over 549,669 operations and 19 declarations. The worst of 14 timed notices took
+11.7 ms, and five more could not be timed.
+
+`record --only-flushes` followed, while the four hosts that had disks lost power together, twice. The cuts dropped 64 unflushed
+pages, and none that had been flushed.
+
 ## Not covered
 
-Separate machines, since none could be had in time. Namespaces share one kernel, so no power cut dropped its cache and no wall
-clock jumped, and `record --only-flushes` has not been run.
-
-Nor does it cover several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades, trims
+On separate machines nothing checks promises 6 and 9. The audit does not cover several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades, trims
 that race hot writes, or clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands.
