@@ -43,8 +43,8 @@ door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 os.seteuid(user)
 door.connect('\\0fatewire-debug-' + tracer)
 os.seteuid(0)
-socket.send_fds(door, [b'0'], [memory])
 try:
+    socket.send_fds(door, [b'0'], [memory])
     door.send(bytes(1))
     print(bool(door.recv(1024)))
 except ConnectionError:
