@@ -23,5 +23,10 @@ Without its processor, `run` asks the controller, where a replica's word that a 
 After 30 s of hearing from neither it exits with 125, so that it does not outlive a cluster that has been taken down.
 
 For the missed declaration, a new outcome would have changed what old logs replay to. The rack sends the notice again
-ahead of the outcome instead, which changes no state. It tells a close from a confirmation by its status, so a library
-task that itself closes with 123 in that one race is still told "done".
+ahead of the outcome instead, which changes no state. It tells a close from a confirmation by its status, so at first a
+library task that itself closed with 123 in that one race was still told "done".
+
+Another status for confirmations would have made a released replica repeat each notice, which the processor would confirm
+again without end. A new command would have needed the upgrade gate. Instead the processor lists such a close twice, with
+123 and then with 0. The first entry is recorded, the second changes nothing, and it makes any replica that repeats
+notices repeat this one.

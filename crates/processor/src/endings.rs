@@ -63,9 +63,17 @@ impl<H: Host> Processor<H> {
             self.propose(now, Command::Condemn { tasks: tasks.clone() }, Errand::Condemn(tasks));
         }
         if let Some(tasks) = self.ends.take(now) {
-            self.propose(now, Command::EndTasks { tasks: tasks.clone() }, Errand::End(tasks));
+            self.propose(now, self.end_command(&tasks), Errand::End(tasks));
         }
         if self.condemning { self.ends.due } else { self.crashes.due.min(self.ends.due) }
+    }
+
+    /// The rack takes [`FAILED_STATUS`] for a confirmed notice, and repeats a missed notice only for another status.
+    /// So a task that closes with that one is listed twice. Its first entry is the one that is recorded.
+    fn end_command(&self, tasks: &[(TaskId, i32)]) -> Command {
+        let closes = |id| self.tasks.get(id).is_some_and(|task| task.stage == Stage::Closing);
+        let again = tasks.iter().filter(|(id, status)| *status == FAILED_STATUS && closes(id)).map(|(id, _)| (*id, 0));
+        Command::EndTasks { tasks: tasks.iter().copied().chain(again).collect() }
     }
 
     pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, refusal: Option<&Refusal>) {

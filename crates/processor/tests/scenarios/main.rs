@@ -148,6 +148,16 @@ fn a_close_that_loses_to_a_declaration_says_so() {
 }
 
 #[test]
+fn a_close_with_the_status_of_a_failure_cannot_be_taken_for_a_confirmed_notice() {
+    let mut bench = Bench::new();
+    let _gates = [10, 20].map(|id| bench.open(id, Library));
+    bench.switch_says(&notice(&[20]));
+    bench.say(10, FromTask::Call(Call::Close(123)));
+    let tasks = vec![(TaskId(20), 123), (TaskId(10), 123), (TaskId(10), 0)];
+    assert_eq!(bench.proposal().1, Command::EndTasks { tasks });
+}
+
+#[test]
 fn a_pager_that_ignores_its_notice_is_woken_and_then_killed() {
     let mut bench = Bench::new();
     bench.open(10, Run);

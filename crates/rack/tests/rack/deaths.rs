@@ -202,3 +202,15 @@ fn a_close_that_a_declaration_overtook_brings_the_notice_again_however_often_it_
     rig.ok(Command::EndTasks { tasks: vec![(overtaken, 123)] });
     assert_eq!(rig.repeated, []);
 }
+
+#[test]
+fn a_close_that_is_listed_twice_keeps_its_first_status_and_still_brings_a_missed_notice() {
+    let mut rig = Rig::new();
+    let [overtaken, clean] = ["overtaken", "clean"].map(|name| rig.add(task(name, "mirrored", &[])).task);
+    rig.crash(overtaken);
+    let notice = (overtaken, rig.cause(overtaken).unwrap().to_owned());
+    rig.ok(Command::EndTasks { tasks: vec![(overtaken, 123), (clean, 123), (overtaken, 0), (clean, 0)] });
+    assert_eq!(rig.repeated, [notice]);
+    let exits: Vec<_> = rig.status().tasks.iter().filter_map(|task| Some((task.id, task.exit_status?))).collect();
+    assert_eq!(exits, [(clean, 123)]);
+}
