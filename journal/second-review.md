@@ -53,9 +53,22 @@ three tasks wrote the same four pages, so that old blades could get absorbed wri
 - Whoever takes a part's abstract name learns a name and a nonce. Proofs are bound to the kind of socket and the address.
 - The disk store overwrites nothing that recovery needs, and stops for good after a failed sync.
 
+## Commands behind a full port
+
+The 30 s ran from when a page request entered the port, which holds 1 MiB. So twelve commands of that size failed one after
+another, the last after six minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Count from each command's arrival | A long `WRITE_ZEROES` on a healthy rack would fail, and so would whatever came behind it. |
+| Fail everything that waits when one request times out | A command that came a second before would get no patience at all. |
+| Count from arrival, but only if some request has timed out since | Chosen. Nothing changes on a rack that answers. |
+
+A command in the socket has no known age, and a client's writes stop in its own queue once that is full. So while the rack does
+not answer, a connection reads up to 32 MiB ahead. What lies beyond that counts from when it is read.
+
 ## Left
 
-- The 30 s run from when a page request enters the port. An NBD command that waits behind a full port fails later.
 - No real-process test covers the closing of a connection whose acknowledgement a hold has caught.
 - A local user can keep a stopped part from starting by taking its socket name. `up` picks new ports only when the TCP
   ones are taken.

@@ -5,7 +5,7 @@ use fatewire_port::{Error, Op};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::view::Extent;
-use fatewire_wire::{MapId, PAGE_SIZE, Page};
+use fatewire_wire::{MapId, PAGE_SIZE, Page, Time};
 
 const PAGE: u64 = PAGE_SIZE as u64;
 static ZEROS: Page = [0; PAGE_SIZE];
@@ -20,8 +20,9 @@ pub struct Tag {
 
 /// Where a session sends its page requests. Each answer comes back through [`crate::Session::answer`].
 pub trait Pages {
-    /// Takes a request. After [`Error::Full`] it is offered again later, and any other error fails its command.
-    fn submit(&mut self, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error>;
+    /// Takes a request of a command that came at `arrived`. After [`Error::Full`] it is offered again later, and any
+    /// other error fails its command.
+    fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error>;
 }
 
 /// What a job does to its range.
@@ -54,6 +55,7 @@ pub enum Blocked {
 /// A command in progress.
 pub struct Job {
     pub cookie: u64,
+    pub arrived: Time,
     pub work: Work,
     /// Once its writes have been acknowledged, it flushes them.
     pub then_flush: bool,
@@ -73,10 +75,10 @@ fn narrow<T: TryFrom<u64>>(value: u64) -> T {
 
 impl Job {
     /// A job for a range that is not empty and lies within the export.
-    pub fn new(cookie: u64, work: Work, start: u64, end: u64, then_flush: bool) -> Self {
+    pub fn new(cookie: u64, arrived: Time, work: Work, start: u64, end: u64, then_flush: bool) -> Self {
         let scattered = work == Work::Read && start / PAGE != (end - 1) / PAGE;
         let gathered = if scattered { vec![0; narrow(end - start)] } else { Vec::new() };
-        Self { cookie, work, then_flush, start, next: start, end, unanswered: 0, gathered, failure: None }
+        Self { cookie, arrived, work, then_flush, start, next: start, end, unanswered: 0, gathered, failure: None }
     }
 
     /// The memory that it holds.
@@ -116,7 +118,7 @@ impl Job {
             let tag = Tag { job, at: if self.work == Work::Read { narrow(self.next - self.start) } else { 0 } };
             // After a failure the rest is not sent, though a payload must still be read past.
             if self.failure.is_none() {
-                match to.submit(tag, export.mapping, op) {
+                match to.submit(self.arrived, tag, export.mapping, op) {
                     Ok(()) => self.unanswered += 1,
                     Err(Error::Full) => return Err(Blocked::Room),
                     Err(error) => self.failure = Some(error.to_string()),

@@ -3,6 +3,7 @@
 //! [`Session`] is the whole protocol for one connection, with no I/O: bytes and answers in, page requests and
 //! bytes out. [`serve`] runs sessions on sockets, in threads that each have a port of their own.
 
+mod arrivals;
 mod catalog;
 mod handshake;
 mod job;

@@ -1,13 +1,18 @@
 //! One connection from greeting to close, with its two buffers.
 
+use crate::arrivals::Arrivals;
 use crate::catalog::Catalog;
 use crate::handshake::{Handshake, OPTION_BYTES_MAX, Step};
 use crate::job::{Pages, Tag};
 use crate::transmission::{BACKLOG_BYTES_MAX, Pause, Transmission};
 use fatewire_port::Error;
+use fatewire_wire::Time;
 
 /// Holds the longest option, and a deep queue of one-page writes. A longer write streams through it.
 const INPUT_BYTES: usize = 4 * OPTION_BYTES_MAX;
+
+/// What is read ahead while the rack does not answer. A command's deadline cannot count until it has been read.
+const STALLED_INPUT_BYTES: usize = 32 << 20;
 
 enum Phase {
     Handshake(Handshake),
@@ -26,6 +31,7 @@ pub struct Session {
     input: Box<[u8]>,
     /// The part of `input` that has been received and not yet used.
     unread: std::ops::Range<usize>,
+    arrivals: Arrivals,
     /// The client has closed its side.
     input_ended: bool,
     /// No further command is taken.
@@ -43,6 +49,7 @@ impl Default for Session {
             phase,
             input: vec![0; INPUT_BYTES].into(),
             unread: 0..0,
+            arrivals: Arrivals::default(),
             input_ended: false,
             closing: false,
             output,
@@ -62,12 +69,30 @@ impl Session {
         if self.unread.start > 0 && self.unread.len() <= INPUT_BYTES / 2 {
             self.input.copy_within(self.unread.clone(), 0);
             self.unread = 0..self.unread.len();
+            if self.input.len() > INPUT_BYTES {
+                self.resize_input(INPUT_BYTES);
+            }
         }
         &mut self.input[self.unread.end..]
     }
 
+    /// Makes more [`Session::room`], for while the rack does not answer. It is given back once it has been used up.
+    pub fn read_ahead(&mut self) {
+        if self.unread.end == self.input.len()
+            && (INPUT_BYTES / 2..STALLED_INPUT_BYTES / 2).contains(&self.unread.len())
+        {
+            self.resize_input(STALLED_INPUT_BYTES);
+        }
+    }
+
+    fn resize_input(&mut self, bytes: usize) {
+        let (old, unread) = (std::mem::replace(&mut self.input, vec![0; bytes].into()), self.unread.len());
+        self.input[..unread].copy_from_slice(&old[std::mem::replace(&mut self.unread, 0..unread)]);
+    }
+
     /// Notes that this many bytes were put into [`Session::room`]. Zero means that the client has closed its side.
-    pub fn received(&mut self, bytes: usize) {
+    pub fn received(&mut self, now: Time, bytes: usize) {
+        self.arrivals.note(now, self.unread.len(), bytes);
         self.unread.end += bytes;
         self.input_ended |= bytes == 0;
     }
@@ -89,7 +114,7 @@ impl Session {
             }
         }
         if let Phase::Transmission(transmission) = &mut self.phase {
-            let pause = transmission.advance(!self.closing, &mut input, &mut self.output, pages);
+            let pause = transmission.advance(!self.closing, &self.arrivals, &mut input, &mut self.output, pages);
             let starved = pause == Pause::Starved && self.input_ended;
             if (starved || pause == Pause::Ended) && !transmission.is_busy(starved) {
                 self.phase = Phase::Over;

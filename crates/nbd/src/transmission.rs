@@ -1,9 +1,11 @@
 //! The commands of one connection: checking them, bounding them and replying in the order in which they end.
 
+use crate::arrivals::Arrivals;
 use crate::handshake::Terms;
 use crate::job::{Blocked, Job, Pages, Tag, Work};
 use crate::protocol::{Errno, PAYLOAD_BYTES_MAX, Reply, RequestHead, command, flag, magic};
 use fatewire_port::Error;
+use fatewire_wire::Time;
 use fatewire_wire::command::Attachment;
 use std::collections::VecDeque;
 use zerocopy::FromBytes;
@@ -55,7 +57,14 @@ impl Transmission {
     }
 
     /// Sends page requests, and takes commands off the front of `input` for as long as `admit` holds and there is room.
-    pub fn advance(&mut self, admit: bool, input: &mut &[u8], output: &mut Vec<u8>, pages: &mut impl Pages) -> Pause {
+    pub fn advance(
+        &mut self,
+        admit: bool,
+        arrivals: &Arrivals,
+        input: &mut &[u8],
+        output: &mut Vec<u8>,
+        pages: &mut impl Pages,
+    ) -> Pause {
         loop {
             while let Some(&index) = self.unsent.front() {
                 let job = self.jobs[usize::from(index)].as_mut().expect("an unsent job is in progress");
@@ -86,7 +95,7 @@ impl Transmission {
                 return Pause::Ended;
             }
             *input = rest;
-            match self.check(&head) {
+            match self.check(&head, arrivals.before(rest.len())) {
                 Ok(job) => self.begin(job),
                 Err((errno, why)) => {
                     let mut reply = Vec::new();
@@ -99,7 +108,7 @@ impl Transmission {
     }
 
     /// The job for a command, or the error that the specification gives for it.
-    fn check(&self, head: &RequestHead) -> Result<Job, (Errno, &'static str)> {
+    fn check(&self, head: &RequestHead, arrived: Time) -> Result<Job, (Errno, &'static str)> {
         let (command, flags, offset, length) =
             (head.command.get(), head.flags.get(), head.offset.get(), head.length.get());
         let has = |wanted: u16| flags & wanted == wanted;
@@ -121,7 +130,7 @@ impl Transmission {
             return Err((Errno::Invalid, "a flag does not suit the command"));
         }
         if work == Work::Flush {
-            return Ok(Job::new(head.cookie.get(), work, 0, self.export.bytes, false));
+            return Ok(Job::new(head.cookie.get(), arrived, work, 0, self.export.bytes, false));
         }
         if length == 0 {
             return Err((Errno::Invalid, "the length is zero"));
@@ -139,7 +148,7 @@ impl Transmission {
         }
         let then_flush =
             has(flag::FUA) && self.export.durable && matches!(work, Work::Write | Work::Fill | Work::Punch);
-        Ok(Job::new(head.cookie.get(), work, offset, end, then_flush))
+        Ok(Job::new(head.cookie.get(), arrived, work, offset, end, then_flush))
     }
 
     fn begin(&mut self, job: Job) {

@@ -53,9 +53,9 @@ struct Submitter<'a> {
 }
 
 impl Pages for Submitter<'_> {
-    fn submit(&mut self, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
+    fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
         let token = (self.seat as u64) << 48 | u64::from(tag.job) << 32 | u64::from(tag.at);
-        self.port.submit(token, mapping, op).map(|()| *self.unanswered += 1)
+        self.port.submit_queued(arrived, token, mapping, op).map(|()| *self.unanswered += 1)
     }
 }
 
@@ -127,9 +127,14 @@ impl Connection {
     /// Moves bytes both ways, and says whether the connection goes on.
     fn turn(&mut self, gate: &Gate, catalog: &Catalog, pages: &mut Submitter<'_>) -> io::Result<bool> {
         self.write(gate)?;
+        if pages.port.waiting().is_some() {
+            self.session.read_ahead();
+        }
         let room = self.session.room();
         if !room.is_empty() && std::mem::take(&mut self.readable) {
-            unless_blocked((&self.socket).read(room))?.into_iter().for_each(|bytes| self.session.received(bytes));
+            unless_blocked((&self.socket).read(room))?
+                .into_iter()
+                .for_each(|bytes| self.session.received(now(), bytes));
         }
         self.session.advance(catalog, pages);
         while self.write(gate)? {

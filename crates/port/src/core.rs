@@ -81,6 +81,8 @@ pub struct Core {
     links: Links,
     next_review: Time,
     waiting: Option<String>,
+    /// When a request last passed its deadline, and why.
+    gave_up: (Time, String),
 }
 
 impl Core {
@@ -99,6 +101,7 @@ impl Core {
             links: Links::default(),
             next_review: now,
             waiting: None,
+            gave_up: Default::default(),
         }
     }
 
@@ -142,7 +145,25 @@ impl Core {
         op: Op<'_>,
         io: &mut impl Io<Mail>,
     ) -> Result<(), Error> {
+        self.submit_queued(now, now, token, mapping, op, io)
+    }
+
+    /// The same, for a request that has waited for room since `queued`. If another has passed its deadline meanwhile,
+    /// this one's counts from then. A wait behind requests that all get their answers never counts.
+    pub fn submit_queued<Mail>(
+        &mut self,
+        now: Time,
+        queued: Time,
+        token: u64,
+        mapping: MapId,
+        op: Op<'_>,
+        io: &mut impl Io<Mail>,
+    ) -> Result<(), Error> {
         self.check_open()?;
+        let since = if queued < self.gave_up.0 { queued } else { now };
+        if since < now && self.is_late(now, since) {
+            return Err(Error::TimedOut(self.gave_up.1.clone()));
+        }
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
         let Mapping { cell, extents, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
@@ -156,7 +177,7 @@ impl Core {
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
-        let slot = Slot { stage: Stage::Unsent, token, request, body, cell: *cell, owner, since: now, reason: None };
+        let slot = Slot { stage: Stage::Unsent, token, request, body, cell: *cell, owner, since, reason: None };
         match self.slots.get_mut(index) {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
@@ -348,13 +369,13 @@ impl Core {
     /// Ends requests that are past their deadline, and says why the oldest of the rest waits.
     fn review<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, done: &mut impl FnMut(Completion<'_>)) {
         self.next_review = now + REVIEW_INTERVAL;
-        let deadline = self.options.deadline.unwrap_or(Duration::MAX);
-        let late = self.taken().filter(|(_, slot)| now.since(slot.since) >= deadline);
+        let late = self.taken().filter(|(_, slot)| self.is_late(now, slot.since));
         for (index, reason) in late.map(|(index, slot)| (index, self.reason(slot))).collect::<Vec<_>>() {
             // The switch counts the slot as taken for as long as that link lives.
             if let Stage::Sent(link) = self.slots[index].stage {
                 self.drop_link(link, io);
             }
+            self.gave_up = (now, reason.clone());
             done(self.complete(now, index, Err(Error::TimedOut(reason))));
         }
         if let Some(link) = self.links.stale(now, &self.options)
@@ -365,6 +386,10 @@ impl Core {
         let oldest = self.taken().map(|(_, slot)| slot).min_by_key(|slot| slot.since);
         let waiting = oldest.filter(|slot| now.since(slot.since) >= PATIENCE).map(|slot| self.reason(slot));
         self.publish(waiting);
+    }
+
+    fn is_late(&self, now: Time, since: Time) -> bool {
+        self.options.deadline.is_some_and(|deadline| now.since(since) >= deadline)
     }
 
     /// Writes a reason each time, since another port of the task may have cleared it.

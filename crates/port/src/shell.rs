@@ -62,9 +62,14 @@ impl Port {
     /// Queues a request and copies its data. It leaves at the next [`Port::flush`] or [`Port::poll`], and then gets
     /// exactly one completion with `token`. After an error it gets none.
     pub fn submit(&mut self, token: u64, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
+        self.submit_queued(Time::NEVER, token, mapping, op)
+    }
+
+    /// See [`Core::submit_queued`].
+    pub fn submit_queued(&mut self, queued: Time, token: u64, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
         let now = now();
         self.next_tick = self.next_tick.min(now);
-        self.core.submit(now, token, mapping, op, &mut self.driver)
+        self.core.submit_queued(now, queued, token, mapping, op, &mut self.driver)
     }
 
     /// Sends what is queued, and makes the descriptor report all that happens until the next [`Port::poll`].

@@ -189,6 +189,28 @@ fn a_deadline_names_the_reason_and_closes_the_link_before_the_slot_is_reused() {
 }
 
 #[test]
+fn a_wait_for_room_counts_only_if_another_request_passed_its_deadline_meanwhile() {
+    let mut scene = Scene::writing(Options { deadline: Some(Duration::from_secs(2)), ..Options::default() });
+    let queue = |scene: &mut Scene, token, at| {
+        scene.port.submit_queued(scene.now, at, token, CELL.mapping, WRITE, &mut scene.io)
+    };
+    let start = scene.now;
+    scene.answer(0, Status::Ok, b"");
+    scene.pass(5000);
+    queue(&mut scene, 2, start).unwrap();
+    scene.pass(1500);
+    let later = scene.now;
+    assert_eq!(scene.done.len(), 1);
+    scene.pass(500);
+    assert_eq!(queue(&mut scene, 3, start), scene.done[1].1.clone().map(drop));
+    queue(&mut scene, 4, later).unwrap();
+    scene.pass(1400);
+    assert_eq!(scene.done.len(), 2);
+    scene.pass(100);
+    assert!(matches!(scene.done[1..], [(2, Err(Error::TimedOut(_))), (4, Err(Error::TimedOut(_)))]));
+}
+
+#[test]
 fn a_reason_to_wait_is_no_word_of_a_move_whatever_the_regions_generation() {
     let mut scene = Scene::writing(Options::default());
     let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;

@@ -177,6 +177,30 @@ except nbd.Error as error:
 }
 
 #[test]
+fn commands_behind_a_full_port_fail_together_with_those_that_fill_it() {
+    let cluster = Cluster::up();
+    let uri = export(&cluster, "region", "16MiB", &[]);
+    cluster.kill_all(&["ctl0", "ctl1"]);
+    cluster.kill_all(&cluster.parts(fatewire_wire::view::PartKind::Switch));
+    // Each fills the port, so one after another they would take twelve deadlines.
+    let script = "
+import time
+failed = []
+def note(error):
+    assert error.value == 5
+    failed.append(time.monotonic())
+    return 1
+for nth in range(6):
+    h.aio_pread(nbd.Buffer(1 << 20), nth << 20, completion=note)
+    h.aio_pwrite(bytes(1 << 20), nth << 20, completion=note)
+while len(failed) < 12:
+    h.poll(1000)
+    assert not failed or time.monotonic() < failed[0] + 15, f'only {len(failed)} have failed'
+";
+    output(&mut nbdsh(&cluster, &uri, script)).ok();
+}
+
+#[test]
 fn a_stop_or_a_signal_ends_an_export_cleanly() {
     let cluster = Cluster::up();
     cluster.ok(&["volume", "create", "data", "--size", "1MiB"]);

@@ -82,7 +82,7 @@ fn commands_before_a_disconnect_are_carried_out() {
         } else {
             // The client vanishes in the middle of a page, none of which may be written.
             rig.submit(WRITE, 0, 50 * PAGE, 8192, &[2; 6000]);
-            rig.session.received(0);
+            rig.session.received(rig.now, 0);
         }
         assert_eq!(rig.replies(), [(write, Ok(vec![]))].into());
         assert!(rig.session.is_over() && rig.rack.pages.contains_key(&9) && !rig.rack.pages.contains_key(&51));
@@ -92,7 +92,7 @@ fn commands_before_a_disconnect_are_carried_out() {
 fn queue(rig: &mut Rig, length: u32) -> u64 {
     let (head, cookie) = rig.head(READ, 0, 0, length);
     rig.session.room()[..28].copy_from_slice(&head);
-    rig.session.received(28);
+    rig.session.received(rig.now, 28);
     rig.session.advance(&rig.catalog, &mut rig.rack);
     cookie
 }
@@ -141,4 +141,33 @@ fn a_client_that_does_not_read_holds_a_bounded_backlog() {
         rig.settle();
         rig.session.advance(&rig.catalog, &mut rig.rack);
     }
+}
+
+#[test]
+fn commands_that_are_read_ahead_in_a_stall_keep_their_times_and_their_payloads() {
+    const MIB: u64 = 1 << 20;
+    let mut rig = Rig::ready(1, true);
+    let usual_room = rig.session.room().len();
+    rig.rack.slots = 0;
+    for nth in 0..20_u8 {
+        rig.now.0 = u64::from(nth) * 1_000_000_000;
+        let (head, _) = rig.head(WRITE, 0, u64::from(nth) * MIB, 1 << 20);
+        let bytes = [head, vec![nth; at(MIB)]].concat();
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            rig.session.read_ahead();
+            let length = std::io::Read::read(&mut rest, rig.session.room()).unwrap();
+            assert!(length > 0, "command {nth} is left in the socket");
+            rig.session.received(rig.now, length);
+            rig.settle();
+        }
+    }
+    rig.rack.slots = 256;
+    assert_eq!(rig.replies().into_values().filter(Result::is_ok).count(), 20);
+    for (page, image) in &rig.rack.pages {
+        let nth = page * PAGE / MIB;
+        assert!(image.iter().all(|byte| u64::from(*byte) == nth));
+        assert_eq!(rig.rack.arrivals[page].0, nth * 1_000_000_000);
+    }
+    assert_eq!((rig.rack.pages.len(), rig.session.room().len()), (20 * 256, usual_room));
 }

@@ -61,7 +61,7 @@ fn damaged_conversations_end_without_a_panic_or_a_hang() {
             }
         }
         rig.send(&bytes);
-        rig.session.received(0);
+        rig.session.received(rig.now, 0);
         rig.settle();
         assert!(rig.session.is_over(), "seed {seed}");
         wrote += usize::from(!rig.rack.pages.is_empty());

@@ -5,7 +5,7 @@ use fatewire_port::{Error, Op as Asked};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::page::{Op, PROBE_PAGES_MAX};
 use fatewire_wire::view::Extent;
-use fatewire_wire::{GroupId, MapId, PipelineId, RegionId};
+use fatewire_wire::{GroupId, MapId, PipelineId, RegionId, Time};
 use rand::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,11 +44,13 @@ pub struct Rack {
     pub unflushed: BTreeSet<u64>,
     /// A page on which every request fails.
     pub broken: Option<u64>,
+    /// For each page, when the last command that used it came.
+    pub arrivals: BTreeMap<u64, Time>,
     pub pending: Vec<(Tag, Op, u64, u32, Vec<u8>)>,
 }
 
 impl Pages for Rack {
-    fn submit(&mut self, tag: Tag, _: MapId, asked: Asked<'_>) -> Result<(), Error> {
+    fn submit(&mut self, arrived: Time, tag: Tag, _: MapId, asked: Asked<'_>) -> Result<(), Error> {
         let (op, page, arg, body) = match asked {
             Asked::Read { page } => (Op::Read, page, 0, &[][..]),
             Asked::Write { page, offset, data } => (Op::Write, page, u32::try_from(offset).unwrap(), data),
@@ -66,6 +68,7 @@ impl Pages for Rack {
         if self.pending.len() == self.slots {
             return Err(Error::Full);
         }
+        self.arrivals.insert(page, arrived);
         self.pending.push((tag, op, page, arg, body.to_vec()));
         Ok(())
     }
@@ -104,6 +107,7 @@ pub struct Rig {
     pub catalog: Catalog,
     pub rack: Rack,
     pub random: StdRng,
+    pub now: Time,
     /// What the client has received and not yet parsed.
     pub heard: Vec<u8>,
     pub structured: bool,
@@ -128,7 +132,7 @@ impl Rig {
         let rack = Rack { slots: *[1, 3, 256].choose(&mut random).unwrap(), ..Rack::default() };
         let (session, heard, reads) = Default::default();
         let catalog = Catalog { exports, secret: false };
-        let mut rig = Self { session, catalog, rack, random, heard, structured: false, reads, cookie: 0 };
+        let mut rig = Self { session, catalog, rack, random, now: Time(0), heard, structured: false, reads, cookie: 0 };
         rig.settle();
         assert_eq!(rig.take(18), b"NBDMAGICIHAVEOPT\0\x03");
         rig
@@ -174,7 +178,7 @@ impl Rig {
             let length = bytes.len().min(room.len()).min(self.random.random_range(1..most));
             room[..length].copy_from_slice(bytes.split_off(..length).unwrap());
             if length > 0 {
-                self.session.received(length);
+                self.session.received(self.now, length);
             }
             if (length == 0 || self.random.random()) && !self.step() && self.session.room().is_empty() {
                 return assert!(self.session.is_over(), "the session is stuck");
