@@ -46,12 +46,10 @@ A new refusal changes the state machine, and the first release's logs must repla
 rule on would stop an old replica, which cannot decode it. So a replica joins with its edition in the field for a blade's
 capacity, which every release stores, and the rule holds once all replicas have.
 
+Tickets outlived a total loss of the logs until each log got [an origin of its own](ids-after-a-lost-log.md).
+
 ## Left
 
-- **A ticket outlives a controller that loses every log.** Task ids then start again under the same secret, so the manual
-  says to replace it. Starting ids at random would close this, but the switch would then take every group on the old
-  disks for a deleted one and drop it, just when an operator may want to restore a log. A salt in the ticket needs a
-  new handshake, which released programs do not speak.
 - **A program that never confirms delays its domain's declaration** by one lease, 0.5 s by default. Survivors with a copy
   on the dead blade wait too.
 - **Memory and storage have no default share.** One tenant may rent a whole rack, so that is for the operator's quota.

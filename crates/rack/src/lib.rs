@@ -9,6 +9,7 @@ mod authority;
 mod balance;
 mod declare;
 mod history;
+mod ids;
 mod index;
 mod parts;
 mod place;
@@ -41,8 +42,8 @@ pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 /// time stamps, so a jump of the wall clock changes none of them.
 pub const TICK: Duration = Duration::from_millis(500);
 
-/// The rules that this release knows, where the first release's were 0. See [`Rack::upgraded`].
-const EDITION: u64 = 1;
+/// The rules that this release knows, where the first release's were 0. See [`Rack::edition`].
+const EDITION: u64 = 2;
 
 /// What a controller replica, which holds no pages, gives as its capacity when it joins. Every release stores that.
 pub const CAPACITY_OF_A_REPLICA: u64 = EDITION * fatewire_wire::PAGE_SIZE as u64;
@@ -193,13 +194,18 @@ impl Rack {
         Ok(None)
     }
 
-    /// Whether every controller replica has joined with this release's rules.
+    /// The latest rules that every controller replica has joined with.
     ///
-    /// Until then a new rule must not apply, and a new command must not be proposed. Replicas would otherwise disagree
-    /// during an upgrade, and an old log would not replay as it first ran.
-    pub fn upgraded(&self) -> bool {
+    /// A later rule must not apply, and a later command must not be proposed. Replicas would otherwise disagree during
+    /// an upgrade, and an old log would not replay as it first ran.
+    pub fn edition(&self) -> u64 {
         let replicas = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Controller);
-        replicas.map(|(id, _)| self.state.parts[id].capacity_pages).min() >= Some(EDITION)
+        replicas.map(|(id, _)| self.state.parts[id].capacity_pages).min().unwrap_or(0)
+    }
+
+    /// Whether no controller replica is of the first release.
+    pub fn upgraded(&self) -> bool {
+        self.edition() >= 1
     }
 
     /// Whether something is waiting for time to pass.

@@ -317,7 +317,7 @@ impl Rack {
         let class = *self.state.class(&info.class);
         let mut groups = Vec::new();
         for Planned { pages, pipeline, blades } in plan {
-            let group = GroupId(self.state.next_id());
+            let group = GroupId(self.next_id());
             row.extents.push(Extent { first: row.extents.last().map_or(0, Extent::end), pages, group, pipeline });
             let row = GroupRow {
                 region: id,

@@ -58,7 +58,7 @@ impl Rack {
         self.check_region_quota(&tenant)?;
         self.check_quota(&info, pages)?;
         let plan = self.plan(&info, &[], pages, &self.named_blades(&info, &on)?)?;
-        let id = RegionId(self.state.next_id());
+        let id = RegionId(self.next_id());
         self.build(id, empty_row(), info, plan);
         if !on.is_empty() {
             self.state.pins.pin_blades(id);

@@ -83,7 +83,7 @@ impl Rack {
             Some(on) => self.named_processor(&service, &on)?,
             None => self.pick_processor(&service).unwrap_or(via.part),
         };
-        let id = ServiceId(self.state.next_id());
+        let id = ServiceId(self.next_id());
         self.state.services.all.insert(id, service);
         self.assign(id, part);
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })

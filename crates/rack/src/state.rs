@@ -193,12 +193,6 @@ impl State {
         }
     }
 
-    /// The next task, region, mapping or group id.
-    pub fn next_id(&mut self) -> u64 {
-        self.view.last_id += 1;
-        self.view.last_id
-    }
-
     /// The epoch or generation after `last`.
     pub fn after(&self, last: u32) -> u32 {
         (last + 1).max(self.leaps << 22)

@@ -34,7 +34,7 @@ impl Rack {
         let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
         let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages, &memory_on)).transpose()?;
 
-        let task = TaskId(self.state.next_id());
+        let task = TaskId(self.next_id());
         let (name, mitigation) = (info.name.clone(), self.state.class(&info.class).mitigation);
         self.state.last_team = self.state.last_team.max(team.unwrap_or_default());
         self.put_task(task, Some(TaskRow { processor: processor.part, team, state: TaskState::Running }), Some(info));
@@ -60,7 +60,7 @@ impl Rack {
     pub(crate) fn task_name(&self, tenant: &str, name: Option<String>) -> Step<String> {
         let taken = |name: &String| self.index.task_names.get(tenant, name);
         let Some(name) = name else {
-            let mut names = (self.view().last_id + 1..).map(|id| format!("task-{}-{id}", self.state.settings.rack));
+            let mut names = (self.ids_counted() + 1..).map(|nth| format!("task-{}-{nth}", self.state.settings.rack));
             return Ok(names.find(|name| taken(name).is_none()).expect("the names are endless"));
         };
         check_name("task", &name)?;
@@ -130,7 +130,7 @@ impl Rack {
     }
 
     fn add_private(&mut self, task: TaskId, region: RegionInfo, plan: Vec<Planned>) -> Attachment {
-        let (id, rule) = (RegionId(self.state.next_id()), compile::private(self.state.class(&region.class)));
+        let (id, rule) = (RegionId(self.next_id()), compile::private(self.state.class(&region.class)));
         self.build(id, empty_row(), region, plan);
         let attachment = self.add_mapping(task, id, rule);
         self.state.tasks.get_mut(&task).expect("the task is running").private = Some(attachment.mapping);
@@ -138,7 +138,7 @@ impl Rack {
     }
 
     fn add_mapping(&mut self, task: TaskId, region: RegionId, rule: Rule) -> Attachment {
-        let id = MapId(self.state.next_id());
+        let id = MapId(self.next_id());
         self.put_mapping(id, Some(MappingRow { task, region, rule }));
         self.attachment(id)
     }

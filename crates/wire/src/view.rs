@@ -334,6 +334,11 @@ impl View {
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }
 
+    /// Whether this log has handed out `id`. Another log's ids start far from its own.
+    pub fn has_granted(&self, id: u64) -> bool {
+        self.last_id.checked_sub(id).is_some_and(|ago| ago / LEAP <= self.version.0 / LEAP)
+    }
+
     /// The part's row, if that life of it has not been declared dead.
     pub fn alive(&self, life: Incarnation) -> Option<&PartRow> {
         self.parts.get(&life.part).filter(|row| row.epoch == life.epoch && row.state != PartState::Dead)

@@ -3,7 +3,7 @@
 use crate::drive::Drive;
 use crate::harness::{Cluster, output, wait_until};
 use fatewire_client::{Attachment, Error, Options, PAGE_SIZE, Port, Task};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, Status};
+use fatewire_rack::status::{PartHealth, RegionHealth, Role};
 use fatewire_wire::Page;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -341,29 +341,36 @@ fn an_earlier_copy_never_answers_while_the_current_one_is_away() {
 }
 
 #[test]
-fn a_new_volume_never_shows_one_that_the_controller_has_forgotten() {
+fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_task_ids() {
     let cluster = Cluster::up_with(SHAPE);
     cluster.ok(&["volume", "create", "old", "--size", "1MiB"]);
     let mut old = Client::open(&cluster, "old").unwrap();
     old.write(0, 1).and_then(|()| old.flush()).unwrap();
     let logs = ["ctl0", "ctl1", "ctl2"].map(|replica| folder(&cluster, replica));
     cluster.ok(&["down"]);
-    logs.iter().for_each(|log| fs::remove_dir_all(log).unwrap());
+    logs.iter().for_each(|log| fs::rename(log, log.with_extension("lost")).unwrap());
     cluster.ok(&["up", "--detach"]);
 
-    // The same steps give it the same ids.
+    // The same steps as before. A ticket is good for whichever task has its id.
     cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
     let mut new = Client::open(&cluster, "new").unwrap();
-    let read = std::thread::spawn(move || new.read(0));
-    let refused = |status: Status| status.volumes[0].cause.as_ref().is_some_and(|why| why.contains("lost its log"));
-    wait_until("the volume to be refused", || read.is_finished() || refused(cluster.status()));
-    cluster.ok(&["stop", &cluster.status().tasks[0].name]);
-    let read = read.join().unwrap();
-    assert!(read.is_err(), "{read:?}");
-
+    assert_ne!(new.port.task().admission().task, old.port.task().admission().task);
+    assert_eq!(new.read(0).unwrap(), 0);
+    new.write(0, 2).and_then(|()| new.flush()).unwrap();
+    drop(new);
+    // A deletion has the blades swept for copies that have no place there.
+    let before = BLADES.map(|blade| fs::read(folder(&cluster, blade).join("seal")).unwrap());
     cluster.ok(&["volume", "delete", "new"]);
-    cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
-    assert_eq!(Client::open(&cluster, "new").unwrap().read(0).unwrap(), 0);
+    for (blade, before) in BLADES.iter().zip(before) {
+        wait_until("the copy to go", || fs::read(folder(&cluster, blade).join("seal")).unwrap() != before);
+    }
+
+    cluster.ok(&["down"]);
+    for log in &logs {
+        fs::remove_dir_all(log).and_then(|()| fs::rename(log.with_extension("lost"), log)).unwrap();
+    }
+    cluster.ok(&["up", "--detach"]);
+    assert_eq!(Client::open(&cluster, "old").unwrap().read(0).unwrap(), 1);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod balance;
 mod deaths;
+mod ids;
 mod lives;
 mod placement;
 mod policy;

@@ -35,7 +35,7 @@ const OUTDATED: &str =
 pub const FOREIGN: &str = "the volume's blades hold another under its number, from before the controller lost its log; \
     restore that log, or delete this volume, which erases the other, and create it again";
 
-/// Whether a volume that has never served has a copy with writes. Ids start again if every log is lost, so that copy
+/// Whether a volume that has never served has a copy with writes. A log may repeat a lost one's ids, so that copy
 /// is another volume's, unless a forced recovery since then may have lost only the record that this one served.
 pub fn is_foreign(answers: &[Position], floor: Position, now: Version) -> bool {
     floor == Position::default() && answers.iter().any(|copy| copy.seq > 0 && copy.term / LEAP >= now.0 / LEAP)

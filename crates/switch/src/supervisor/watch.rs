@@ -70,11 +70,12 @@ fn is_blade(row: &PartRow) -> bool {
     matches!(row.kind, PartKind::Memory | PartKind::Storage)
 }
 
-/// Whether a copy of `group` has no place on `part`. A group that these rows have yet to hear of is left alone.
+/// Whether a copy of `group` has no place on `part`. A group that these rows have yet to hear of is left alone, and so
+/// is one from a log that was lost.
 fn is_stray(view: &View, part: PartId, group: GroupId) -> bool {
     match view.groups.get(&group) {
         Some(row) => row.copies().all(|copy| copy.part != part) && !row.former.contains(&part),
-        None => group.0 <= view.last_id,
+        None => view.has_granted(group.0),
     }
 }
 

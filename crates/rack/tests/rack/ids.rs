@@ -1,0 +1,41 @@
+//! Where a log's ids start.
+
+use crate::rig::*;
+use fatewire_wire::command::{Command, Join, NewTask};
+use fatewire_wire::{Boot, PAGE_SIZE};
+
+/// A new log, whose replicas have these editions and boots.
+fn log(replicas: &[(u64, u64)]) -> Rig {
+    let mut rig = Rig::new();
+    for (index, (edition, boot)) in replicas.iter().enumerate() {
+        let (capacity, boot) = (edition * PAGE_SIZE as u64, Boot(*boot));
+        rig.ok(Command::Join(Join { capacity, boot, ..rig.joining(&format!("c{index}")) }));
+    }
+    rig
+}
+
+fn nameless() -> NewTask {
+    NewTask { name: None, ..task("", "mirrored", &[]) }
+}
+
+#[test]
+fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
+    let mut logs = [log(&[(1, 7)]), log(&[(2, 1 << 10)]), log(&[(2, 1 << 20)]), log(&[(2, u64::MAX)])];
+    let ids = logs.each_mut().map(|rig| rig.add(nameless()).task.0);
+    for (rig, own) in logs.iter_mut().zip(ids) {
+        assert_eq!(rig.add(nameless()).name, "task-0-2");
+        for _ in 0..2 {
+            assert_eq!(ids.iter().filter(|id| rig.rack.view().has_granted(**id)).collect::<Vec<_>>(), [&own]);
+            rig.rack.leap();
+        }
+        assert!(own < 1 << 53);
+    }
+}
+
+#[test]
+fn a_log_that_began_beside_an_earlier_release_goes_on_counting_from_zero() {
+    let mut rig = log(&[(2, 5), (1, 6)]);
+    assert_eq!(rig.add(nameless()).task.0, 1);
+    rig.join("c1").unwrap();
+    assert_eq!((rig.rack.edition() >= 2, rig.add(nameless()).task.0), (true, 2));
+}

@@ -1,0 +1,35 @@
+# Ids after a lost log
+
+## The problem
+
+A ticket is a key derived from the cluster's secret and a task's id. If every controller replica lost its log, ids started
+again from one under the same secret, so a tenant who had kept a ticket could use a later task's mappings.
+
+Looking for a fix showed a worse effect. The switch frees any copy whose group has no row and an id that the log has passed.
+So a new log erased the old one's volumes as soon as a few tasks had used up their numbers, just when an operator might have
+been looking for a backup of the log.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A salt in the ticket's key | Released programs would carry it unawares, but a released switch or processor would not, and the switch cannot see a part's edition. It would not save the volumes. |
+| A new secret whenever a log is new | Every host's bundle and every tenant's file would have to be replaced, by hand. |
+| An origin from the wall clock | It is the only input that we promise not to trust. |
+| A new kind of log entry that carries the origin | A released replica cannot decode it. |
+| **The first id of a log is drawn from its replicas' boots** | Chosen. Boots are random and already in the log, so no frame or stored form changes. |
+
+The rule holds once every replica has joined with edition 2, and only for a log that has handed out no id. An existing log
+counts on from where it is, and its successor starts far from zero.
+
+Ids stay below 2^53, since `status --json` shows them and many readers take numbers as doubles. Origins are 2^32 apart, which
+leaves 1.7 million. A default task name shows the id without its origin.
+
+The rows have no field for the origin, and cannot gain one while released parts read them. The switch bounds it instead: a
+log's ids span less than one leap (2^40) more than its version does. An older copy inside that span is still erased, which has
+one chance in 7,000, and none if the lost log counted from zero. The refusal of a foreign copy under a new volume's number stays,
+for logs that an earlier release began.
+
+## Left
+
+Ids still repeat if every replica is rolled back together, since the origin is then the same.
