@@ -61,15 +61,17 @@ pub fn blade(config: &Config, part: &Part, store: impl Store) -> anyhow::Result<
 pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let store = DiskStore::open(&config.data_dir(part))?;
     let (sync, mut signals) = (store.syncer(), Signals::new([SIGINT, SIGTERM])?);
-    std::thread::spawn(move || {
-        signals.forever().next();
-        let synced = sync().inspect_err(|error| tracing::error!(%error, "stopping without a last sync"));
-        std::process::exit(synced.is_err().into());
+    let waiting = signals.handle();
+    let last_sync = std::thread::spawn(move || {
+        let stopped = signals.forever().next().is_some();
+        let synced = sync().inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
+        if stopped || signals.pending().next().is_some() {
+            std::process::exit(synced.is_err().into());
+        }
+        synced
     });
-    let sync = store.syncer();
     let exit = blade(config, part, store)?;
-    if let Exit::Fenced = exit {
-        sync()?;
-    }
+    waiting.close();
+    last_sync.join().expect("a panic ends the process")?;
     Ok(exit)
 }
