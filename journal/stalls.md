@@ -52,12 +52,4 @@ holds both to their timeouts, at five phases of the heartbeat.
 A paused blade then cost 952 and 1,002 ms. A paused switch cost 1,070 and 1,133 before the last three steps above, and 1,057
 and 1,070 after them, on a noisy host.
 
-## A false death, not explained
-
-Thirty minutes of `bench-faults.py busy` on b773357 ended with nine errors, a fenced task and a longest stall of 2.2 s. The first
-release had gone 30 minutes without one, under a lighter load. The script stops at a failed load and removes its rack, so the
-events and logs were lost.
-
-The load did 97.2% of its rate. If one of its 32 clients died, that was about 165 s in, when a second rack on the same machine was
-running 10,000 working threads beside the 32 spinners. So a part may really have had no core for a second. That is a guess. The next
-run should keep the rack's events, and try that scene by itself.
+A silence that is no death has [its own file](a-lost-core.md).

@@ -9,7 +9,7 @@
 `--rate 0` offers as much as the rack will take. Beside each stall stands the machine's own: the longest that any core
 kept a real-time thread waiting meanwhile, which no process on it could have avoided. That needs root, or is left out.
 
-Prints one JSON line. Exits non-zero if a client got a wrong answer or an error.
+Prints one JSON line. Exits non-zero if a client got a wrong answer or an error, and then keeps the rack's events and logs.
 """
 
 import argparse
@@ -17,12 +17,14 @@ import json
 import multiprocessing
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 CORES = len(os.sched_getaffinity(0))
@@ -202,6 +204,7 @@ def balance(rack: Rack, args: argparse.Namespace) -> Json:
 
 
 def busy(rack: Rack, args: argparse.Namespace) -> Json:
+    rack.witnesses = Witnesses()
     hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(args.hogs)]
     try:
         figures = rack.under_load(args.seconds, lambda: None)
@@ -210,7 +213,8 @@ def busy(rack: Rack, args: argparse.Namespace) -> Json:
             hog.kill()
             hog.wait()
     deaths = [event["cause"] for event in rack.events("declared")]
-    return {"seconds": args.seconds, "false_deaths": deaths, "ops_per_s": figures["ops_per_s"]}
+    shown = {key: figures[key] for key in ["ops_per_s", "longest_stall_ms", "machine_ms"]}
+    return {"seconds": args.seconds, "false_deaths": deaths, **shown}
 
 
 def main() -> None:
@@ -232,6 +236,11 @@ def main() -> None:
         rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}", *args.up)
         try:
             print(json.dumps(modes[args.mode](rack, args)))
+        except SystemExit:
+            kept = shutil.copytree(Path(folder, "logs"), tempfile.mkdtemp(prefix="fatewire-logs-"), dirs_exist_ok=True)
+            Path(kept, "events").write_text(rack.run("events"))
+            print(f"the rack's events and logs are in {kept}", file=sys.stderr)
+            raise
         finally:
             rack.run("down")
 

@@ -19,6 +19,7 @@ mod mail;
 mod polled;
 mod queue;
 mod ring;
+mod roll_call;
 mod seats;
 mod serve;
 mod stream;
@@ -30,6 +31,7 @@ pub use door::Listener;
 pub use driver::{Driver, Interest, Ready};
 pub use error::LinkError;
 pub use mail::Mailbox;
+pub use roll_call::Visitor;
 pub use serve::{Options, hasten, raise_descriptor_limit, run_ordinarily, run_urgently, serve};
 
 use fatewire_wire::Time;

@@ -103,7 +103,11 @@ where
             data: (0..pipelines).map(|_| OnceLock::new()).collect(),
             failure: OnceLock::new(),
             run: Box::new(move |pipeline, mut driver| {
-                settle(options.lane_cores[usize::from(pipeline.0)]);
+                if let Some(core) = options.lane_cores[usize::from(pipeline.0)]
+                    && let Err(error) = settle(core)
+                {
+                    tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
+                }
                 driver.offers_rings = options.shared_memory;
                 driver.idle.favour();
                 if options.spin {
@@ -139,14 +143,13 @@ where
     }
 }
 
-/// Puts a data lane's thread on its core.
-fn settle(core: Option<usize>) {
-    let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU) else { return };
+/// Moves the calling thread to a core, and keeps it there.
+pub(crate) fn settle(core: usize) -> io::Result<()> {
     let mut cores = CpuSet::new();
-    cores.set(core);
-    if let Err(error) = sched_setaffinity(None, &cores) {
-        tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
+    if core < CpuSet::MAX_CPU {
+        cores.set(core);
     }
+    Ok(sched_setaffinity(None, &cores)?)
 }
 
 type RunLane<Mail> = dyn Fn(PipelineId, Driver<Mail>) + Send + Sync;

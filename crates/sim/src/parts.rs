@@ -11,10 +11,13 @@ use fatewire_rack::CAPACITY_OF_A_REPLICA;
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
+use fatewire_wire::machine::RollCall;
 use fatewire_wire::view::{Detect, PartKind, TableSizes};
 use fatewire_wire::{Boot, Endpoint, Identity, Lane, Timing};
 use rand::Rng;
+use std::cell::Cell;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A part's place among its rig's.
@@ -99,7 +102,30 @@ impl Part {
     }
 }
 
+/// The cores of the switches' hosts, and whether one is away.
+#[derive(Clone, Default)]
+pub(crate) struct Cores {
+    away: Rc<Cell<bool>>,
+    called: Cell<bool>,
+}
+
+impl RollCall for Cores {
+    fn begin(&self) {
+        self.called.set(self.away.get());
+    }
+
+    fn is_under_way(&self) -> bool {
+        self.called.update(|called| called && self.away.get());
+        self.called.get()
+    }
+}
+
 impl Rig {
+    /// Has the switches' hosts lose a core, or get it back. Whatever slept on it must be paused too.
+    pub fn set_core_away(&mut self, away: bool) {
+        self.cores.away.set(away);
+    }
+
     /// Starts a new process for a part.
     pub(crate) fn launch(&mut self, index: PartIndex) {
         let Shape { timing, tables, fixed_addresses, pipelines, touchy, .. } = self.shape;
@@ -145,8 +171,13 @@ impl Rig {
             }
             PartKind::Switch => {
                 let tables = Tables::new(tables);
-                let supervisor =
-                    Supervisor::new(Uplink::new(RACK, controllers, timing, join), timing, balancing, tables.clone());
+                let supervisor = Supervisor::new(
+                    Uplink::new(RACK, controllers, timing, join),
+                    timing,
+                    balancing,
+                    tables.clone(),
+                    self.cores.clone(),
+                );
                 let pipeline = move |id| Box::new(share(Pipeline::new(RACK, id, tables.clone()))) as Box<dyn Program>;
                 (Box::new(share(supervisor)), Some(Box::new(pipeline)))
             }

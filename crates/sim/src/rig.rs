@@ -3,7 +3,7 @@
 use crate::client::{Client, Order, Setup, Verb};
 use crate::consensus::{Commit, Consensus};
 use crate::diary::Diary;
-use crate::parts::{Part, PartIndex, Shape};
+use crate::parts::{Cores, Part, PartIndex, Shape};
 use crate::witness::Witness;
 use crate::world::{Launch, ProcessId, Shared, Step, World, share};
 use crate::{RACK, SECOND, trace};
@@ -82,6 +82,7 @@ pub struct Rig {
     pub(crate) tasks: Vec<Tenant>,
     pub(crate) diary: Shared<Diary>,
     pub(crate) witness: Witness,
+    pub(crate) cores: Cores,
     /// The size of the burst of requests that follows a commit, to race whatever the commit starts.
     pub(crate) stir: u32,
     outcomes: BTreeMap<RequestId, Outcome>,
@@ -107,6 +108,7 @@ impl Rig {
             tasks: Vec::new(),
             diary: Shared::default(),
             witness: Witness::default(),
+            cores: Cores::default(),
             stir: 0,
             outcomes: BTreeMap::new(),
             awaited: None,

@@ -116,6 +116,15 @@ pub trait Machine {
     }
 }
 
+/// A way to find out whether every core of this host can run a thread.
+pub trait RollCall {
+    /// Asks every core, and does not wait.
+    fn begin(&self);
+
+    /// Whether some core has yet to answer.
+    fn is_under_way(&self) -> bool;
+}
+
 /// Why a part's process ends.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exit {

@@ -4,7 +4,7 @@ use anyhow::Context;
 use fatewire_blade::{Blade, Keeper, Server, Store};
 use fatewire_config::{Config, Links, Part};
 use fatewire_disk::DiskStore;
-use fatewire_net::{Listener, Options};
+use fatewire_net::{Listener, Options, Visitor};
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
@@ -43,8 +43,14 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
 pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let (listener, uplink, _, options) = prepare(config, part)?;
     let (rack, tables) = (part.rack, Tables::new(config.tables));
-    let supervisor =
-        Supervisor::new(uplink, config.timing, Balancing::of(config.pipelines, config.busy_rate), tables.clone());
+    let cores = Visitor::start(config.cores.clone())?;
+    let supervisor = Supervisor::new(
+        uplink,
+        config.timing,
+        Balancing::of(config.pipelines, config.busy_rate),
+        tables.clone(),
+        cores,
+    );
     let pipeline = move |id| Pipeline::new(rack, id, tables.clone());
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), supervisor, pipeline, options))
 }

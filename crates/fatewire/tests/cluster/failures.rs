@@ -1,6 +1,6 @@
 //! The three failures that bite, forced on real processes, and a short run of `fatewire chaos`.
 
-use crate::harness::{Cluster, PATIENCE, wait_for, wait_until};
+use crate::harness::{Cluster, PATIENCE, alone, output, wait_for, wait_until};
 use crate::witness::Witness;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Outcome};
@@ -8,6 +8,7 @@ use fatewire_port::gate::{Gate, State};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role};
 use fatewire_wire::view::PartKind;
 use serde_json::Value;
+use std::process::Command;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -17,6 +18,22 @@ fn a_memory_blade_dies_under_3000_processes_while_taint_races_40000_writes_a_sec
     let report: Value = Cluster::up().json(&["bench", "fate", "--tasks", "3000", "--rate", "40000"]);
     assert_eq!(report["tasks"], 3000);
     assert!(["missed", "extra", "late_acks", "wrong"].iter().all(|count| report[count] == 0), "{report}");
+}
+
+#[test]
+fn a_core_that_is_taken_away_for_two_seconds_kills_none_of_the_parts_that_slept_on_it() {
+    alone(|| {
+        let cluster = Cluster::up();
+        let core = fatewire_config::allowed_cores().pop().unwrap().to_string();
+        // A thread would leave a core that is merely busy, and cannot leave one that a hypervisor has taken.
+        for part in ["r0-proc0", "r0-mem0", &cluster.with_role(Role::Standby).name] {
+            output(Command::new("taskset").args(["-cp", &core, &cluster.pid(part).unwrap().to_string()])).ok();
+        }
+        let spin = "import time\nend = time.monotonic() + 2\nwhile time.monotonic() < end: pass";
+        output(Command::new("taskset").args(["-c", &core, "chrt", "--fifo", "99", "python3", "-c", spin])).ok();
+        let deaths: Vec<_> = cluster.events().into_iter().filter(|event| event["event"] == "declared").collect();
+        assert!(deaths.is_empty(), "{deaths:?}");
+    });
 }
 
 /// What else goes wrong once a write has reached one replica and its processor has died.

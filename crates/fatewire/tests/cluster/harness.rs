@@ -157,7 +157,7 @@ pub fn output(command: &mut Command) -> Output {
 }
 
 /// Leave to run a cluster. Tests that starve each other of cores would see deaths that nobody caused.
-struct Turn;
+struct Turn(usize);
 
 static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
@@ -167,22 +167,30 @@ thread_local! {
 }
 
 impl Turn {
-    fn take() -> Self {
+    /// Takes the room of so many clusters, or all that there is.
+    fn take(clusters: usize) -> Self {
+        let most = (fatewire_config::allowed_cores().len() / CORES_PER_CLUSTER).max(1);
+        let room = clusters.min(most);
         if HELD.replace(HELD.get() + 1) == 0 {
-            let most = (fatewire_config::allowed_cores().len() / CORES_PER_CLUSTER).max(1);
-            *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+            *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running + room > most).unwrap() += room;
         }
-        Self
+        Self(room)
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         if HELD.replace(HELD.get() - 1) == 1 {
-            *RUNNING.0.lock().unwrap() -= 1;
-            RUNNING.1.notify_one();
+            *RUNNING.0.lock().unwrap() -= self.0;
+            RUNNING.1.notify_all();
         }
     }
+}
+
+/// Runs a test that would disturb any other cluster on the machine.
+pub fn alone(test: impl FnOnce()) {
+    let _turn = Turn::take(usize::MAX);
+    test();
 }
 
 /// A cluster that is stopped and removed when dropped, also after a panic, which first prints its logs.
@@ -210,7 +218,7 @@ impl Cluster {
 
     /// A place for a cluster, at this path within a new temporary folder that any user may enter.
     pub fn unstarted(path: &str) -> Self {
-        let turn = Turn::take();
+        let turn = Turn::take(1);
         let scratch = tempfile::Builder::new().prefix("fatewire-test-").tempdir().unwrap();
         std::fs::set_permissions(scratch.path(), PermissionsExt::from_mode(0o755)).unwrap();
         Self { dir: scratch.path().join(path), scratch, _turn: turn }

@@ -238,3 +238,31 @@ fn survivors_do_not_go_on_when_the_declaration_is_refused() {
         assert!(!it.rig.task_idle(it.t0), "a write was answered with one copy, on no ruling");
     });
 }
+
+#[test]
+fn a_part_that_sleeps_on_a_core_that_is_away_is_not_dead() {
+    for sleeper in [|it: &Scene| it.p0, |it: &Scene| it.a, |it: &Scene| it.s0] {
+        play(|it| {
+            it.rig.set_core_away(true);
+            let pause = it.fault(Fault::Pause(sleeper(it)));
+            // A pipeline that still runs gives a blade's lane five seconds. On one host it would share the lost core.
+            it.rig.run_for(4 * SECOND);
+            it.rig.set_core_away(false);
+            it.lift(&pause);
+            it.rig.run_for(2 * SECOND);
+            assert!(!it.is_dead(sleeper(it)));
+            it.complete(it.t0, Write, 0);
+        });
+    }
+}
+
+#[test]
+fn a_core_that_never_comes_back_hides_no_death_for_good() {
+    play(|it| {
+        it.rig.set_core_away(true);
+        for part in [it.p0, it.a] {
+            it.fault(Fault::Pause(part));
+            assert!(it.rig.run_until(12 * SECOND, |rig| rig.has_died(part)));
+        }
+    });
+}

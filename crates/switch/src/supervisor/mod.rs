@@ -1,5 +1,6 @@
 //! A switch's control lane. A switch joins as a standby, may be promoted once, and ends when it is declared dead.
 
+mod attention;
 mod balance;
 mod case;
 mod groups;
@@ -16,7 +17,7 @@ mod watch;
 
 use crate::{Mail, Tables};
 use fatewire_uplink::{Heard, Uplink};
-use fatewire_wire::machine::Exit;
+use fatewire_wire::machine::{Exit, RollCall};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
 use fatewire_wire::view::{Change, Update};
 use fatewire_wire::{Event, Identity, Io, LinkId, Machine, Malformed, Time, Timing, decode};
@@ -54,10 +55,22 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// A switch that joins through `uplink`, and loads `tables` for its pipelines.
-    pub fn new(uplink: Uplink, timing: Timing, balancing: Balancing, tables: Arc<Tables>) -> Self {
-        let base =
-            Base { uplink, timing, balancing, loader: Loader::new(tables.clone()), tables, watch: Watch::default() };
+    /// A switch that joins through `uplink`, and loads `tables` for its pipelines. It asks `cores` before it believes a silence.
+    pub fn new(
+        uplink: Uplink,
+        timing: Timing,
+        balancing: Balancing,
+        tables: Arc<Tables>,
+        cores: impl RollCall + 'static,
+    ) -> Self {
+        let base = Base {
+            uplink,
+            timing,
+            balancing,
+            loader: Loader::new(tables.clone()),
+            tables,
+            watch: Watch::new(Box::new(cores)),
+        };
         Self { base, role: Role::Standby(Standby::default()), visitors: BTreeMap::new(), exit: None }
     }
 

@@ -1,17 +1,14 @@
 //! Evidence about the rack's parts: how long each has been quiet, and heartbeats on blades' control lanes.
-//!
-//! Silence is measured on a clock that stops while this thread is stalled, so a busy or paused detector blames no one.
 
+use super::attention::Attention;
 use super::lifeline::Lifeline;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
+use fatewire_wire::machine::RollCall;
 use fatewire_wire::view::{PartKind, PartRow, PartState, View};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-/// A turn that begins this much later than planned counts as a stall from there on.
-const LATENESS: Duration = Duration::from_millis(10);
 
 /// The longest sleep, so that silence is noticed about when it runs out.
 const SLEEP_MAX: Duration = Duration::from_millis(100);
@@ -55,12 +52,8 @@ impl Peer {
     }
 }
 
-#[derive(Default)]
 pub struct Watch {
-    /// The time for which this thread has been attentive.
-    clock: Time,
-    last_turn: Time,
-    planned: Time,
+    attention: Attention,
     /// What links to blades claim. Zero on a standby.
     reign: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
@@ -80,16 +73,19 @@ fn is_stray(view: &View, part: PartId, group: GroupId) -> bool {
 }
 
 impl Watch {
+    pub fn new(cores: Box<dyn RollCall>) -> Self {
+        Self { attention: Attention::new(cores), reign: SwitchEpoch(0), peers: BTreeMap::new() }
+    }
+
     /// Moves the detector's clock on.
     pub fn advance(&mut self, now: Time) {
-        self.clock = self.clock + now.min(self.planned + LATENESS).since(self.last_turn);
-        self.last_turn = now;
+        self.attention.advance(now);
     }
 
     fn fresh(&self, life: Incarnation) -> Peer {
         Peer {
             life,
-            heard_at: self.clock,
+            heard_at: self.attention.clock(),
             hung_up: false,
             lifeline: Lifeline::default(),
             refused: false,
@@ -124,11 +120,13 @@ impl Watch {
 
     /// The parts being watched, with their rows and how long each has been quiet.
     pub fn peers<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a Peer, &'a PartRow, Duration)> {
-        self.peers.values().map(|peer| (peer, &view.parts[&peer.life.part], self.clock.since(peer.heard_at)))
+        self.peers
+            .values()
+            .map(|peer| (peer, &view.parts[&peer.life.part], self.attention.clock().since(peer.heard_at)))
     }
 
     pub fn quiet(&self, part: PartId) -> Duration {
-        self.peers.get(&part).map_or(Duration::ZERO, |peer| self.clock.since(peer.heard_at))
+        self.peers.get(&part).map_or(Duration::ZERO, |peer| self.attention.clock().since(peer.heard_at))
     }
 
     pub fn hung_up(&self, part: PartId) -> bool {
@@ -137,7 +135,7 @@ impl Watch {
 
     pub fn heard(&mut self, part: PartId) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
-        (peer.heard_at, peer.greeted, peer.dials) = (self.clock, true, 0);
+        (peer.heard_at, peer.greeted, peer.dials) = (self.attention.clock(), true, 0);
         (peer.hung_up, peer.refused) = (false, false);
     }
 
@@ -196,9 +194,10 @@ impl Watch {
 
     /// Sends the heartbeats that are due. Returns when the next turn must begin, which is no later than `due`.
     pub fn tick(&mut self, now: Time, view: &View, due: Time, io: &mut impl Io<Mail>) -> Time {
-        self.planned = due.min(now + SLEEP_MAX).max(now);
+        let mut next = due.min(now + SLEEP_MAX).max(now);
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
+            self.attention.confirm(peer.heard_at + row.detect.silence / 2);
             // The active switch needs to hear of a blade's crash at once, and the standby of the active switch's.
             let urgent =
                 if self.reign.0 == 0 { view.active.is_some_and(|it| it.switch == peer.life) } else { is_blade(row) };
@@ -223,8 +222,9 @@ impl Watch {
                 }
                 peer.due = now + row.detect.heartbeat;
             }
-            self.planned = self.planned.min(peer.due);
+            next = next.min(peer.due);
         }
-        self.planned
+        self.attention.plan_turn(next);
+        next
     }
 }
