@@ -66,6 +66,8 @@ impl Packed {
 
 pub struct Cache {
     shards: Vec<Mutex<Shard>>,
+    /// Whether the cap is large enough for it to keep anything.
+    pub has_room: bool,
     /// A running mean of how long a miss waits for the rack, in nanoseconds.
     miss_cost: AtomicU64,
 }
@@ -75,12 +77,7 @@ impl Cache {
     pub fn new(cap: usize) -> Self {
         let shards = (cap / CAP_BYTES_PER_SHARD).clamp(1, SHARDS_MAX);
         let shards = (0..shards).map(|_| Mutex::new(Shard::new(cap / shards))).collect();
-        Self { shards, miss_cost: HIT_COST_NANOS.into() }
-    }
-
-    /// Whether the cap is large enough for it to keep anything.
-    pub fn has_room(&self) -> bool {
-        lock(&self.shards[0]).limit > 0
+        Self { shards, has_room: cap > ORDINARY_BYTES_MIN, miss_cost: HIT_COST_NANOS.into() }
     }
 
     /// Keeps a page that has just been evicted.

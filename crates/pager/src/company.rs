@@ -9,7 +9,7 @@ use fatewire_sys::ptrace::Tracee;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::trace::proc;
+use crate::proc;
 
 /// Faults in a row from one thread that earn it an escort. It doubles after each escort that did not pay.
 const STREAK_MIN: u32 = 4;

@@ -65,7 +65,7 @@ impl Reclaimer<'_> {
             return Ok(());
         }
         let scanned = lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / SCANNED_SHARE);
-        self.caches = scanned.is_none() && pager.cache.has_room();
+        self.caches = scanned.is_none() && pager.cache.has_room;
         if let Some((space, runs)) = scanned {
             let mut victims = Vec::new();
             for run in runs {
@@ -78,7 +78,7 @@ impl Reclaimer<'_> {
         // Every hand turns at the same rate, so a page is judged by the same time whichever process it is in.
         let candidate = |space: &Space| {
             let has_pages = space.under_clock.load(Relaxed) && space.local_pages.load(Relaxed) > 0;
-            has_pages.then(|| space.clock.load(Relaxed))
+            (has_pages && !space.is_paused.load(Relaxed)).then(|| space.clock.load(Relaxed))
         };
         let space = pager.least_space(candidate).filter(|_| !just_forked || budget.free() < budget.reserve());
         let Some(space) = space else {

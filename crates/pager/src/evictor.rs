@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 
 use crate::PAGE_BYTES;
 use crate::abi::{BATCH_PAGES, Command, PAGE, action, outcome};
-use crate::trace::proc;
+use crate::proc;
 
 /// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
 pub struct Evictor {

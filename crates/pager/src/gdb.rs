@@ -29,8 +29,9 @@ use gdbstub::target::{Target, TargetError, TargetResult};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
 
+use crate::proc;
 use crate::trace::debug::{MESSAGE_BYTES_MAX, Report, Request, address};
-use crate::trace::{proc, send_descriptor};
+use crate::trace::send_descriptor;
 
 /// A thread that has not stopped by now, as in a `vfork`, is left out. It stops before it runs any more of its code.
 const STOP_WAIT: Duration = Duration::from_secs(2);

@@ -29,6 +29,7 @@ mod growth;
 pub mod heap;
 mod pager;
 mod privilege;
+mod proc;
 mod rack;
 mod readahead;
 pub mod remote;

@@ -1,7 +1,7 @@
 //! One address space of the tenant: its userfaultfd, its table, and the events that keep the two in step.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
@@ -14,7 +14,6 @@ use fatewire_sys::uffd::{Message, Uffd};
 
 use zerocopy::IntoBytes;
 
-use crate::Failure;
 use crate::abi::{PAGE, area};
 use crate::clock::Observation;
 use crate::company::Company;
@@ -22,6 +21,7 @@ use crate::crew::{self, lock};
 use crate::evictor::Evictor;
 use crate::pager::Pager;
 use crate::table::{Census, Table};
+use crate::{Failure, proc};
 
 /// What the stub set up at an exec, and every fork of that address space inherits.
 pub struct Origin {
@@ -42,6 +42,8 @@ pub struct Space {
     table: Mutex<Table>,
     /// A copy of the table's count, for those who only glance.
     pub local_pages: AtomicI64,
+    /// The same of [`Table::eviction_paused`].
+    pub is_paused: AtomicBool,
     pub company: Mutex<Company>,
     pub page_map: OnceLock<File>,
     pub evictor: Mutex<Option<Evictor>>,
@@ -85,6 +87,7 @@ impl Space {
             events: RwLock::default(),
             table: Mutex::new(table),
             local_pages: (census.charged + census.pinned).into(),
+            is_paused: false.into(),
             company: Mutex::default(),
             page_map: OnceLock::new(),
             evictor: Mutex::default(),
@@ -132,7 +135,9 @@ impl Space {
     /// Applies the events that are waiting, and appends the pages that threads wait for.
     pub fn receive(self: &Arc<Self>, faults: &mut VecDeque<Fault>) -> Result<(), Failure> {
         let mut events = self.exclusive();
-        if events.closed || events.forker.is_some_and(|forker| !waits_for_pager(forker)) {
+        // A thread reports its fork some time after the copy is made. A discard that another began in between must not
+        // be read first, or the child would lose pages that it has a right to.
+        if events.closed || events.forker.is_some_and(|forker| !proc::may_wait_for_pager(forker)) {
             return Ok(());
         }
         let mut messages = Vec::new();
@@ -191,19 +196,6 @@ impl Drop for Space {
     }
 }
 
-/// Whether a forking thread has come to wait on the userfaultfd.
-///
-/// It reports the fork some time after the copy is made. A discard that another thread began in between must not be
-/// read first, or the child would lose pages that it has a right to.
-fn waits_for_pager(thread: Tracee) -> bool {
-    let read = |file| fs::read_to_string(format!("/proc/{}/{file}", thread.0)).unwrap_or_default();
-    match read("wchan").as_str() {
-        // It is running, or else this kernel does not name its functions.
-        "0" => !read("stat").rsplit_once(')').is_some_and(|(_, fields)| fields.starts_with(" R")),
-        function => function.is_empty() || function.contains("userfault"),
-    }
-}
-
 pub fn pages(addresses: Range<u64>) -> Range<u64> {
     addresses.start / PAGE..addresses.end.div_ceil(PAGE)
 }
@@ -239,6 +231,9 @@ impl Drop for TableGuard<'_> {
         if after != self.before {
             pager.budget.record(self.before, after);
             self.space.local_pages.store(after.charged + after.pinned, Relaxed);
+        }
+        if self.table.eviction_paused != self.space.is_paused.load(Relaxed) {
+            self.space.is_paused.store(self.table.eviction_paused, Relaxed);
         }
         if !self.table.released.is_empty() {
             let mut slots = lock(&pager.slots);

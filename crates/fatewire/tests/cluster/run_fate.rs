@@ -120,13 +120,16 @@ fn it_is_frozen_before_its_paused_processor_is_declared_dead() {
     let pid = cluster.wait_task("busy", |task| task.pid.is_some() && passes(&run) > 0).pid.unwrap();
     cluster.pause("r0-proc0");
     cluster.wait_part("r0-proc0", PartHealth::Dead);
-    assert_eq!(process_state(pid), Some('t'));
-    let printed = run.stdout().len();
+    // A frozen thread shows as stopped only once it has had a core, and has finished the write that it may be in.
+    let printed = run.stdout().len() + "pass\n".len();
+    wait_until("the program to stop", || process_state(pid) == Some('t'));
+    let stopped_at = run.stdout().len();
+    assert!(stopped_at <= printed, "it ran after the declaration");
     wait_until("run to say why it waits", || run.stderr().contains("is waiting"));
     cluster.resume("r0-proc0");
     let ended = run.finish();
     assert_fate(&ended, "r0-proc0");
-    assert_eq!(ended.stdout.len(), printed, "it ran again");
+    assert_eq!(ended.stdout.len(), stopped_at, "it ran again");
 }
 
 #[test]

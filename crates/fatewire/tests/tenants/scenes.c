@@ -1,11 +1,16 @@
 /* One awkward thing that a program may do with memory that has been evicted. Usage: scenes NAME
  * Each is written for 4 MiB of local memory, and prints "right" if all is as it would be natively. */
 #include "check.h"
+#include <glob.h>
 #include <grp.h>
 #include <linux/futex.h>
 #include <linux/io_uring.h>
+#include <linux/sched.h>
+#include <linux/userfaultfd.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
 
@@ -397,6 +402,65 @@ static void threads_remap_into_each_others_holes(void) {
     for (int i = 0; i < 8; i++) MUST(!pthread_join(threads[i], NULL));
 }
 
+static void *verify_for_ever(void *memory) {
+    for (;;) verify(memory, PAGES);
+    return NULL;
+}
+
+static void a_process_that_forbids_inspection_forks_during_evictions(void) {
+    char *memory = fill(map(LARGE, 0), PAGES);
+    pthread_t thread;
+    MUST(!prctl(PR_SET_DUMPABLE, 0) && !pthread_create(&thread, NULL, verify_for_ever, memory));
+    for (int i = 0; i < 10; i++) {
+        pid_t child = syscall(SYS_clone3, &(struct clone_args){.exit_signal = SIGCHLD}, sizeof(struct clone_args));
+        if (child < 0 && errno == ENOSYS) child = fork();
+        if (child == 0) verify(memory, PAGES / 8), _exit(0);
+        reap(child);
+    }
+}
+
+static void *fork_once(void *unused) {
+    pid_t child = fork();
+    if (child == 0) _exit(0);
+    reap(child);
+    return unused;
+}
+
+/* The processor time of the pager's reclaimers. */
+static double reclaimers_micros(void) {
+    char pattern[64], name[16];
+    glob_t files;
+    long user, system, ticks = 0;
+    sprintf(pattern, "/proc/%d/task/*/stat", getppid());
+    MUST(!glob(pattern, 0, NULL, &files));
+    for (size_t i = 0; i < files.gl_pathc; i++) {
+        FILE *file = fopen(files.gl_pathv[i], "r");
+        MUST(fscanf(file, "%*d %15s %*c %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %ld %ld", name, &user, &system) == 3);
+        if (!strcmp(name, "(reclaimer)")) ticks += user + system;
+        fclose(file);
+    }
+    return ticks * 1e6 / sysconf(_SC_CLK_TCK);
+}
+
+static void no_reclaimer_spins_during_a_long_fork(void) {
+    char *memory = fill(map(LARGE, 0), PAGES), *shared = mmap(NULL, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    /* A fork lasts until its report to a userfaultfd has been read. */
+    int uffd = syscall(SYS_userfaultfd, O_NONBLOCK);
+    struct uffdio_register page = {.range = {(uintptr_t)shared, PAGE}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+    MUST(!ioctl(uffd, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK}));
+    MUST(!ioctl(uffd, UFFDIO_REGISTER, &page));
+    pthread_t thread;
+    double spent = -reclaimers_micros();
+    MUST(!pthread_create(&thread, NULL, fork_once, NULL) && poll(&(struct pollfd){uffd, POLLIN, 0}, 1, -1) == 1);
+    verify(memory, PAGES / 2);
+    double began = micros();
+    usleep(500000);
+    MUST(read(uffd, &(struct uffd_msg){0}, sizeof(struct uffd_msg)) > 0);
+    double waited = micros() - began;
+    MUST(!pthread_join(thread, NULL));
+    if ((spent += reclaimers_micros()) > waited * 0.7) WRONG("reclaimers ran for %.0f of %.0f us", spent, waited);
+}
+
 #define SCENE(name) {#name, name}
 static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(every_kind_of_anonymous_memory_is_capped), SCENE(pages_of_any_protection_are_evicted),
@@ -413,6 +477,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_wait_times_out_under_a_stream_of_ignored_signals), SCENE(the_first_process_of_a_namespace_dies_only_of_a_fault),
     SCENE(a_child_that_may_not_confine_an_evictor_stays_local),
     SCENE(a_child_that_may_not_start_an_evictor_stays_local), SCENE(children_that_die_during_evictions_leave_the_cap_whole),
+    SCENE(a_process_that_forbids_inspection_forks_during_evictions), SCENE(no_reclaimer_spins_during_a_long_fork),
 };
 
 int main(int count, char **arguments) {

@@ -9,9 +9,10 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::filter::MADV_GUARD_INSTALL;
 use super::signals::again;
-use super::{Handled, Hitch, Phase, Thread, Tracer, proc, to};
+use super::{Handled, Hitch, Phase, Thread, Tracer, to};
 use crate::abi::PAGE;
 use crate::crew::lock;
+use crate::proc;
 use crate::space::{Space, addresses, pages};
 use crate::table::State;
 
@@ -85,7 +86,7 @@ impl Tracer {
             libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity | libc::SYS_execve | libc::SYS_execveat => {
                 Some(Call::Affinity)
             }
-            libc::SYS_clone3 => self.enter_clone3(id, &space, registers.rdi)?,
+            libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
             libc::SYS_mlockall => {
                 image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
                 None
@@ -163,10 +164,16 @@ impl Tracer {
         }
     }
 
-    fn enter_clone3(&mut self, id: Tracee, space: &Arc<Space>, arguments: u64) -> Result<Option<Call>, Hitch> {
-        let flags = self.read_kept(id, space, arguments)?;
-        let exit_word = self.read_kept(id, space, arguments.saturating_add(16))?;
+    fn enter_clone3(&mut self, id: Tracee, space: &Arc<Space>, registers: &Registers) -> Result<Option<Call>, Hitch> {
+        let flags = self.read_kept(id, space, registers.rdi)?;
+        let exit_word = self.read_kept(id, space, registers.rdi.saturating_add(16))?;
         let call = match (flags, exit_word) {
+            // The process forbids inspection. Its library falls back to `clone`, whose arguments are in registers.
+            (None, _) => {
+                let rax = i64::from(-libc::ENOSYS).cast_unsigned();
+                id.set_registers(&Registers { orig_rax: u64::MAX, rax, ..*registers })?;
+                None
+            }
             (Some(flags), _) if !has(flags, libc::CLONE_VM) => Some(self.enter_fork(id, space)?),
             (Some(flags), Some(word)) if has(flags, libc::CLONE_CHILD_CLEARTID) => {
                 Some(Call::Clone { exit_word: word })

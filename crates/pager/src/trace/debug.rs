@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::inject::receive_descriptor;
 use super::signals::dumps_core;
-use super::{Handled, Phase, Tracer, proc};
+use super::{Handled, Phase, Tracer};
+use crate::proc;
 
 /// Enough for the ids of 60,000 threads.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 18;

@@ -16,11 +16,12 @@ use rustix::net::{
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::calls::open_page_map;
-use super::{Handled, Hitch, Phase, Thread, Tracer, proc, to};
+use super::{Handled, Hitch, Phase, Thread, Tracer, to};
 use crate::Failure;
 use crate::abi::{TRAP_CALL, area, job, trap};
 use crate::crew::lock;
 use crate::evictor::Evictor;
+use crate::proc;
 use crate::space::{Origin, pages};
 use crate::table::Table;
 

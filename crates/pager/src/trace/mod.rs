@@ -7,7 +7,6 @@ mod calls;
 pub mod debug;
 pub mod filter;
 mod inject;
-pub mod proc;
 mod signals;
 
 use std::collections::VecDeque;
@@ -25,7 +24,7 @@ use crate::abi::STRANDED;
 use crate::crew::lock;
 use crate::pager::Pager;
 use crate::space::Space;
-use crate::{Failure, Privilege};
+use crate::{Failure, Privilege, proc};
 
 /// A new thread whose parent has not reported it by now has lost its parent to a SIGKILL. It never ran.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);

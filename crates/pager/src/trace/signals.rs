@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use super::{Handled, Hitch, Phase, Tracer, proc};
+use super::{Handled, Hitch, Phase, Tracer};
 use crate::abi::PAGE;
+use crate::proc;
 use crate::table::{CHUNK_PAGES, Table};
 
 const INTERRUPTED: i64 = -4;

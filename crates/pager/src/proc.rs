@@ -1,9 +1,10 @@
-//! What the tracer reads from `/proc`.
+//! What the pager reads from `/proc`.
 
 use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::str::FromStr;
 
 use fatewire_sys::ptrace::Tracee;
 
@@ -12,7 +13,7 @@ fn read(id: Tracee, file: &str) -> io::Result<String> {
 }
 
 /// A field of `stat`, numbered as in proc(5).
-fn stat_field(id: Tracee, number: usize) -> io::Result<u64> {
+fn stat_field<T: FromStr>(id: Tracee, number: usize) -> io::Result<T> {
     let stat = read(id, "stat")?;
     let field = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(number - 3));
     field.and_then(|field| field.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
@@ -20,7 +21,16 @@ fn stat_field(id: Tracee, number: usize) -> io::Result<u64> {
 
 /// The core on which a thread last ran.
 pub fn last_core(thread: i32) -> io::Result<usize> {
-    usize::try_from(stat_field(Tracee(thread), 39)?).map_err(io::Error::other)
+    stat_field(Tracee(thread), 39)
+}
+
+/// Whether a thread waits on a userfaultfd, as far as can be told.
+pub fn may_wait_for_pager(id: Tracee) -> bool {
+    match read(id, "wchan").unwrap_or_default().as_str() {
+        // It is running, or else this kernel does not name its functions.
+        "0" => !stat_field(id, 3).is_ok_and(|state: char| state == 'R'),
+        function => function.is_empty() || function.contains("userfault"),
+    }
 }
 
 pub fn heap_start(id: Tracee) -> io::Result<u64> {
@@ -30,7 +40,7 @@ pub fn heap_start(id: Tracee) -> io::Result<u64> {
 /// Whether the thread is exiting, or has a SIGKILL pending.
 pub fn is_dying(id: Tracee) -> bool {
     const EXITING: u64 = 4;
-    let has = |number, bit: u64| stat_field(id, number).map_or(true, |field| field & bit != 0);
+    let has = |number, bit: u64| stat_field(id, number).map_or(true, |field: u64| field & bit != 0);
     has(31, 1 << (libc::SIGKILL - 1)) || has(9, EXITING)
 }
 
