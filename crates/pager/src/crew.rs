@@ -1,6 +1,6 @@
 //! Threads that are started when needed and rest when not, and locks for threads that cannot afford to sleep.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// Attempts on a lock before sleeping on it. Waking a sleeping core costs more than any of these locks is held for.
@@ -10,6 +10,7 @@ const SPINS_MAX: usize = 4096;
 pub struct Crew {
     most: usize,
     awake: AtomicUsize,
+    is_disbanded: AtomicBool,
     roster: Mutex<Roster>,
     call: Condvar,
 }
@@ -23,11 +24,23 @@ struct Roster {
 
 impl Crew {
     pub fn new(most: usize) -> Self {
-        Self { most, awake: 0.into(), roster: Mutex::default(), call: Condvar::new() }
+        Self { most, awake: 0.into(), is_disbanded: false.into(), roster: Mutex::default(), call: Condvar::new() }
     }
 
     pub fn awake(&self) -> usize {
         self.awake.load(Relaxed)
+    }
+
+    pub fn is_disbanded(&self) -> bool {
+        self.is_disbanded.load(Relaxed)
+    }
+
+    /// Tells every thread to end, and calls those that rest.
+    pub fn disband(&self) {
+        let mut roster = lock(&self.roster);
+        self.is_disbanded.store(true, Relaxed);
+        roster.called += std::mem::take(&mut roster.resting);
+        self.call.notify_all();
     }
 
     /// Counts the calling thread as away on other work, if another can be had in its place.
@@ -75,7 +88,7 @@ impl Crew {
     /// Rests until recruited, unless fewer than `remaining` would be left at work. Returns whether it rested.
     pub fn rest(&self, remaining: usize) -> bool {
         let mut roster = lock(&self.roster);
-        if self.awake() <= remaining {
+        if self.awake() <= remaining || self.is_disbanded() {
             return false;
         }
         self.awake.fetch_sub(1, Relaxed);

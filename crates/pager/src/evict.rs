@@ -31,17 +31,13 @@ const SPIN: Duration = Duration::from_millis(1);
 const SCANNED_SHARE: u64 = 16;
 const DISCARDS_AT_ONCE: usize = 8;
 
-pub fn run(pager: &Arc<Pager>) -> Failure {
-    let link = match pager.remote.link() {
-        Ok(link) => link,
-        Err(cause) => return Failure::Remote(cause),
-    };
+pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
+    let link = pager.remote.link().map_err(Failure::Remote)?;
     let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES], caches: true };
-    loop {
-        if let Err(failure) = reclaimer.step() {
-            return failure;
-        }
+    while !pager.reclaimers.is_disbanded() {
+        reclaimer.step()?;
     }
+    Ok(())
 }
 
 struct Reclaimer<'a> {

@@ -31,6 +31,9 @@ pub const RECLAIMERS_MAX: usize = 12;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
+/// What a thread of a [`Crew`] does until that is disbanded.
+type Work = fn(&Arc<Pager>) -> Result<(), Failure>;
+
 pub struct Pager {
     pub remote: Arc<dyn Remote>,
     pub budget: Budget,
@@ -179,12 +182,12 @@ impl Pager {
         self.recruit(|pager| &pager.reclaimers, enough, "reclaimer", evict::run);
     }
 
-    fn recruit(self: &Arc<Self>, crew: fn(&Self) -> &Crew, enough: usize, name: &str, work: fn(&Arc<Self>) -> Failure) {
+    fn recruit(self: &Arc<Self>, crew: fn(&Self) -> &Crew, enough: usize, name: &str, work: Work) {
         if crew(self).recruit(enough) {
             let pager = Arc::clone(self);
             let started = std::thread::Builder::new().name(name.into()).spawn(move || {
                 crate::escort::use_all_cores();
-                pager.fail(work(&pager));
+                work(&pager).unwrap_or_else(|failure| pager.fail(failure));
             });
             if let Err(error) = started
                 && !crew(self).dismiss()
@@ -192,6 +195,13 @@ impl Pager {
                 self.fail(Failure::step("start a thread")(error));
             }
         }
+    }
+
+    /// Has the servers and the reclaimers end, once no thread of the tenant's will run again.
+    pub fn disband(&self) {
+        self.servers.disband();
+        self.reclaimers.disband();
+        ring(&self.request_bell);
     }
 
     /// Ends the task. The first cause is the one that is reported.

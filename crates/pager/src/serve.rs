@@ -30,22 +30,22 @@ const SPIN: Duration = Duration::from_millis(1);
 /// How often a sleeping server looks again at faults that had to wait.
 const RETRY: Duration = Duration::from_micros(500);
 
-pub fn run(pager: &Arc<Pager>) -> Failure {
+pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     let (fetcher, faults) = (Fetcher::new(pager), VecDeque::new());
     let mut server = Server { pager, fetcher, faults, idle: false, wakes: true, filled: None, invitation: None };
     let mut worked = Instant::now();
-    loop {
-        match server.step() {
-            Err(failure) => return failure,
-            Ok(true) => worked = Instant::now(),
-            Ok(false) if worked.elapsed() < SPIN => std::thread::yield_now(),
-            Ok(false) => {
-                if server.sleep() {
-                    worked = Instant::now();
-                }
-            }
+    while !pager.servers.is_disbanded() {
+        if server.step()? {
+            worked = Instant::now();
+        } else if worked.elapsed() < SPIN {
+            std::thread::yield_now();
+        } else if server.sleep() {
+            worked = Instant::now();
         }
     }
+    // This server may have silenced the bell that another sleeps on.
+    ring(&pager.request_bell);
+    Ok(())
 }
 
 struct Server<'a> {

@@ -125,9 +125,10 @@ impl Supervisor<'_> {
             Event::Failed(cause) => {
                 let mitigation = self.task.admission().mitigation;
                 if mitigation.signal == libc::SIGKILL {
-                    self.tenant.kill_quietly();
-                    self.task.signalled();
-                    self.task.make_way();
+                    self.tenant.kill_quietly(|| {
+                        self.task.signalled();
+                        self.task.make_way();
+                    });
                 } else {
                     self.signal(mitigation.signal, mitigation.grace);
                     self.task.signalled();

@@ -138,10 +138,15 @@ impl Tenant {
         self.tracer.signal_all(signal);
     }
 
-    /// Kills every process, and leaves the freeing of their memory to the next [`Tenant::turn`].
-    pub fn kill_quietly(&mut self) {
+    /// Kills every process, and begins to free their memory once `wait` has returned.
+    pub fn kill_quietly(&mut self, wait: impl FnOnce()) {
         self.tracer.put_off_teardown();
         self.tracer.signal_all(libc::SIGKILL);
+        wait();
+        // The first thread of an address space must be its last. Otherwise the kernel looks for an heir among all the
+        // machine's processes, under a lock that every exit needs.
+        self.pager.disband();
+        self.tracer.begin_teardown();
     }
 
     /// Follows the tenant for a moment. If it needs nothing, sleeps until it does, `also` is readable or `limit` passes.

@@ -17,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 pub use self::inject::send_descriptor;
 use crate::abi::STRANDED;
@@ -45,6 +45,8 @@ pub struct Tracer {
     unevictable: u64,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
+    /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
+    first_to_go: HashSet<Tracee>,
     /// Where debuggers call, unless someone else has taken its name.
     door: Option<OwnedFd>,
     /// How many calls there came from users with no right.
@@ -150,6 +152,7 @@ impl Tracer {
             waiting: VecDeque::new(),
             unevictable: 0,
             bereaved: Vec::new(),
+            first_to_go: HashSet::default(),
             door: debug::listen().ok(),
             strangers: 0,
             session: None,
@@ -203,6 +206,12 @@ impl Tracer {
         self.threads.keys().for_each(|id| drop(id.stop_at_exit()));
     }
 
+    /// Kills the evictors of a killed tenant, whose threads then exit after them.
+    pub fn begin_teardown(&mut self) {
+        let evictors = self.threads.iter().filter(|(_, thread)| matches!(thread.phase, Phase::Evictor(_)));
+        self.first_to_go.extend(evictors.map(|(id, _)| *id).filter(|id| id.signal_process(libc::SIGKILL).is_ok()));
+    }
+
     /// Sends a signal to every process. After SIGKILL, any that is being born is killed too.
     pub fn signal_all(&mut self, signal: i32) {
         self.dying |= signal == libc::SIGKILL;
@@ -231,6 +240,7 @@ impl Tracer {
         if let Stop::Exited(_) | Stop::Killed(_) = stop {
             if let Some(&Thread { phase: Phase::Evictor(place), .. }) = self.threads.get(&id) {
                 match stop {
+                    _ if self.first_to_go.contains(&id) => {}
                     Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
                     Stop::Exited(_) if self.images.get(&place).is_some_and(|image| image.space.dismiss_evictor()) => {}
                     _ => self.bereaved.push((place, Instant::now())),
@@ -238,10 +248,12 @@ impl Tracer {
             }
             self.leave_image(id);
             self.threads.remove(&id);
+            self.first_to_go.remove(&id);
             return Ok(());
         }
         if stop == Stop::Exiting {
-            return Ok(id.resume(Resume::Run(0))?);
+            let waits = !self.first_to_go.is_empty() && !self.first_to_go.contains(&id);
+            return if waits { Err(Hitch::Wait) } else { Ok(id.resume(Resume::Run(0))?) };
         }
         let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
         let alone = self.threads.len() <= 1;
