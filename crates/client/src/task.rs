@@ -161,7 +161,8 @@ impl Task {
         self.session().say(&FromTask::Crash(cause));
     }
 
-    /// If the task failed along with many others, waits for its turn to exit: at most a second.
+    /// If the task failed along with many others, waits for its turn to exit: at most a second, or three for
+    /// a `run` task.
     ///
     /// Thousands of exits would otherwise take the cores that the last notices and the survivors need. Dropping a port, its events or the task's last
     /// handle does this too, so only a program that exits without dropping them needs to call it.

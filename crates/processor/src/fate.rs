@@ -4,7 +4,7 @@
 
 use crate::Processor;
 use crate::host::{Host, Signal};
-use crate::task::Stage;
+use crate::task::{Stage, Task};
 use fatewire_port::gate::State;
 use fatewire_wire::local::FromProcessor;
 use fatewire_wire::{TaskId, Time};
@@ -26,6 +26,9 @@ const TEARDOWN_DELAY_MAX: Duration = Duration::from_millis(100);
 /// Then they leave one by one, which keeps cores free for the survivors.
 const TEARDOWN_STEP: Duration = Duration::from_millis(5);
 const TEARDOWN_SPAN_MAX: Duration = Duration::from_millis(900);
+
+/// A program takes its pager and its evictor with it, so programs leave this many times more slowly.
+const STEPS_PER_PROGRAM: u32 = 3;
 
 impl<H: Host> Processor<H> {
     /// Makes exactly these tasks held. The switch gets its confirmation once every program among them is frozen.
@@ -73,11 +76,11 @@ impl<H: Host> Processor<H> {
     /// Gives tasks their notices. The switch and each controller replica bring them, and only the first counts.
     pub(crate) fn notify_all(&mut self, now: Time, notices: Vec<(TaskId, String)>) {
         let others = u32::try_from(notices.len().saturating_sub(1)).unwrap_or(u32::MAX);
-        let mut teardown = now + (TEARDOWN_DELAY_EACH * self.crowd).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
+        let first = now + (TEARDOWN_DELAY_EACH * self.crowd).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
         let step = (TEARDOWN_STEP * self.crowd).min(TEARDOWN_SPAN_MAX / others.max(1));
-        for (id, cause) in notices {
-            self.notify(now, id, cause, teardown);
-            teardown = teardown + step;
+        for (turn, (id, cause)) in (0..).zip(notices) {
+            let steps = if self.tasks.get(&id).is_some_and(Task::runs_program) { STEPS_PER_PROGRAM } else { 1 };
+            self.notify(now, id, cause, first + step * turn * steps);
         }
     }
 

@@ -186,6 +186,15 @@ fn a_task_that_fails_alone_may_exit_at_once_and_a_crowd_leaves_in_turn() {
 }
 
 #[test]
+fn a_crowd_of_programs_leaves_more_slowly() {
+    let mut bench = Bench::new();
+    let ids: Vec<_> = (1..=2000).map(|id| id * 10).collect();
+    let crowd: Vec<_> = ids.iter().map(|id| bench.open(*id, Run)).collect();
+    bench.switch_says(&notice(&ids));
+    assert!((2 * SECOND..3 * SECOND).contains(&crowd[1999].teardown().since(bench.now)));
+}
+
+#[test]
 fn a_few_tasks_make_way_for_those_of_processors_on_the_same_cores() {
     let mut bench = Bench::new();
     bench.processor.share_host(32, 4);
