@@ -33,7 +33,7 @@ const DISCARDS_AT_ONCE: usize = 8;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     let link = pager.remote.link().map_err(Failure::Remote)?;
-    let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES], caches: true };
+    let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES] };
     while !pager.reclaimers.is_disbanded() {
         reclaimer.step()?;
     }
@@ -45,8 +45,6 @@ struct Reclaimer<'a> {
     link: Box<dyn Link>,
     /// The pages of the batch in hand.
     data: Vec<u8>,
-    /// Whether they are worth a place in the cache. Scanned pages are not, since they come back in bulk.
-    caches: bool,
 }
 
 impl Reclaimer<'_> {
@@ -61,14 +59,14 @@ impl Reclaimer<'_> {
             return Ok(());
         }
         let scanned = lock(&pager.streams).take(budget.batch() as u64, budget.cap().cast_unsigned() / SCANNED_SHARE);
-        self.caches = scanned.is_none() && pager.cache.has_room;
         if let Some((space, runs)) = scanned {
             let mut victims = Vec::new();
             for run in runs {
                 let seen = space.observe(run.clone());
                 clock::inspect_scanned(&mut space.table(), run, &seen, &mut victims);
             }
-            return self.evict_all(&space, &victims);
+            // They come back in bulk, so they are not worth a place in the cache.
+            return self.evict_all(&space, &victims, false);
         }
         let just_forked = lock(&pager.last_fork).is_some_and(|fork| fork.elapsed() < FORK_GRACE);
         // Every hand turns at the same rate, so a page is judged by the same time whichever process it is in.
@@ -81,13 +79,13 @@ impl Reclaimer<'_> {
             std::thread::sleep(PAUSE);
             return Ok(());
         };
-        self.evict_all(&space, &self.advance_hand(&space))
+        self.evict_all(&space, &self.advance_hand(&space), pager.cache.has_room)
     }
 
-    fn evict_all(&mut self, space: &Space, victims: &[Victim]) -> Result<(), Failure> {
+    fn evict_all(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
         for batch in victims.chunks(self.pager.budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
             growth::grow_ahead(self.pager);
-            self.evict(space, batch)?;
+            self.evict(space, batch, caches)?;
         }
         self.pager.report();
         Ok(())
@@ -137,20 +135,21 @@ impl Reclaimer<'_> {
     }
 
     /// Tries each way of taking a page, from the cheapest on. A page that none of them takes is pinned.
-    fn evict(&mut self, space: &Space, victims: &[Victim]) -> Result<(), Failure> {
+    fn evict(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
+        let mut take = |action, pages: &[u64]| self.take(space, action, pages, caches);
         let pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
         let shared: Vec<u64> = victims.iter().filter(|victim| victim.shared).map(|victim| victim.page).collect();
-        self.unshare(space, &shared);
-        let first = self.take(space, action::MOVE, &pages)?;
+        Self::unshare(space, &shared);
+        let first = take(action::MOVE, &pages)?;
         // A page stays copy-on-write after the other side of a fork has gone, which the page map does not show.
-        self.unshare(space, &first.busy);
-        let second = self.take(space, action::MOVE, &first.busy)?;
-        let third = self.take(space, action::MOVE_EXECUTABLE, &first.refused)?;
-        self.unshare(space, &third.busy);
-        let mut pinned = [second.busy, self.take(space, action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
+        Self::unshare(space, &first.busy);
+        let second = take(action::MOVE, &first.busy)?;
+        let third = take(action::MOVE_EXECUTABLE, &first.refused)?;
+        Self::unshare(space, &third.busy);
+        let mut pinned = [second.busy, take(action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
         let mut runs: Vec<&[u64]> = third.refused.chunk_by(|a, b| a + 1 == *b).collect();
         while let Some(run) = runs.pop() {
-            let Left { busy, refused } = self.take(space, action::REMAP, run)?;
+            let Left { busy, refused } = take(action::REMAP, run)?;
             pinned.extend(busy);
             // A run that crosses from one mapping into another is refused whole.
             match run.split_at(run.len() / 2) {
@@ -167,19 +166,19 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
-    fn unshare(&mut self, space: &Space, pages: &[u64]) {
+    fn unshare(space: &Space, pages: &[u64]) {
         if !pages.is_empty()
             && let Some(evictor) = &mut *lock(&space.evictor)
         {
             space.evictor_may_fault.store(true, SeqCst);
             // If the evictor has gone, the next command finds that out.
-            let _ = evictor.ask(action::UNSHARE, pages, &mut self.data);
+            let _ = evictor.ask(action::UNSHARE, pages, &mut []);
             space.evictor_may_fault.store(false, SeqCst);
         }
     }
 
     /// Has the evictor take those of the pages that are still local, and stores them.
-    fn take(&mut self, space: &Space, action: u32, pages: &[u64]) -> Result<Left, Failure> {
+    fn take(&mut self, space: &Space, action: u32, pages: &[u64], caches: bool) -> Result<Left, Failure> {
         if pages.is_empty() {
             return Ok(Left::default());
         }
@@ -198,11 +197,18 @@ impl Reclaimer<'_> {
             return Ok(Left::default());
         };
         drop(channel);
-        self.settle(space, &pages, &former, &outcomes)
+        self.settle(space, &pages, &former, &outcomes, caches)
     }
 
     /// Records what became of each `Moving` page, and writes out those that have changed.
-    fn settle(&mut self, space: &Space, pages: &[u64], former: &[State], outcomes: &[u8]) -> Result<Left, Failure> {
+    fn settle(
+        &mut self,
+        space: &Space,
+        pages: &[u64],
+        former: &[State],
+        outcomes: &[u8],
+        caches: bool,
+    ) -> Result<Left, Failure> {
         let pager = self.pager;
         pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
         let (now, mut taken) = (pager.budget.now(), self.data.chunks_exact(PAGE_BYTES));
@@ -211,7 +217,7 @@ impl Reclaimer<'_> {
         for ((&page, &former), &outcome) in pages.iter().zip(former).zip(outcomes) {
             let data = (outcome == outcome::TAKEN).then(|| taken.next()).flatten();
             let data = data.filter(|data| *data != &ZEROS[..PAGE_BYTES]);
-            let content = data.map(|data| (data, pager.key.digest(data), self.caches.then(|| Packed::new(data))));
+            let content = data.map(|data| (data, pager.key.digest(data), caches.then(|| Packed::new(data))));
             let mut table = space.table();
             match (outcome, content) {
                 _ if table.get(page).state() == State::Dropped => table.forget(page),
