@@ -428,14 +428,14 @@ static void *fork_once(void *unused) {
 
 /* The processor time of the pager's reclaimers. */
 static double reclaimers_micros(void) {
-    char pattern[64], name[16];
+    char pattern[64], name[32];
     glob_t files;
     long user, system, ticks = 0;
     sprintf(pattern, "/proc/%d/task/*/stat", getppid());
     MUST(!glob(pattern, 0, NULL, &files));
     for (size_t i = 0; i < files.gl_pathc; i++) {
         FILE *file = fopen(files.gl_pathv[i], "r");
-        MUST(fscanf(file, "%*d %15s %*c %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %ld %ld", name, &user, &system) == 3);
+        MUST(fscanf(file, "%*d %31s %*c %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %ld %ld", name, &user, &system) == 3);
         if (!strcmp(name, "(reclaimer)")) ticks += user + system;
         fclose(file);
     }
