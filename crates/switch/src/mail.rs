@@ -8,6 +8,7 @@ use fatewire_wire::view::GroupRow;
 use fatewire_wire::{
     Boot, Endpoint, Epoch, GroupId, Incarnation, LinkId, MapId, PartId, PipelineId, PortId, Position, Version,
 };
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A message between two lanes of a switch.
@@ -36,8 +37,8 @@ pub(crate) enum Letter {
     Report(PipelineId, Report),
 
     // Between pipelines.
-    Requests(Batch<(Origin, Request)>),
-    Replies(Batch<(LinkId, Reply)>),
+    Requests(Arc<Batch<(Origin, Request)>>),
+    Replies(Arc<Batch<(LinkId, Reply)>>),
     /// This link of this pipeline has closed, so its waiting requests can go.
     HungUp(PipelineId, LinkId),
 }

@@ -2,11 +2,15 @@
 
 use crate::Map;
 use fatewire_wire::{PAGE_SIZE, PipelineId};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// The emptied batches that a pipeline keeps to fill again, and the most room in one of them.
-const SPARES_MAX: usize = 64;
-const SPARE_BYTES_MAX: usize = 16 * PAGE_SIZE;
+/// The batches that a pipeline keeps to fill again, and the most room in one of them.
+const LENT_MAX: usize = 256;
+const LENT_BYTES_MAX: usize = 32 * PAGE_SIZE;
+
+/// How many of them it looks at before it makes another.
+const LOOKS_MAX: usize = 8;
 
 /// What follows a frame's head.
 #[derive(Clone, Copy)]
@@ -48,23 +52,26 @@ impl<Head: Copy> Batch<Head> {
     }
 }
 
-/// The batches that one turn fills. A pipeline refills those that it was sent, since it is slow to free memory that
-/// another thread allocated.
+/// The batches that one turn fills.
+///
+/// A batch is only lent, and its sender empties and refills it once the receiver has let go. A thread that frees or
+/// grows what another allocated takes that one's lock in the allocator, and may lose its core while it holds it.
 pub struct Batches<Head> {
-    filling: Map<PipelineId, Batch<Head>>,
-    spares: Vec<Batch<Head>>,
+    filling: Map<PipelineId, Arc<Batch<Head>>>,
+    /// The oldest is first.
+    lent: VecDeque<Arc<Batch<Head>>>,
 }
 
 impl<Head> Default for Batches<Head> {
     fn default() -> Self {
-        Self { filling: Map::default(), spares: Vec::new() }
+        Self { filling: Map::default(), lent: VecDeque::new() }
     }
 }
 
 impl<Head> Batches<Head> {
     pub fn push(&mut self, to: PipelineId, head: Head, body: Body<'_>) {
-        let fresh = || self.spares.pop().unwrap_or(Batch { heads: Vec::new(), bodies: Vec::new() });
-        let batch = self.filling.entry(to).or_insert_with(fresh);
+        let batch = self.filling.entry(to).or_insert_with(|| empty(&mut self.lent));
+        let batch = Arc::get_mut(batch).expect("it is not lent yet");
         match body {
             Body::Own(bytes) => {
                 batch.heads.push((head, Stored::Within(bytes.len())));
@@ -74,21 +81,29 @@ impl<Head> Batches<Head> {
         }
     }
 
-    pub fn drain(&mut self) -> impl Iterator<Item = (PipelineId, Batch<Head>)> {
-        self.filling.drain()
+    pub fn drain(&mut self) -> impl Iterator<Item = (PipelineId, Arc<Batch<Head>>)> {
+        self.filling.drain().inspect(|(_, batch)| {
+            if self.lent.len() < LENT_MAX && batch.bodies.capacity() <= LENT_BYTES_MAX {
+                self.lent.push_back(batch.clone());
+            }
+        })
     }
 
-    /// Takes a batch that has been dealt with.
-    pub fn recycle(&mut self, mut batch: Batch<Head>) {
-        if self.spares.len() < SPARES_MAX && batch.bodies.capacity() <= SPARE_BYTES_MAX {
+    /// Gives up what is lent, so that an idle pipeline holds nothing.
+    pub fn trim(&mut self) {
+        self.lent.clear();
+    }
+}
+
+/// One of the oldest batches, if it has come back, or else a new one.
+fn empty<Head>(lent: &mut VecDeque<Arc<Batch<Head>>>) -> Arc<Batch<Head>> {
+    for _ in 0..lent.len().min(LOOKS_MAX) {
+        if let Some(batch) = Arc::get_mut(&mut lent[0]) {
             batch.heads.clear();
             batch.bodies.clear();
-            self.spares.push(batch);
+            return lent.pop_front().expect("it was just emptied");
         }
+        lent.rotate_left(1);
     }
-
-    /// Frees the spares, so that an idle pipeline holds none.
-    pub fn trim(&mut self) {
-        self.spares.clear();
-    }
+    Arc::new(Batch { heads: Vec::new(), bodies: Vec::new() })
 }

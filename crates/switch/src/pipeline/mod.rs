@@ -298,11 +298,9 @@ impl Pipeline {
         match letter {
             Letter::Requests(batch) => {
                 batch.iter().for_each(|((origin, request), body)| self.arrive(now, origin, request, body, io));
-                self.shared.ports.requests.recycle(batch);
             }
             Letter::Replies(batch) => {
                 batch.iter().for_each(|((link, reply), body)| self.shared.ports.deliver(link, reply, body, io));
-                self.shared.ports.replies.recycle(batch);
             }
             Letter::HungUp(pipeline, link) => self.forget_link(pipeline, link),
             Letter::Assign(assignments) => {
