@@ -1,6 +1,7 @@
 //! Unix sockets that keep message boundaries, and can carry a descriptor with a message.
 
 use rustix::io::Errno;
+use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::{self, AddressFamily, RecvFlags, ReturnFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
 use std::io::{self, IoSlice, IoSliceMut};
@@ -107,6 +108,13 @@ pub fn refuse_descriptors(listener: impl AsFd) {
     let (fd, off) = (listener.as_fd().as_raw_fd(), 0_i32);
     // SAFETY: no library wraps this option yet. The call only reads the four bytes of `off`.
     unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, (&raw const off).cast(), 4) };
+}
+
+/// No fewer than the bytes that were sent on a Unix socket and that its peer has yet to read. Zero if there are none.
+pub fn unread_at_most(socket: impl AsFd) -> io::Result<usize> {
+    // SAFETY: no library wraps this request, which for a socket is `SIOCOUTQ`. It writes one `int`.
+    let bytes = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, u32>::new()) }?;
+    Ok(bytes as usize)
 }
 
 impl AsFd for PacketSocket {

@@ -12,6 +12,7 @@ use crate::mail::{Mailbox, Post};
 use crate::polled::Polled;
 use crate::queue::{Queue, Spares};
 use crate::serve::Outbox;
+use crate::spool::Spools;
 use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
@@ -72,6 +73,8 @@ pub struct Driver<Mail = ()> {
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
+    /// Set on the data lanes of a part that offers no rings.
+    pub(crate) spools: Option<Spools>,
     asked_kernel: Time,
     dirty: Vec<LinkId>,
     spares: Spares,
@@ -105,6 +108,7 @@ impl<Mail> Driver<Mail> {
             links: Table::new(),
             polled: Polled::default(),
             offers_rings: false,
+            spools: None,
             asked_kernel: Time::default(),
             dirty: Vec::new(),
             spares: Spares::default(),
@@ -309,12 +313,19 @@ impl<Mail> Driver<Mail> {
             (Ok(drained), _) => drained,
             (Err(LinkError::Io(_)), Phase::Open | Phase::Deaf) => {
                 (link.phase, link.stream.output) = (Phase::Deaf, Queue::default());
+                link.stream.carrier.spool = None;
                 true
             }
             (Err(error), _) => return self.fail(id, error),
         };
         link.stream.await_room(&self.poller, id.0, !drained);
         self.spares.reclaim(&mut link.stream.output);
+        if let Some(spools) = &mut self.spools
+            && link.stream.unix
+            && link.stream.carrier.asks_for_spool()
+        {
+            spools.grant(id, &mut self.links, now());
+        }
     }
 
     fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, offer_in: Option<u32>) -> io::Result<LinkId> {
