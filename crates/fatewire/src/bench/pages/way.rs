@@ -9,6 +9,10 @@ use fatewire_wire::{MapId, PAGE_SIZE, Page, Time};
 use rustix::event::{PollFd, PollFlags, poll};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+/// A port polls through so short a wait too. In a virtual machine, arming a timer costs as much as a request.
+const POLLED_WAIT_MAX: Duration = Duration::from_micros(100);
 
 /// How one request ended.
 pub struct Answer<'a> {
@@ -76,8 +80,11 @@ impl Nbd {
             self.output.drain(..count.unwrap_or(0));
         }
         let wanted = if self.output.is_empty() { PollFlags::IN } else { PollFlags::IN | PollFlags::OUT };
-        // Waking early does no harm.
-        let _ = poll(&mut [PollFd::new(&self.connection, wanted)], until.since(now()).try_into().ok().as_ref());
+        match until.since(now()) {
+            wait if wait < POLLED_WAIT_MAX => std::thread::yield_now(),
+            // Waking early does no harm.
+            wait => _ = poll(&mut [PollFd::new(&self.connection, wanted)], wait.try_into().ok().as_ref()),
+        }
         match unless_blocked(self.connection.read(&mut self.input[self.filled..]))? {
             Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
             count => self.filled += count.unwrap_or(0),
