@@ -2,7 +2,7 @@
 //!
 //! For a plain send the kernel allocates pages, charges them to the memory cgroup and copies into them. The charge
 //! goes to a counter that all cores share, and that limits a whole rack. So a lane writes the frames of a busy link to
-//! a file in memory, and `sendfile` queues references to its pages. The peer reads an ordinary stream.
+//! memory of that link's own, and splices references to its pages into the socket. The peer reads an ordinary stream.
 //!
 //! Bytes must then stay as they are until the peer has read them. A spool serves one link for all its life, since a
 //! peer can splice the references out of its socket, and so see what is written there later.
@@ -13,11 +13,15 @@ use crate::polled::STALE;
 use fatewire_sys::packet;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::{LinkId, PAGE_SIZE, Time};
+use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice};
 use socket2::Socket;
 use std::io;
 use std::os::fd::OwnedFd;
 
 const SPOOL_BYTES: usize = 512 << 10;
+
+/// As much as the peer reads at once. Pipes count against a limit for each user.
+const PIPE_BYTES: usize = 128 << 10;
 
 /// The most spools on one thread. Its other links copy.
 const SPOOLS_MAX: usize = 8;
@@ -47,7 +51,9 @@ impl Bulk {
 /// A ring of one link's output.
 pub struct Spool {
     memory: SharedWords,
-    file: OwnedFd,
+    /// References pass through it. Its ends, for reading and for writing, and the bytes in it.
+    pipe: (OwnedFd, OwnedFd),
+    piped: usize,
     /// Where the next byte goes.
     end: usize,
     /// The bytes before that which the socket has yet to take.
@@ -58,8 +64,11 @@ pub struct Spool {
 
 impl Spool {
     fn new() -> io::Result<Self> {
-        let (memory, file) = SharedWords::create("fatewire-spool", SPOOL_BYTES / size_of::<u64>())?;
-        Ok(Self { memory, file, end: 0, unsent: 0, room: 0 })
+        let (memory, _) = SharedWords::create("fatewire-spool", SPOOL_BYTES / size_of::<u64>())?;
+        let pipe = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+        // With the usual size, a batch takes more calls.
+        let _ = fcntl_setpipe_size(&pipe.0, PIPE_BYTES);
+        Ok(Self { memory, pipe, piped: 0, end: 0, unsent: 0, room: 0 })
     }
 
     #[inline]
@@ -105,12 +114,14 @@ impl Spool {
     /// It raises SIGPIPE if the peer has gone, so it is only for a part, which ignores that.
     pub fn send(&mut self, socket: &Socket) -> io::Result<bool> {
         while self.unsent > 0 {
-            let start = (self.end + SPOOL_BYTES - self.unsent) % SPOOL_BYTES;
-            let length = self.unsent.min(SPOOL_BYTES - start);
-            let sent = rustix::fs::sendfile(socket, &self.file, Some(&mut (start as u64)), length);
+            if self.piped == 0 {
+                let start = (self.end + SPOOL_BYTES - self.unsent) % SPOOL_BYTES;
+                self.piped = self.memory.lend(start, self.unsent.min(SPOOL_BYTES - start), &self.pipe.1)?;
+            }
+            let sent = splice(&self.pipe.0, None, socket, None, self.piped, SpliceFlags::NONBLOCK);
             let count = progress(sent)?.unwrap_or(0);
-            self.unsent -= count;
-            if count < length {
+            (self.unsent, self.piped) = (self.unsent - count, self.piped - count);
+            if self.piped > 0 {
                 return Ok(false);
             }
         }

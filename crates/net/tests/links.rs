@@ -157,6 +157,26 @@ fn busy_link(part: &Part, driver: &mut Driver) -> LinkId {
 }
 
 #[test]
+fn large_batches_go_by_reference_and_arrive_whole() {
+    let spools = || std::fs::read_to_string("/proc/self/maps").unwrap().matches("fatewire-spool").count();
+    let (part, mut random) = (Part::with(Near::Unix), StdRng::seed_from_u64(5));
+    let mut driver = Driver::new(&part.authority.part("peer")).unwrap();
+    let link = driver.dial(&part.at(DATA));
+    for _ in 0..200 {
+        let mut frames = vec![vec![0; random.random_range(20_000..40_000)]; random.random_range(1..50)];
+        for frame in &mut frames {
+            random.fill_bytes(frame);
+            driver.send(link, frame, &[]);
+        }
+        assert!(collect(&mut driver, frames.len()).0 == frames);
+    }
+    assert!(spools() > 0);
+    driver.send(link, b"bye", &[]);
+    let (frames, failure) = collect(&mut driver, 2);
+    assert!(frames == [vec![7; 8 << 20]] && matches!(failure, Some(LinkError::Ended)), "{failure:?}");
+}
+
+#[test]
 fn a_shared_link_delivers_its_last_words_before_its_end() {
     let part = Part::start();
     let mut driver = Driver::new(&part.authority.part("peer")).unwrap();

@@ -111,6 +111,7 @@ pub fn refuse_descriptors(listener: impl AsFd) {
 }
 
 /// No fewer than the bytes that were sent on a Unix socket and that its peer has yet to read. Zero if there are none.
+#[allow(clippy::cast_possible_truncation, reason = "a request has 32 bits")]
 pub fn unread_at_most(socket: impl AsFd) -> io::Result<usize> {
     // SAFETY: no library wraps this request, which for a socket is `SIOCOUTQ`. It writes one `int`.
     let bytes = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, u32>::new()) }?;

@@ -3,7 +3,7 @@
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::mm::{self, MapFlags, ProtFlags};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::AtomicU64;
 
@@ -56,6 +56,15 @@ impl SharedWords {
         unsafe { ptr::copy_nonoverlapping(self.span(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
         // The compiler may not read the source again in place of the copy.
         std::hint::black_box(buffer);
+    }
+
+    /// Puts references to `bytes` at byte `offset` into the writing end of a pipe, and returns how many fitted.
+    /// Whoever reads them gets what is there at that time, or what was there last.
+    pub fn lend(&self, offset: usize, bytes: usize, pipe: impl AsFd) -> io::Result<usize> {
+        let span = libc::iovec { iov_base: self.span(offset, bytes).cast(), iov_len: bytes };
+        // SAFETY: rustix's wrapper wants a slice. `span` checked the range, and the kernel keeps the pages alive.
+        let count = unsafe { libc::vmsplice(pipe.as_fd().as_raw_fd(), &raw const span, 1, libc::SPLICE_F_NONBLOCK) };
+        usize::try_from(count).map_err(|_| io::Error::last_os_error())
     }
 
     fn span(&self, offset: usize, bytes: usize) -> *mut u8 {
