@@ -101,12 +101,17 @@ impl Pages for MemoryPages {
     }
 
     fn next_filled(&self, page: u32) -> Option<u32> {
-        let branches = (page / BRANCH_PAGES..).zip(self.branches.get(split(page).0..)?);
-        let leaves = branches.filter_map(|(number, leaves)| Some((number * BRANCH_LEAVES..).zip(leaves.as_deref()?)));
-        let leaves = leaves.flatten().skip_while(|(number, _)| *number < page / LEAF_PAGES);
-        let mut frames =
-            leaves.filter_map(|(number, leaf)| Some((number * LEAF_PAGES..).zip(leaf.as_deref()?))).flatten();
-        frames.find(|(number, frame)| *number >= page && frame.is_some()).map(|(number, _)| number)
+        let mut page = page;
+        loop {
+            let (branch, leaf, index) = split(page);
+            let empty = match self.branches.get(branch)?.as_ref().map(|leaves| &leaves[leaf]) {
+                None => BRANCH_PAGES,
+                Some(None) => LEAF_PAGES,
+                Some(Some(frames)) if frames[index].is_none() => 1,
+                Some(Some(_)) => return Some(page),
+            };
+            page = (page + 1).next_multiple_of(empty);
+        }
     }
 
     fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError> {

@@ -119,6 +119,12 @@ impl<S: Store> Server<S> {
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
                 say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
             }),
+            // Only a newcomer has no term. Its first chunk follows the confirmation.
+            ToBlade::Adopt { call, position, ledger, patch } if position.term == 0 => {
+                let kept = self.with(link, call.group, |copy| copy.adopt(&patch, position, ledger))?.is_some();
+                self.imported.extend(kept.then_some((link, call)));
+                return Ok(());
+            }
             ToBlade::Adopt { call, position, ledger, patch } => self.with(link, call.group, |copy| {
                 copy.adopt(&patch, position, ledger)?;
                 say(FromBlade::Done { call })
@@ -180,7 +186,7 @@ impl<S: Store> Server<S> {
         if self.imported.is_empty() {
             return Time::NEVER;
         }
-        if !self.blade.is_ready_to_grow() && now < *self.short_since.get_or_insert(now) + SHORTAGE_MAX {
+        if !self.blade.is_ready_to_grow() && now < *self.short_since.get_or_insert(now) + Duration::from_micros(fatewire_sys::knob(7)) {
             return now + SHORTAGE_POLL;
         }
         self.short_since = None;

@@ -23,9 +23,6 @@ const LAG_POLL: Duration = Duration::from_millis(1);
 /// Chunks that the newcomer may owe a confirmation for. It holds those back while it is short of memory to take more.
 const IMPORTS_MAX: u8 = 2;
 
-/// The longest rest for the tenants' sake, so that one slow chunk does not leave the group a copy short for long.
-const REST_MAX: Duration = Duration::from_millis(10);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
     /// Not a replica yet. It is asked to open at this time.
@@ -47,8 +44,6 @@ pub struct Rebuild {
     pub next: Range<u32>,
     /// Chunks that the newcomer has yet to confirm.
     imports: u8,
-    /// The least time that a full chunk has taken to export.
-    quickest: Duration,
     mark: u64,
     step: Step,
 }
@@ -101,24 +96,28 @@ impl Group {
             call: turn.call(self.id),
             next: 0..0,
             imports: 0,
-            quickest: Duration::MAX,
             mark: 0,
             step: Step::Idle(turn.now),
         });
+        let gentle = turn.shared.pace.has_tenants(turn.now);
+        let paced = turn.shared.pace.next_chunk();
         match rebuild.step {
             Step::Idle(at) if at <= turn.now => {
                 rebuild.call = turn.call(self.id);
                 rebuild.step = Step::Opening(self.ask_to_open(turn, &holder, rebuild.call));
             }
-            Step::Resting(at) if at > turn.now => turn.wake_at(at, self.id),
-            Step::Resting(_) if rebuild.imports >= IMPORTS_MAX => {}
+            Step::Resting(at) if at.max(paced) > turn.now => turn.wake_at(at.max(paced), self.id),
+            Step::Resting(_) if rebuild.imports >= if gentle { 1 } else { IMPORTS_MAX } => {}
             Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
                 let source = self.replicas.iter().rfind(|replica| replica.whole).expect("a group serves from a member");
                 rebuild.step = Step::Copying(turn.now);
-                self.transfer(
-                    turn,
-                    Job { from: source.life, to: holder.life, range: rebuild.next.clone(), rebuilds: true },
-                );
+                let mut range = rebuild.next.clone();
+                if gentle {
+                    let part = (range.len() as u64 * crate::pipeline::pace::knob(2)).div_ceil(CHUNK_PAGES as u64);
+                    range.end = range.start + part as u32;
+                    turn.shared.pace.chunk_started(turn.now);
+                }
+                self.transfer(turn, Job { from: source.life, to: holder.life, range, rebuilds: true });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
             // The newcomer's tail starts at the mark, so it could not level a member that is still short of that.
@@ -150,6 +149,7 @@ impl Group {
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
             (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {
                 rebuild.imports = rebuild.imports.saturating_sub(1);
+                turn.shared.pace.chunk_ended(turn.now);
             }
             _ => {}
         }
@@ -161,14 +161,7 @@ impl Group {
     pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>, next: Range<u32>) {
         let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
         let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
-        let took = turn.now.since(began);
-        if patch.pages.len() == CHUNK_PAGES {
-            rebuild.quickest = rebuild.quickest.min(took);
-        }
-        // An export queues among the tenants' requests, so its delay is theirs too. Distance alone causes none.
-        let rest = took.saturating_sub(rebuild.quickest.saturating_mul(2)).min(REST_MAX);
-        let due = (began + Duration::from_nanos(nanos)).max(turn.now + rest);
-        (rebuild.next, rebuild.step) = (next, Step::Resting(due));
+        (rebuild.next, rebuild.step) = (next, Step::Resting(began + Duration::from_nanos(nanos)));
         rebuild.imports += 1;
         let (newcomer, call) = (rebuild.newcomer, rebuild.call);
         let link = self.replica(newcomer).expect("a job ends when its replica leaves").link;

@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 mod blades;
+pub(crate) mod pace;
 mod ports;
 pub(crate) mod share;
 mod stages;
@@ -56,6 +57,7 @@ pub(crate) struct Shared {
     pub ports: Ports,
     pub blades: Blades,
     pub counters: Counters,
+    pub pace: pace::Pace,
     timers: BTreeSet<(Time, GroupId)>,
     serial: u64,
 }
@@ -129,6 +131,7 @@ impl Pipeline {
             ports: Ports::new(rack, id),
             blades: Blades::default(),
             counters: Counters::default(),
+            pace: pace::Pace::default(),
             timers: BTreeSet::new(),
             serial: 0,
         };
@@ -200,6 +203,7 @@ impl Pipeline {
     }
 
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
+        self.shared.pace.request_arrived();
         if let Some(wait) = self.run(now, origin, &request, body, io) {
             self.park(&wait, Parked { origin, request, body: body.to_vec(), rounds: 0 });
         }
@@ -379,6 +383,7 @@ impl Machine for Pipeline {
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        self.shared.pace.turn_ended(now);
         while let Some(&(at, id)) = self.shared.timers.first().filter(|(at, _)| *at <= now) {
             self.shared.timers.remove(&(at, id));
             self.visit(now, id, io, Group::wake);

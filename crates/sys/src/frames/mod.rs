@@ -32,18 +32,21 @@ struct Pool {
     /// The free frames of each block that is partly in use, by the block's address.
     partial: BTreeMap<usize, Vec<usize>>,
     /// Blocks with no frame in use and no memory behind them.
-    unused: Vec<usize>,
+    unused: [Vec<usize>; 2],
+    small: Vec<std::ops::Range<usize>>,
+    small_until: Option<std::time::Instant>,
     touchers: Vec<Toucher>,
     blocks_in_use: usize,
 }
 
 static POOL: Mutex<Pool> =
-    Mutex::new(Pool { partial: BTreeMap::new(), unused: Vec::new(), touchers: Vec::new(), blocks_in_use: 0 });
+    Mutex::new(Pool { partial: BTreeMap::new(), unused: [Vec::new(), Vec::new()], small: Vec::new(), small_until: None, touchers: Vec::new(), blocks_in_use: 0 });
 
 /// Whether some blocks' worth of frames can be had without a page fault. If not, more are being touched.
 pub fn stock_up() -> bool {
     let mut pool = Pool::lock();
-    let stocked = pool.touchers.iter().map(Toucher::ready).sum::<usize>() >= STOCK;
+    pool.small_until = Some(std::time::Instant::now() + std::time::Duration::from_secs(1)).filter(|_| crate::knob(6) > 0);
+    let stocked = pool.touchers.iter().map(Toucher::ready).sum::<usize>() >= crate::knob(8) as usize;
     if !stocked {
         pool.add_toucher();
     }
@@ -55,7 +58,7 @@ fn release(block: usize) {
     // SAFETY: no frame of the block is in use, and none can be until it is back in the pool.
     // Failure leaves the memory resident, and still fit for use.
     let _ = unsafe { madvise(ptr::with_exposed_provenance_mut(block), BLOCK_BYTES, Advice::LinuxDontNeed) };
-    Pool::lock().unused.push(block);
+    Pool::lock().put_back(block);
 }
 
 impl Pool {
@@ -63,35 +66,46 @@ impl Pool {
         POOL.lock().expect("nothing panics under the lock")
     }
 
-    fn reserve(&mut self) -> io::Result<()> {
+    fn put_back(&mut self, block: usize) {
+        let small = self.small.iter().any(|range| range.contains(&block));
+        self.unused[usize::from(small)].push(block);
+    }
+
+    fn wants_small(&self) -> bool {
+        self.small_until.is_some_and(|until| std::time::Instant::now() < until)
+    }
+
+    fn reserve(&mut self, small: bool) -> io::Result<()> {
         let bytes = (BLOCKS_PER_RESERVATION + 1) * BLOCK_BYTES;
         let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel picks the address, so no existing memory is affected.
         let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, protection, flags) }?;
         // SAFETY: the advice changes no contents. A kernel without huge pages refuses it, which costs only speed.
-        let _ = unsafe { madvise(start, bytes, Advice::LinuxHugepage) };
+        let _ = unsafe { madvise(start, bytes, if small { Advice::LinuxNoHugepage } else { Advice::LinuxHugepage }) };
         let first = start.expose_provenance().next_multiple_of(BLOCK_BYTES);
-        self.unused.extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
+        self.small.extend(small.then_some(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES));
+        self.unused[usize::from(small)].extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
         Ok(())
     }
 
     fn unused_block(&mut self) -> io::Result<usize> {
-        if self.unused.is_empty() {
-            self.reserve()?;
+        let small = self.wants_small();
+        if self.unused[usize::from(small)].is_empty() {
+            self.reserve(small)?;
         }
-        Ok(self.unused.pop().expect("just reserved"))
+        Ok(self.unused[usize::from(small)].pop().expect("just reserved"))
     }
 
     /// If that fails, takers touch their own blocks, and meet any lack of address space themselves.
     fn add_toucher(&mut self) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
-        if self.touchers.len() >= (cores.count() / CORES_PER_TOUCHER).clamp(1, TOUCHERS_MAX) as usize {
+        if self.touchers.len() >= (cores.count() / CORES_PER_TOUCHER).clamp(1, crate::knob(5) as u32) as usize {
             return;
         }
         let blocks: Vec<_> = (0..toucher::BLOCKS).map_while(|_| self.unused_block().ok()).collect();
         match Toucher::start(&blocks, cores) {
             Ok(toucher) => self.touchers.push(toucher),
-            Err(_) => self.unused.extend(blocks),
+            Err(_) => blocks.into_iter().for_each(|block| self.put_back(block)),
         }
     }
 

@@ -52,15 +52,32 @@ impl Toucher {
 fn run(blocks: &[AtomicUsize], cores: &CpuSet) {
     // It starts on its parent's one core, which is the core that it is meant to relieve. These are only hints.
     let _ = sched_setaffinity(None, cores);
-    let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
+    let _ = rustix::process::setpriority_process(None, crate::knob(4) as i32);
+    let _ = priority::set(Priority::Prompt(Duration::from_micros(crate::knob(9))));
+    let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
+    let mut turn = rustix::thread::gettid().as_raw_pid() as u64;
     let mut worked = Instant::now();
     loop {
         if let Some(place) = blocks.iter().find(|block| block.load(Acquire) & FRESH != 0) {
             let block = place.load(Acquire) ^ FRESH;
+            if crate::knob(3) > 0 {
+                turn = turn.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+                let mut one = CpuSet::new();
+                one.set(all[(turn >> 33) as usize % all.len()]);
+                let _ = sched_setaffinity(None, &one);
+                if crate::knob(3) == 1 {
+                    let _ = sched_setaffinity(None, cores);
+                }
+            }
             // Asking the kernel to populate it would lock the whole address space against every lane's allocator.
+            let mut began = Instant::now();
             for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
                 // SAFETY: the block is mapped, and nobody else uses it while it is marked as fresh.
                 unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
+                if crate::knob(6) > 0 && began.elapsed() > Duration::from_micros(crate::knob(6)) {
+                    thread::yield_now();
+                    began = Instant::now();
+                }
             }
             place.store(block, Release);
             worked = Instant::now();
