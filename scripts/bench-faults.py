@@ -2,7 +2,7 @@
 """Measures what a failure costs the survivors, on a fresh rack under a fixed offered load.
 
   stalls   kills and pauses a memory blade, the active switch and the controller leader; gives the longest stall
-  rebuild  moves a memory blade's copies elsewhere; gives the rate, and p99 with and without it
+  rebuild  drains a memory blade, and kills one; gives the rate of the rebuild, and p99 with and without it
   balance  starts two tenants on one pipeline; gives their rates and latencies, left there and parted by the rack
   busy     keeps every core oversubscribed; counts deaths, all of which would be false
 
@@ -13,6 +13,7 @@ Prints one JSON line. Exits non-zero if a client got a wrong answer or an error,
 """
 
 import argparse
+import functools
 import json
 import multiprocessing
 import os
@@ -150,25 +151,30 @@ def stalls(rack: Rack, args: argparse.Namespace) -> Json:
 
 
 def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
-    runs = []
-    for _ in range(args.repeats):
-        moved: Json = {}
+    blade: Json = {}
 
-        def drain(moved: Json = moved) -> None:
-            blade = rack.victim("memory")
+    def lose_blade(case: str) -> None:
+        blade.update(rack.victim("memory"))
+        seen = len(rack.events("rebuilt"))
+        if case == "crash":
+            os.kill(blade["pid"], signal.SIGKILL)
+        else:
             # `drain` would wait by asking for the whole status again and again, which costs the tenants too.
-            seen = len(rack.events("rebuilt"))
             rack.run("drain", "--no-wait", blade["name"])
-            while len(rack.events("rebuilt")) == seen:
-                time.sleep(0.1)
-            took_ns = rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]
-            moved.update(gib=round(blade["placed_bytes"] / 2**30, 2), seconds=round(took_ns / 1e9, 2))
-            moved["gib_per_s"] = round(blade["placed_bytes"] / 2**30 / (took_ns / 1e9), 2)
-            rack.run("undrain", blade["name"])
+        while len(rack.events("rebuilt")) == seen:
+            time.sleep(0.1)
 
+    runs = []
+    for case in filter(lambda case: re.search(args.only, case), ["drain", "crash"] * args.repeats):
         before = rack.under_load(1, lambda: None)["p99_us"]
-        during = rack.under_load(0, drain)["p99_us"]
-        runs.append({**moved, "p99_us_before": round(before), "p99_us_during": round(during)})
+        during = rack.under_load(0, functools.partial(lose_blade, case))["p99_us"]
+        gib = blade["placed_bytes"] / 2**30
+        seconds = (rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]) / 1e9
+        moved = {"gib": round(gib, 2), "seconds": round(seconds, 2), "gib_per_s": round(gib / seconds, 2)}
+        runs.append({"case": case, **moved, "p99_us_before": round(before), "p99_us_during": round(during)})
+        if case == "drain":
+            rack.run("undrain", blade["name"])
+        rack.heal()
     return {"rebuilds": runs}
 
 
@@ -227,7 +233,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=0, help="tasks that share the load, if not one for each core")
     parser.add_argument("--up", action="append", default=[], help="one more argument for `up`, as --up=--links=shared")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--only", default="", help="a pattern for the cases of `stalls`, such as crash or switch")
+    parser.add_argument("--only", default="", help="a pattern for the cases of `stalls` or `rebuild`, such as crash")
     parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
     parser.add_argument("--hogs", type=int, default=4 * CORES, help="spinning processes that `busy` starts")
     args = parser.parse_args()

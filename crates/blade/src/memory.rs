@@ -1,6 +1,7 @@
 //! The store of a memory blade.
 
 use crate::store::{Content, Edit, Pages, Store, StoreError};
+use fatewire_sys::courtesy::Courtesy;
 use fatewire_sys::frames::Frame;
 use fatewire_wire::{GroupId, Page, Position};
 use std::ops::Range;
@@ -100,8 +101,7 @@ impl Pages for MemoryPages {
         Ok(frame.map_or(Content::Hole, Content::Data))
     }
 
-    fn next_filled(&self, page: u32) -> Option<u32> {
-        let mut page = page;
+    fn next_filled(&self, mut page: u32) -> Option<u32> {
         loop {
             let (branch, leaf, index) = split(page);
             let empty = match self.branches.get(branch)?.as_ref().map(|leaves| &leaves[leaf]) {
@@ -137,8 +137,17 @@ impl Drop for MemoryPages {
         if leaves.nth(LEAVES_FREED_IN_LINE_MAX).is_some() {
             let branches = std::mem::take(&mut self.branches);
             // If no thread can be had, the closure is dropped here, which frees the pages all the same.
-            let _ = std::thread::Builder::new().name("free".into()).spawn(move || drop(branches));
+            let _ = std::thread::Builder::new().name("free".into()).spawn(move || free(branches));
         }
+    }
+}
+
+/// Runs on the core of the lane that dropped the copy.
+fn free(branches: Vec<Option<Box<Branch>>>) {
+    let mut courtesy = Courtesy::begin();
+    for leaf in branches.into_iter().flatten().flat_map(|leaves| *leaves) {
+        drop(leaf);
+        courtesy.give_way();
     }
 }
 

@@ -68,6 +68,18 @@ impl<S: Store> Server<S> {
         Ok(Some(visit))
     }
 
+    /// Runs `work`, and confirms it once the store is ready for more.
+    fn import(
+        &mut self,
+        link: LinkId,
+        call: Call,
+        work: impl FnOnce(&mut Replica<S::Pages>) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let kept = self.with(link, call.group, work)?.is_some();
+        self.imported.extend(kept.then_some((link, call)));
+        Ok(())
+    }
+
     fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Fault> {
         let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
         let Some(reign) = *claimed else {
@@ -119,11 +131,9 @@ impl<S: Store> Server<S> {
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
                 say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
             }),
-            // Only a newcomer has no term. Its first chunk follows the confirmation.
+            // Only a newcomer has no term. Its first chunk follows the confirmation, like any other.
             ToBlade::Adopt { call, position, ledger, patch } if position.term == 0 => {
-                let kept = self.with(link, call.group, |copy| copy.adopt(&patch, position, ledger))?.is_some();
-                self.imported.extend(kept.then_some((link, call)));
-                return Ok(());
+                return self.import(link, call, |copy| copy.adopt(&patch, position, ledger));
             }
             ToBlade::Adopt { call, position, ledger, patch } => self.with(link, call.group, |copy| {
                 copy.adopt(&patch, position, ledger)?;
@@ -144,9 +154,7 @@ impl<S: Store> Server<S> {
                 Ok(())
             }),
             ToBlade::Import { call, patch } => {
-                let kept = self.with(link, call.group, |copy| copy.import(&patch, copy.position()))?.is_some();
-                self.imported.extend(kept.then_some((link, call)));
-                return Ok(());
+                return self.import(link, call, |copy| copy.import(&patch, copy.position()));
             }
             ToBlade::Forget { group, tasks, mappings } => self.with(link, group, |copy| {
                 copy.ledger.forget(&tasks, &mappings);
@@ -186,7 +194,7 @@ impl<S: Store> Server<S> {
         if self.imported.is_empty() {
             return Time::NEVER;
         }
-        if !self.blade.is_ready_to_grow() && now < *self.short_since.get_or_insert(now) + Duration::from_micros(fatewire_sys::knob(7)) {
+        if !self.blade.is_ready_to_grow() && now < *self.short_since.get_or_insert(now) + SHORTAGE_MAX {
             return now + SHORTAGE_POLL;
         }
         self.short_since = None;

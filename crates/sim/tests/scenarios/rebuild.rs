@@ -1,8 +1,10 @@
 //! C is built as a new copy while tasks write, and things go wrong at each step.
 
 use crate::scene::{PAGES, Scene, play};
+use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, PartIndex};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, TaskWish};
+use fatewire_wire::command::NewRegion;
 
 /// The messages of a rebuild, after the one at which its newcomer joins. Some come once for each chunk.
 const STEPS: [&str; 8] = ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "Whole"];
@@ -181,4 +183,33 @@ fn a_newcomer_is_no_member_until_it_has_confirmed_its_seal() {
         it.delay(it.s0, it.c);
         assert_eq!(it.rig.run_until_sent(100 * MILLISECOND, "Whole"), None);
     });
+}
+
+#[test]
+fn a_rebuild_leaves_the_cores_to_a_deaths_notices_first() {
+    play(|it| {
+        it.fault(Fault::Crash(it.b));
+        it.await_death(it.b);
+        assert_eq!(it.rig.run_until_sent(45 * MILLISECOND, "Adopt"), None);
+        assert!(it.rig.run_until_sent(20 * MILLISECOND, "Adopt").is_some());
+    });
+}
+
+#[test]
+fn chunks_are_cut_smaller_only_beside_tenants() {
+    for (idle, chunks) in [(0, 18..24), (200 * MILLISECOND, 6..10)] {
+        play(|it| {
+            let on = |wish: &mut NewRegion| wish.on = vec!["mem0".into(), "mem1".into()];
+            let region = it.rig.create(Class::MIRRORED, (0..4 * PAGES).collect(), on).unwrap();
+            let task = it.rig.start_task(TaskWish::on(it.p0, &[region]));
+            for page in 0..4 * PAGES {
+                it.rig.request(task, Write, region, page);
+                it.answered(task);
+            }
+            it.rig.run_for(idle);
+            it.fault(Fault::Drain(it.rig.part("mem0")));
+            let imports = std::iter::from_fn(|| it.rig.run_until_sent(100 * MILLISECOND, "Import")).count();
+            assert!(chunks.contains(&imports), "{imports} chunks after {idle} ns without a request");
+        });
+    }
 }

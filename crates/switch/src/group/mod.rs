@@ -140,7 +140,11 @@ impl Group {
     /// Takes a new row, or news of a member's death or return.
     pub fn assign(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, assignment: Assignment) {
         let (wants_writers, inherited) = (self.assignment.wants_writers, self.assignment.inherited);
+        let members = self.intact().count();
         self.assignment = Assignment { wants_writers, inherited, ..assignment };
+        if self.intact().count() < members {
+            turn.shared.pace.member_lost(turn.now);
+        }
         self.committing = self.committing.filter(|epoch| *epoch == self.assignment.row.epoch);
         if self.serving() {
             self.follow_newcomer(turn);

@@ -1,7 +1,7 @@
 //! Building a new copy while the group serves.
 //!
 //! The newcomer joins at a mark in the sequence, with the ledger as of that mark, and from there every write waits
-//! for it too. The older pages follow in paced chunks, one being exported while the last is imported. It answers
+//! for it too. The older pages follow in chunks, at the pipeline's [pace](crate::pipeline::pace). It answers
 //! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
 //! never pass for a copy. Any stop starts it again.
 
@@ -9,7 +9,7 @@ use super::transfer::Job;
 use super::{Group, Replica};
 use crate::mail::{Commit, Mail};
 use crate::pipeline::Turn;
-use fatewire_wire::blade::{CHUNK_PAGES, Call, FromBlade, Patch, ToBlade};
+use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Position, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -22,6 +22,13 @@ const LAG_POLL: Duration = Duration::from_millis(1);
 
 /// Chunks that the newcomer may owe a confirmation for. It holds those back while it is short of memory to take more.
 const IMPORTS_MAX: u8 = 2;
+
+/// Beside tenants, a chunk is cut into this many, and one is under way at a time. A request may wait for a whole one.
+const PIECES: u32 = 4;
+
+/// Blades that never answer sooner than this are on another host. Their work costs the tenants here no core, and pieces
+/// would only add round trips.
+const FAR: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -44,6 +51,10 @@ pub struct Rebuild {
     pub next: Range<u32>,
     /// Chunks that the newcomer has yet to confirm.
     imports: u8,
+    /// The pages in the last chunk.
+    pages: u32,
+    /// The least time that a chunk has taken to export.
+    quickest: Duration,
     mark: u64,
     step: Step,
 }
@@ -96,27 +107,34 @@ impl Group {
             call: turn.call(self.id),
             next: 0..0,
             imports: 0,
+            pages: 0,
+            quickest: Duration::MAX,
             mark: 0,
             step: Step::Idle(turn.now),
         });
-        let gentle = turn.shared.pace.has_tenants(turn.now);
-        let paced = turn.shared.pace.next_chunk();
+        let pace = &mut turn.shared.pace;
+        let in_pieces = pace.has_tenants(turn.now) && rebuild.quickest < FAR && !self.durable();
+        let (start, next_chunk) = (pace.start(), pace.next_chunk());
         match rebuild.step {
-            Step::Idle(at) if at <= turn.now => {
+            Step::Idle(at) if at.max(start) > turn.now => turn.wake_at(at.max(start), self.id),
+            Step::Idle(_) => {
                 rebuild.call = turn.call(self.id);
                 rebuild.step = Step::Opening(self.ask_to_open(turn, &holder, rebuild.call));
             }
-            Step::Resting(at) if at.max(paced) > turn.now => turn.wake_at(at.max(paced), self.id),
-            Step::Resting(_) if rebuild.imports >= if gentle { 1 } else { IMPORTS_MAX } => {}
+            Step::Resting(at) if at > turn.now => turn.wake_at(at, self.id),
+            Step::Resting(_) if rebuild.imports >= if in_pieces { 1 } else { IMPORTS_MAX } => {}
+            Step::Resting(_) if rebuild.next.start < self.assignment.row.pages && next_chunk > turn.now => {
+                turn.wake_at(next_chunk, self.id);
+            }
             Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
                 let source = self.replicas.iter().rfind(|replica| replica.whole).expect("a group serves from a member");
-                rebuild.step = Step::Copying(turn.now);
                 let mut range = rebuild.next.clone();
-                if gentle {
-                    let part = (range.len() as u64 * crate::pipeline::pace::knob(2)).div_ceil(CHUNK_PAGES as u64);
-                    range.end = range.start + part as u32;
-                    turn.shared.pace.chunk_started(turn.now);
+                // The last chunk may be a long run of holes, which is not worth cutting.
+                if in_pieces && range.end < self.assignment.row.pages {
+                    range.end = range.start + range.end.saturating_sub(range.start).div_ceil(PIECES);
+                    pace.piece_started(turn.now);
                 }
+                rebuild.step = Step::Copying(turn.now);
                 self.transfer(turn, Job { from: source.life, to: holder.life, range, rebuilds: true });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
@@ -128,7 +146,7 @@ impl Group {
                 self.say(turn, holder.life, &self.adopt(rebuild.call, self.term));
             }
             Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor() }),
-            Step::Idle(_) | Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
+            Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
         }
         self.rebuild = Some(rebuild);
     }
@@ -149,7 +167,7 @@ impl Group {
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
             (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {
                 rebuild.imports = rebuild.imports.saturating_sub(1);
-                turn.shared.pace.chunk_ended(turn.now);
+                turn.shared.pace.chunk_imported(turn.now, rebuild.pages);
             }
             _ => {}
         }
@@ -161,6 +179,8 @@ impl Group {
     pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>, next: Range<u32>) {
         let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
         let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
+        rebuild.quickest = rebuild.quickest.min(turn.now.since(began));
+        rebuild.pages = patch.pages.len().try_into().unwrap_or(u32::MAX);
         (rebuild.next, rebuild.step) = (next, Step::Resting(began + Duration::from_nanos(nanos)));
         rebuild.imports += 1;
         let (newcomer, call) = (rebuild.newcomer, rebuild.call);

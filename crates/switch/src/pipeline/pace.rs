@@ -2,8 +2,8 @@
 //!
 //! A chunk's export, relay and import all run on the pipeline's core, which its tenants often use too, and need nothing
 //! from them. Left alone, they would take all of it. A tenant that is kept waiting shows it in one way, wherever it
-//! waits and however far away it is: more of its requests arrive together. So the longer those bursts, the further
-//! apart the chunks.
+//! waits and however far away it is: more of its requests arrive together. So the longer those bursts, the longer the
+//! rest after each chunk.
 
 use fatewire_wire::Time;
 use std::time::Duration;
@@ -11,8 +11,18 @@ use std::time::Duration;
 /// For how long after a request the pipeline counts as having tenants.
 const MEMORY: Duration = Duration::from_millis(100);
 
+/// The rest for each page copied: this much, and more for each request of the longest burst since the last chunk.
+const REST: Duration = Duration::from_micros(2);
+const REST_PER_REQUEST: Duration = Duration::from_nanos(600);
+
 /// The longest rest, so that busy tenants do not leave a group a copy short for long.
-const REST_MAX: Duration = Duration::from_millis(10);
+const REST_MAX: Duration = Duration::from_millis(5);
+
+/// For how long a piece that has not been confirmed holds up the pipeline's other rebuilds.
+const PIECE_MAX: Duration = Duration::from_millis(1);
+
+/// A death's notices must all be out within this time, and need the cores that a rebuild would take.
+const NOTICES: Duration = Duration::from_millis(50);
 
 /// Spaces out the chunks of all of a pipeline's rebuilds.
 #[derive(Default)]
@@ -20,7 +30,8 @@ pub struct Pace {
     /// Requests in this turn, and the most in any turn since the last chunk.
     arrived: u32,
     burst: u32,
-    in_use_until: Time,
+    tenants_until: Time,
+    start: Time,
     next_chunk: Time,
 }
 
@@ -32,28 +43,60 @@ impl Pace {
     pub fn turn_ended(&mut self, now: Time) {
         if self.arrived > 0 {
             self.burst = self.burst.max(std::mem::take(&mut self.arrived));
-            self.in_use_until = now + MEMORY;
+            self.tenants_until = now + MEMORY;
         }
     }
 
-    /// When a chunk may start.
-    pub fn next_chunk(&self) -> Time {
-        self.next_chunk
-    }
-
     pub fn has_tenants(&self, now: Time) -> bool {
-        now < self.in_use_until && knob(2) > 0
+        now < self.tenants_until
     }
 
-    pub fn chunk_started(&mut self, now: Time) {
-        self.next_chunk = now + Duration::from_millis(1);
+    pub fn member_lost(&mut self, now: Time) {
+        self.start = now + NOTICES;
     }
 
-    pub fn chunk_ended(&mut self, now: Time) {
-        let burst = std::mem::take(&mut self.burst);
-        let rest = Duration::from_micros(knob(0)) + Duration::from_micros(knob(1)) * burst;
+    /// When a rebuild may begin.
+    pub fn start(&self) -> Time {
+        self.start
+    }
+
+    /// When a chunk may.
+    pub fn next_chunk(&self) -> Time {
+        self.next_chunk.max(self.start)
+    }
+
+    pub fn piece_started(&mut self, now: Time) {
+        self.next_chunk = now + PIECE_MAX;
+    }
+
+    pub fn chunk_imported(&mut self, now: Time, pages: u32) {
+        let rest = (REST + REST_PER_REQUEST * std::mem::take(&mut self.burst)).saturating_mul(pages);
         self.next_chunk = if self.has_tenants(now) { now + rest.min(REST_MAX) } else { now };
     }
 }
 
-pub use fatewire_sys::knob;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rest after a chunk of 16 pages, which ends `later` than turns with these numbers of requests.
+    fn rest(turns: &[u32], later: Duration) -> Duration {
+        let (mut pace, now) = (Pace::default(), Time(1));
+        for requests in turns {
+            (0..*requests).for_each(|_| pace.request_arrived());
+            pace.turn_ended(now);
+        }
+        pace.chunk_imported(now + later, 16);
+        pace.next_chunk().since(now + later)
+    }
+
+    #[test]
+    fn the_rest_follows_the_longest_burst_and_ends_with_the_tenants() {
+        let soon = Duration::ZERO;
+        assert!(rest(&[1], soon) > Duration::ZERO);
+        assert_eq!(rest(&[1; 50], soon), rest(&[1], soon));
+        assert!(rest(&[1, 50, 1], soon) > 5 * rest(&[1], soon));
+        assert_eq!(rest(&[100_000], soon), REST_MAX);
+        assert_eq!([rest(&[], soon), rest(&[50], MEMORY)], [Duration::ZERO; 2]);
+    }
+}

@@ -2,6 +2,9 @@
 //!
 //! A memory blade holds millions of pages for owners that come and go. Taking them from one pool of huge pages
 //! makes a first write cheap, wastes little, and lets the kernel tear a killed blade down quickly.
+//!
+//! A huge page's first touch cannot be cut into turns, and takes milliseconds in a virtual machine. So memory for
+//! somebody else's pages, which is announced by [`stock_up`], comes in small pages and is touched on every core in turn.
 
 mod toucher;
 
@@ -10,9 +13,10 @@ use rustix::thread::sched_getaffinity;
 use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::ptr;
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use toucher::Toucher;
 
 const FRAME_BYTES: usize = 4096;
@@ -24,33 +28,38 @@ const BLOCKS_PER_RESERVATION: usize = 512;
 /// One more toucher starts whenever they have fallen behind, up to one for this many cores, and this many in all.
 const CORES_PER_TOUCHER: u32 = 4;
 const TOUCHERS_MAX: u32 = 4;
-/// Blocks that must be ready for the pool to count as stocked. One toucher can keep this many.
-const STOCK: usize = 2;
+
+/// For how long after [`stock_up`] new blocks are of small pages.
+const STOCKING: Duration = Duration::from_millis(250);
+
+/// The pages behind a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Grain {
+    Huge,
+    Small,
+}
 
 /// Address space is never unmapped, so an address from the pool stays valid for the life of the process.
 struct Pool {
     /// The free frames of each block that is partly in use, by the block's address.
     partial: BTreeMap<usize, Vec<usize>>,
-    /// Blocks with no frame in use and no memory behind them.
+    /// For each grain, blocks with no frame in use and no memory behind them.
     unused: [Vec<usize>; 2],
-    small: Vec<std::ops::Range<usize>>,
-    small_until: Option<std::time::Instant>,
+    /// The reservations of small pages.
+    small: Vec<Range<usize>>,
+    stocking_until: Option<Instant>,
     touchers: Vec<Toucher>,
     blocks_in_use: usize,
 }
 
-static POOL: Mutex<Pool> =
-    Mutex::new(Pool { partial: BTreeMap::new(), unused: [Vec::new(), Vec::new()], small: Vec::new(), small_until: None, touchers: Vec::new(), blocks_in_use: 0 });
+static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
-/// Whether some blocks' worth of frames can be had without a page fault. If not, more are being touched.
+/// Whether a block's worth of frames can be had without a page fault. If not, more are being touched, in a way that
+/// delays no core's requests for long.
 pub fn stock_up() -> bool {
     let mut pool = Pool::lock();
-    pool.small_until = Some(std::time::Instant::now() + std::time::Duration::from_secs(1)).filter(|_| crate::knob(6) > 0);
-    let stocked = pool.touchers.iter().map(Toucher::ready).sum::<usize>() >= crate::knob(8) as usize;
-    if !stocked {
-        pool.add_toucher();
-    }
-    stocked
+    pool.stocking_until = Some(Instant::now() + STOCKING);
+    pool.restock(Grain::Small)
 }
 
 /// Frees the memory of a block that the caller has taken out of the pool, and puts it back as unused.
@@ -62,50 +71,73 @@ fn release(block: usize) {
 }
 
 impl Pool {
+    const fn new() -> Self {
+        Self {
+            partial: BTreeMap::new(),
+            unused: [Vec::new(), Vec::new()],
+            small: Vec::new(),
+            stocking_until: None,
+            touchers: Vec::new(),
+            blocks_in_use: 0,
+        }
+    }
+
     fn lock() -> MutexGuard<'static, Self> {
         POOL.lock().expect("nothing panics under the lock")
     }
 
-    fn put_back(&mut self, block: usize) {
-        let small = self.small.iter().any(|range| range.contains(&block));
-        self.unused[usize::from(small)].push(block);
-    }
-
-    fn wants_small(&self) -> bool {
-        self.small_until.is_some_and(|until| std::time::Instant::now() < until)
-    }
-
-    fn reserve(&mut self, small: bool) -> io::Result<()> {
+    fn reserve(&mut self, grain: Grain) -> io::Result<()> {
         let bytes = (BLOCKS_PER_RESERVATION + 1) * BLOCK_BYTES;
         let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel picks the address, so no existing memory is affected.
         let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, protection, flags) }?;
+        let advice = if grain == Grain::Huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
         // SAFETY: the advice changes no contents. A kernel without huge pages refuses it, which costs only speed.
-        let _ = unsafe { madvise(start, bytes, if small { Advice::LinuxNoHugepage } else { Advice::LinuxHugepage }) };
+        let _ = unsafe { madvise(start, bytes, advice) };
         let first = start.expose_provenance().next_multiple_of(BLOCK_BYTES);
-        self.small.extend(small.then_some(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES));
-        self.unused[usize::from(small)].extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
+        self.small.extend((grain == Grain::Small).then_some(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES));
+        self.unused[grain as usize].extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
         Ok(())
     }
 
-    fn unused_block(&mut self) -> io::Result<usize> {
-        let small = self.wants_small();
-        if self.unused[usize::from(small)].is_empty() {
-            self.reserve(small)?;
+    fn unused_block(&mut self, grain: Grain) -> io::Result<usize> {
+        if self.unused[grain as usize].is_empty() {
+            self.reserve(grain)?;
         }
-        Ok(self.unused[usize::from(small)].pop().expect("just reserved"))
+        Ok(self.unused[grain as usize].pop().expect("just reserved"))
+    }
+
+    fn grain_of(&self, address: usize) -> Grain {
+        if self.small.iter().any(|range| range.contains(&address)) { Grain::Small } else { Grain::Huge }
+    }
+
+    fn put_back(&mut self, block: usize) {
+        self.unused[self.grain_of(block) as usize].push(block);
+    }
+
+    fn touchers(&self, grain: Grain) -> impl Iterator<Item = &Toucher> {
+        self.touchers.iter().filter(move |toucher| toucher.grain == grain)
+    }
+
+    /// Says whether a touched block is ready, and adds a toucher if not.
+    fn restock(&mut self, grain: Grain) -> bool {
+        let stocked = self.touchers(grain).any(Toucher::is_ready);
+        if !stocked {
+            self.add_toucher(grain);
+        }
+        stocked
     }
 
     /// If that fails, takers touch their own blocks, and meet any lack of address space themselves.
-    fn add_toucher(&mut self) {
+    fn add_toucher(&mut self, grain: Grain) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
-        if self.touchers.len() >= (cores.count() / CORES_PER_TOUCHER).clamp(1, crate::knob(5) as u32) as usize {
+        if self.touchers(grain).count() >= (cores.count() / CORES_PER_TOUCHER).clamp(1, TOUCHERS_MAX) as usize {
             return;
         }
-        let blocks: Vec<_> = (0..toucher::BLOCKS).map_while(|_| self.unused_block().ok()).collect();
-        match Toucher::start(&blocks, cores) {
+        let blocks: Vec<_> = (0..toucher::BLOCKS).map_while(|_| self.unused_block(grain).ok()).collect();
+        match Toucher::start(&blocks, grain, cores) {
             Ok(toucher) => self.touchers.push(toucher),
-            Err(_) => blocks.into_iter().for_each(|block| self.put_back(block)),
+            Err(_) => self.unused[grain as usize].extend(blocks),
         }
     }
 
@@ -118,12 +150,14 @@ impl Pool {
                 }
                 return Ok(frame);
             }
-            let fresh = self.unused_block()?;
-            let block = self.touchers.iter().find_map(|toucher| toucher.trade(fresh)).unwrap_or(fresh);
+            let stocking = self.stocking_until.is_some_and(|until| Instant::now() < until);
+            let grain = if stocking { Grain::Small } else { Grain::Huge };
+            let fresh = self.unused_block(grain)?;
+            let block = self.touchers(grain).find_map(|toucher| toucher.trade(fresh)).unwrap_or(fresh);
             self.partial.insert(block, (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES).collect());
             self.blocks_in_use += 1;
-            if self.blocks_in_use > 1 && self.touchers.iter().all(|toucher| toucher.ready() == 0) {
-                self.add_toucher();
+            if self.blocks_in_use > 1 {
+                self.restock(grain);
             }
         }
     }
@@ -181,6 +215,19 @@ impl Drop for Frame {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn blocks_are_of_small_pages_only_while_stocking_and_keep_their_grain() {
+        for (until, grain) in
+            [(None, Grain::Huge), (Some(Duration::ZERO), Grain::Huge), (Some(Duration::from_secs(3600)), Grain::Small)]
+        {
+            let mut pool = Pool { stocking_until: until.map(|left| Instant::now() + left), ..Pool::new() };
+            let frame = pool.take().unwrap();
+            assert_eq!(pool.grain_of(frame), grain);
+            pool.put_back(frame);
+            assert_eq!(pool.unused_block(grain).unwrap(), frame);
+        }
+    }
 
     #[test]
     fn frames_keep_their_contents_while_neighbours_come_and_go() {

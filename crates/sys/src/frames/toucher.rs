@@ -1,11 +1,13 @@
-//! A thread that touches blocks ahead of need, since a huge page's first touch takes milliseconds in a virtual machine.
+//! A thread that touches blocks ahead of need, since a first touch takes long in a virtual machine.
 //!
 //! It gives way to whoever serves requests, so it may be off its core for long. Blocks therefore change hands through
 //! atomic words, and it takes the pool's lock only to end.
 
-use super::{BLOCK_BYTES, FRAME_BYTES, Pool, release};
+use super::{BLOCK_BYTES, FRAME_BYTES, Grain, Pool, release};
+use crate::courtesy::Courtesy;
 use crate::priority::{self, Priority};
 use rustix::thread::{CpuSet, sched_setaffinity};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -23,21 +25,22 @@ const IDLE: Duration = Duration::from_secs(1);
 const FRESH: usize = 1;
 
 pub struct Toucher {
+    pub grain: Grain,
     blocks: Arc<[AtomicUsize]>,
     thread: Thread,
 }
 
 impl Toucher {
     /// Starts on `blocks`, which nobody else may use, and on any of `cores`.
-    pub fn start(blocks: &[usize], cores: CpuSet) -> io::Result<Self> {
+    pub fn start(blocks: &[usize], grain: Grain, cores: CpuSet) -> io::Result<Self> {
         let blocks: Arc<[_]> = blocks.iter().map(|block| AtomicUsize::new(block | FRESH)).collect();
         let own = blocks.clone();
-        let thread = thread::Builder::new().name("touch".into()).spawn(move || run(&own, &cores))?;
-        Ok(Self { blocks, thread: thread.thread().clone() })
+        let thread = thread::Builder::new().name("touch".into()).spawn(move || run(&own, grain, &cores))?;
+        Ok(Self { grain, blocks, thread: thread.thread().clone() })
     }
 
-    pub fn ready(&self) -> usize {
-        self.blocks.iter().filter(|block| block.load(Acquire) & FRESH == 0).count()
+    pub fn is_ready(&self) -> bool {
+        self.blocks.iter().any(|block| block.load(Acquire) & FRESH == 0)
     }
 
     /// Gives a touched block for a fresh one, if it has any.
@@ -49,36 +52,42 @@ impl Toucher {
     }
 }
 
-fn run(blocks: &[AtomicUsize], cores: &CpuSet) {
+/// Moves to one of `cores`, by chance. Where all are busy, the kernel would leave every toucher on the core of the lane
+/// that wakes it, and together they would take most of that core.
+fn hop(cores: &CpuSet) {
+    let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
+    let [low, high, ..] = RandomState::new().hash_one(()).to_le_bytes();
+    let mut one = CpuSet::new();
+    one.set(all[usize::from(u16::from_le_bytes([low, high])) % all.len()]);
+    // A refusal leaves it where it was.
+    let _ = sched_setaffinity(None, &one);
+}
+
+fn touch(block: usize, grain: Grain) {
+    let mut courtesy = (grain == Grain::Small).then(Courtesy::begin);
+    // Asking the kernel to populate it would lock the whole address space against every lane's allocator.
+    for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
+        // SAFETY: the block is mapped, and nobody else uses it while it is marked as fresh.
+        unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
+        courtesy.iter_mut().for_each(Courtesy::give_way);
+    }
+}
+
+fn run(blocks: &[AtomicUsize], grain: Grain, cores: &CpuSet) {
     // It starts on its parent's one core, which is the core that it is meant to relieve. These are only hints.
     let _ = sched_setaffinity(None, cores);
-    let _ = rustix::process::setpriority_process(None, crate::knob(4) as i32);
-    let _ = priority::set(Priority::Prompt(Duration::from_micros(crate::knob(9))));
-    let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
-    let mut turn = rustix::thread::gettid().as_raw_pid() as u64;
+    // A yield gives up only the rest of a slice, so a thread that takes turns needs slices as long as its neighbours'.
+    if grain == Grain::Huge {
+        let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
+    }
     let mut worked = Instant::now();
     loop {
         if let Some(place) = blocks.iter().find(|block| block.load(Acquire) & FRESH != 0) {
             let block = place.load(Acquire) ^ FRESH;
-            if crate::knob(3) > 0 {
-                turn = turn.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-                let mut one = CpuSet::new();
-                one.set(all[(turn >> 33) as usize % all.len()]);
-                let _ = sched_setaffinity(None, &one);
-                if crate::knob(3) == 1 {
-                    let _ = sched_setaffinity(None, cores);
-                }
+            if grain == Grain::Small {
+                hop(cores);
             }
-            // Asking the kernel to populate it would lock the whole address space against every lane's allocator.
-            let mut began = Instant::now();
-            for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
-                // SAFETY: the block is mapped, and nobody else uses it while it is marked as fresh.
-                unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
-                if crate::knob(6) > 0 && began.elapsed() > Duration::from_micros(crate::knob(6)) {
-                    thread::yield_now();
-                    began = Instant::now();
-                }
-            }
+            touch(block, grain);
             place.store(block, Release);
             worked = Instant::now();
         } else if let Some(left) = IDLE.checked_sub(worked.elapsed()) {

@@ -46,7 +46,6 @@ pub struct Tally {
     pub latencies: Histogram<u64>,
     /// Those that also ended before it was over.
     pub in_time: u64,
-    pub samples: Vec<u64>,
     pub wrong: u64,
     pub errors: u64,
     pub first_trouble: Option<String>,
@@ -55,14 +54,13 @@ pub struct Tally {
 impl Tally {
     pub fn new() -> Self {
         let latencies = Histogram::new(2).expect("two digits are allowed");
-        Self { latencies, samples: Vec::new(), in_time: 0, wrong: 0, errors: 0, first_trouble: None }
+        Self { latencies, in_time: 0, wrong: 0, errors: 0, first_trouble: None }
     }
 
     pub fn merge(self, other: Self) -> Self {
         Self {
             latencies: self.latencies + other.latencies,
             in_time: self.in_time + other.in_time,
-            samples: { let mut all = self.samples; all.extend(other.samples); all },
             wrong: self.wrong + other.wrong,
             errors: self.errors + other.errors,
             first_trouble: self.first_trouble.or(other.first_trouble),
@@ -194,9 +192,6 @@ fn judge(request: Request, answer: Answer<'_>, ledger: &Ledger, measured: &Range
     }
     if answer.at >= measured.start {
         tally.latencies.record(answer.at.0.saturating_sub(due.0)).expect("the histogram grows as needed");
-        if tally.in_time % 61 == 0 {
-            tally.samples.extend([answer.at.0, answer.at.0.saturating_sub(due.0), place]);
-        }
         tally.in_time += u64::from(answer.at < measured.end);
     }
 }

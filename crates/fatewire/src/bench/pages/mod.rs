@@ -142,9 +142,6 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let tasks = open(clients, if args.scattered { 0 } else { share_bytes }, &regions.names)?;
         drive(ports(&tasks)?, ports(&neighbours)?, share, &args, &stop)?
     };
-    if let Ok(path) = std::env::var("SAMPLES") {
-        std::fs::write(path, tally.samples.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>())?;
-    }
     let micros = |tally: &Tally, quantile| tally.latencies.value_at_quantile(quantile) as f64 / 1e3;
     let report = Report {
         ops_per_s: u64::try_from(u128::from(tally.in_time) * 1_000_000_000 / measured.as_nanos().max(1))?,
