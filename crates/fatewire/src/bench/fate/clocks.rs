@@ -5,7 +5,7 @@
 //! acknowledgement later. Readings are taken before the kill and after it, which covers a steady drift between them.
 
 use super::scene::Scene;
-use fatewire_controller::{Client, Clocks};
+use fatewire_controller::{Client, Clocks, Report, Unreached};
 use fatewire_net::now;
 use fatewire_wire::Time;
 use std::time::Duration;
@@ -13,9 +13,13 @@ use std::time::Duration;
 /// Questions to each replica. The one that is answered soonest counts.
 const PROBES: usize = 16;
 
+/// How long a silent leader is given to come back and say when it ruled.
+const WITNESS_WAIT: Duration = Duration::from_secs(10);
+
 /// What one replica said of the scene's rack, and how its clocks lie against ours.
 pub struct Reading {
     replica: String,
+    pid: u32,
     leads: bool,
     declared_at: Time,
     theirs: Clocks,
@@ -33,13 +37,23 @@ pub struct Declaration {
     pub ruled: Time,
     /// The most by which `ruled` may be too early, for want of a common clock or of a witness.
     pub error: Duration,
+    /// How much of that is for want of a witness: the time until the first ruling that a replica remembers.
+    pub unwitnessed: Duration,
 }
 
-/// A reading from each replica that answers.
-pub fn read(scene: &Scene, client: &mut Client) -> Vec<Reading> {
-    let reports = client.reports();
-    let read = |(replica, report): (String, Result<fatewire_controller::Report, _>)| {
-        let rack = report.ok()?.racks.into_iter().find(|it| it.rack == scene.rack)?;
+/// A reading from each replica that answers. The one that led in the readings `before` is waited for if it is silent.
+pub fn read(scene: &Scene, client: &mut Client, before: &[Reading]) -> Vec<Reading> {
+    let (leader, give_up) = (before.iter().find(|it| it.leads), now() + WITNESS_WAIT);
+    let reports = loop {
+        let reports = client.reports();
+        let report = leader.and_then(|leader| reports.iter().find(|(name, _)| **name == leader.replica));
+        if !matches!(report, Some((_, Err(Unreached::Silent(_))))) || give_up <= now() {
+            break reports;
+        }
+    };
+    let read = |(replica, report): (String, Result<Report, _>)| {
+        let Report { pid, racks, .. } = report.ok()?;
+        let rack = racks.into_iter().find(|it| it.rack == scene.rack)?;
         let local = scene.config.local().any(|part| part.name == replica);
         let probe = |_| {
             let asked = now();
@@ -48,7 +62,7 @@ pub fn read(scene: &Scene, client: &mut Client) -> Vec<Reading> {
         };
         let (error, asked, theirs) = (0..PROBES).map_while(probe).min_by_key(|(error, ..)| *error)?;
         let (ours, error) = if local { (theirs.monotonic, Duration::ZERO) } else { (asked, error) };
-        Some(Reading { replica, leads: rack.leads, declared_at: rack.declared_at, theirs, ours, error })
+        Some(Reading { replica, pid, leads: rack.leads, declared_at: rack.declared_at, theirs, ours, error })
     };
     reports.into_iter().filter_map(read).collect()
 }
@@ -64,7 +78,7 @@ impl Reading {
 /// Places the declaration that bears the wall-clock `stamp`, from readings `before` the `kill` and `after` it.
 ///
 /// Replicas remember only when they last ruled, so unless it was the `last` one, its stamp must stand for it. The same
-/// goes if its leader has been lost, which may have ruled before any other.
+/// goes if its leader has been lost or started again, which may have ruled before any other.
 pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last: bool) -> Option<Declaration> {
     let readings_of = |replica: &str| before.iter().chain(after).filter(|it| it.replica == replica).collect::<Vec<_>>();
     let rulings = after.iter().filter(|it| it.declared_at != Time(0)).flat_map(|said| {
@@ -74,18 +88,23 @@ pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last
     let (ruled, error) = rulings.min()?;
 
     // A stamp that falls outside these bounds is from another leader, or from a clock that was set meanwhile.
-    let leader = before.iter().find(|it| it.leads).map(|it| it.replica.as_str());
+    let leader = before.iter().find(|it| it.leads);
     let place = |it: &Reading| Some((it.place(stamp, it.theirs.unix_ns, kill)?, it.error));
-    let stamped = leader.into_iter().flat_map(readings_of).filter_map(place).min().filter(|(at, _)| *at <= ruled);
+    let stamped = leader
+        .into_iter()
+        .flat_map(|it| readings_of(&it.replica))
+        .filter_map(place)
+        .min()
+        .filter(|(at, _)| *at <= ruled);
     let Some((stamped, stamp_error)) = stamped else {
-        return last.then_some(Declaration { proposed: ruled, ruled, error });
+        return last.then_some(Declaration { proposed: ruled, ruled, error, unwitnessed: Duration::ZERO });
     };
     // An honest acknowledgement may come just before the proposal sets out, so the stamp's error must not count there.
     let proposed = ruled.min(stamped + stamp_error);
-    Some(match last && after.iter().any(|it| Some(it.replica.as_str()) == leader) {
-        true => Declaration { proposed, ruled, error },
-        false => Declaration { proposed, ruled: stamped, error: ruled.since(stamped) + error },
-    })
+    let remembers = |it: &Reading| leader.is_some_and(|leader| (&it.replica, it.pid) == (&leader.replica, leader.pid));
+    let earliest = if last && after.iter().any(remembers) { ruled } else { stamped };
+    let unwitnessed = ruled.since(earliest);
+    Some(Declaration { proposed, ruled: earliest, error: unwitnessed + error, unwitnessed })
 }
 
 #[cfg(test)]
@@ -104,6 +123,7 @@ mod tests {
         let (booted, read) = (n * 3_600_000 * MS, (asked + 1) * MS);
         Reading {
             replica: format!("ctl{n}"),
+            pid: 1,
             leads: n == 0,
             declared_at: Time(booted + (10_020 + n) * MS),
             theirs: Clocks { monotonic: Time(booted + read), unix_ns: WALL + n * 86_400_000 * MS + read },
@@ -132,6 +152,12 @@ mod tests {
     fn the_stamp_stands_for_a_ruling_that_nobody_remembers() {
         assert_eq!(placed(&[reading(1, 11_000)], STAMP, true), Some((10_011, 10_009, 13)));
         assert_eq!(placed(&[reading(0, 11_000)], STAMP, false), Some((10_011, 10_009, 12)));
+    }
+
+    #[test]
+    fn a_leader_that_was_started_again_is_no_witness() {
+        let reborn = Reading { pid: 2, declared_at: Time(10_900 * MS), ..reading(0, 11_000) };
+        assert_eq!(placed(&[reborn, reading(1, 11_000)], STAMP, true), Some((10_011, 10_009, 13)));
     }
 
     #[test]

@@ -51,9 +51,10 @@ pub fn judge(
     let death = declarations().find(|event| event.part.as_ref() == Some(&scene.victim.name));
     let death = death.context("the blade was killed and never declared dead; see `fatewire status`")?;
     let only = declarations().all(|event| event.seq == death.seq);
-    let placed = clocks::place(&timeline.clocks, &clocks::read(scene, client), timeline.killed, death.unix_ns, only);
+    let readings = clocks::read(scene, client, &timeline.clocks);
+    let placed = clocks::place(&timeline.clocks, &readings, timeline.killed, death.unix_ns, only);
     // An acknowledgement counts as late from the proposal on, which is earlier than any replica's applying it.
-    let Declaration { proposed, ruled: declared, error } =
+    let Declaration { proposed, ruled: declared, error, unwitnessed } =
         placed.context("no controller replica can say when the blade was declared dead; run it again")?;
 
     let rows = || 0..scene.members();
@@ -76,6 +77,7 @@ pub fn judge(
         kill_to_last_notice_ms: milliseconds(last_notice.since(timeline.killed)),
         kill_to_last_exit_ms: milliseconds(timeline.last_exit.since(timeline.killed)),
         clock_error_ms: milliseconds(error),
+        unwitnessed_ms: milliseconds(unwitnessed),
         writes_per_s: timeline.writes_per_s,
         ..Figures::default()
     })

@@ -132,7 +132,7 @@ fn await_ready(cast: &mut Cast<'_>, row: usize) -> anyhow::Result<()> {
 fn strike(scene: &Scene, client: &mut Client, cast: &mut Cast<'_>, at: Option<SystemTime>) -> anyhow::Result<Timeline> {
     let pid = lock::holder(&scene.config.folder, &scene.victim.name)?.context("the chosen blade has exited")?;
     let writes = || (0..scene.writers).map(|row| cast.board.word(row, Field::Writes).load(SeqCst)).sum::<u64>();
-    let clocks = clocks::read(scene, client);
+    let clocks = clocks::read(scene, client, &[]);
     let steady = at.map_or(Ok(STEADY), |at| at.duration_since(SystemTime::now()));
     let (start, before) = (now(), writes());
     thread::sleep(steady.ok().context("the scene was not ready by the time of --at; name a later one")?);

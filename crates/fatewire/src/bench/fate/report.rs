@@ -24,6 +24,8 @@ pub struct Figures {
     pub bystander_stall_ms: f64,
     /// The most by which the declaration may have been placed too early, as when the controller is on other hosts.
     pub clock_error_ms: f64,
+    /// How much of that assumes that a leader which cannot be asked ruled as soon as it had the proposal.
+    pub unwitnessed_ms: f64,
     pub writes_per_s: u64,
 }
 
@@ -55,6 +57,7 @@ impl Report {
             kill_to_last_exit_ms: one.kill_to_last_exit_ms.max(other.kill_to_last_exit_ms),
             bystander_stall_ms: one.bystander_stall_ms.max(other.bystander_stall_ms),
             clock_error_ms: one.clock_error_ms.max(other.clock_error_ms),
+            unwitnessed_ms: one.unwitnessed_ms.max(other.unwitnessed_ms),
             writes_per_s: one.writes_per_s.min(other.writes_per_s),
         };
         Self { tasks, worst: runs.iter().cloned().reduce(worse).unwrap_or_default(), runs }
@@ -90,6 +93,9 @@ impl Report {
         line("bystanders' longest stall", |run| run.bystander_stall_ms);
         if self.worst.clock_error_ms > 0.0 {
             line("declaration placed early by ≤", |run| run.clock_error_ms);
+        }
+        if self.worst.unwitnessed_ms > 0.0 {
+            line("of that, for want of a witness", |run| run.unwitnessed_ms);
         }
         text
     }
