@@ -3,14 +3,17 @@
 //! It runs on a thread of its own and never waits for Raft, a disk or a query, so leases are granted promptly. It
 //! sends an update and stops granting the reign which that update ends in one step, which is what makes a lease safe.
 
+mod feed;
+
 use crate::calls::CALL_TAG;
 use crate::raft::ReplicaId;
 use fatewire_rack::Ruling;
-use fatewire_wire::command::{Command, Refusal, Reply};
-use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::{Update, View};
 use fatewire_wire::*;
+use feed::Feed;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,8 +32,8 @@ pub enum Mail {
     Rows(RackId, Box<View>),
     /// The next update of a rack whose rows have been posted.
     Update(RackId, Update),
-    /// What is certain of a command whose update is still being worked out.
-    Ruling(RackId, Ruling),
+    /// What is certain of a command whose update is still being worked out, and whether this replica took it.
+    Ruling(RackId, Ruling, bool),
     /// A frame for a client.
     Send(LinkId, Vec<u8>),
     /// A client sent something that is not allowed.
@@ -79,14 +82,6 @@ struct Client {
     rack: Option<RackId>,
     /// Calls that have yet to be answered.
     owed: usize,
-}
-
-#[derive(Default)]
-struct Feed {
-    /// None until the rack's group has caught up.
-    view: Option<View>,
-    subscribers: BTreeMap<LinkId, Interest>,
-    granted: Option<(SwitchEpoch, Time)>,
 }
 
 struct Peer {
@@ -146,15 +141,11 @@ impl<B: Backend> Front<B> {
                 self.backend.open(rack);
             }
             (ToController::Subscribe(interest), Some(rack)) => {
-                let feed = self.feeds.entry(rack).or_default();
-                feed.subscribers.insert(link, interest);
-                if let Some(view) = &feed.view {
-                    io.say(link, &FromController::Snapshot(interest.snapshot(view)));
-                }
+                self.feeds.entry(rack).or_default().subscribe(link, interest, io);
             }
             (ToController::Lease(reign, asked), Some(rack)) => {
                 let feed = self.feeds.entry(rack).or_default();
-                if feed.view.as_ref().and_then(View::reigning).is_some_and(|(active, _)| active.epoch == reign) {
+                if feed.reign() == Some(reign) {
                     feed.granted = Some((reign, now));
                     io.say(link, &FromController::Granted(reign, asked));
                 }
@@ -180,7 +171,7 @@ impl<B: Backend> Front<B> {
             peer.alive &= !refused;
             self.backend.lost(id, crashed);
         } else if let Some(rack) = self.clients.remove(&link).and_then(|client| client.rack) {
-            self.feeds.entry(rack).or_default().subscribers.remove(&link);
+            self.feeds.entry(rack).or_default().unsubscribe(link);
         }
     }
 
@@ -204,39 +195,15 @@ impl<B: Backend> Front<B> {
 
     fn take(&mut self, now: Time, mail: Mail, io: &mut impl Io<Mail>) {
         match mail {
-            Mail::Rows(rack, view) => {
-                let feed = self.feeds.entry(rack).or_default();
-                for (link, interest) in &feed.subscribers {
-                    io.say(*link, &FromController::Snapshot(interest.snapshot(&view)));
-                }
-                feed.view = Some(*view);
-            }
-            Mail::Update(rack, update) => {
-                let feed = self.feeds.entry(rack).or_default();
-                feed.view.as_mut().expect("rows come before updates").apply(&update);
-                // Switches hear first, since survivors wait for them.
-                for switches in [true, false] {
-                    let turn = feed.subscribers.iter().filter(|(_, it)| (**it == Interest::Everything) == switches);
-                    for (link, share) in turn.filter_map(|(link, interest)| Some((*link, interest.update(&update)?))) {
-                        io.say(link, &FromController::Update(share));
-                    }
-                }
-            }
-            Mail::Ruling(rack, Ruling { mut notices, declared }) => {
-                let mut subscribers: Vec<_> = self.feeds.entry(rack).or_default().subscribers.iter().collect();
-                subscribers.sort_by_key(|(_, interest)| **interest != Interest::Everything);
-                for (link, interest) in subscribers {
-                    let message = match interest {
-                        Interest::Everything => {
-                            declared.map(|(id, at)| FromController::Outcome(id, Ok(Reply::Done(at))))
-                        }
-                        Interest::Part(part) => notices.remove(part).map(FromController::Notices),
-                    };
-                    message.inspect(|message| io.say(*link, message));
-                }
-            }
+            Mail::Rows(rack, view) => self.feeds.entry(rack).or_default().replace(*view, io),
+            Mail::Update(rack, update) => self.feeds.entry(rack).or_default().update(update, io),
+            Mail::Ruling(rack, ruling, leads) => self.feeds.entry(rack).or_default().rule(now, ruling, leads, io),
             Mail::Send(link, frame) => {
-                self.clients.entry(link).and_modify(|client| client.owed = client.owed.saturating_sub(1));
+                let Some(client) = self.clients.get_mut(&link) else { return };
+                client.owed = client.owed.saturating_sub(1);
+                if let Some(feed) = client.rack.and_then(|rack| self.feeds.get_mut(&rack)) {
+                    feed.catch_up(link, io);
+                }
                 io.send(link, &frame, &[]);
             }
             Mail::Close(link) => self.close(now, link, io),
@@ -281,7 +248,8 @@ impl<B: Backend> Machine for Front<B> {
                 None => self.ask(now, id, &encode(&ToController::Ping), io),
             }
         }
-        self.peers.values().map(|peer| peer.due).min().unwrap_or(Time::NEVER)
+        let lulls = self.feeds.values_mut().map(|feed| feed.tick(now, io));
+        lulls.chain(self.peers.values().map(|peer| peer.due)).min().unwrap_or(Time::NEVER)
     }
 
     fn exit(&self) -> Option<Exit> {

@@ -237,7 +237,7 @@ impl Consensus {
 
     fn commit(&mut self, now: Nanos, leader: usize, entry: Entry) -> Commit {
         let Entry { id, sender, command, asker, .. } = entry;
-        let notify = |ruling| self.porter.post(self.replicas[leader].process, Mail::Ruling(RACK, ruling));
+        let notify = |ruling| self.porter.post(self.replicas[leader].process, Mail::Ruling(RACK, ruling, true));
         let (outcome, update) = self.rack.apply_notifying(now, id, &sender, command.clone(), notify);
         if !update.changes.is_empty() {
             let applied = Some(self.updates.len());

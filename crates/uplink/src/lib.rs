@@ -27,7 +27,7 @@ pub enum Heard {
     Joined(Incarnation),
     /// [`Uplink::view`] has just taken this update. The first one holds every row.
     Update(Update),
-    /// These tasks of this processor blade have been declared dead. Each replica says so, ahead of its update.
+    /// These tasks of this processor blade have been declared dead. The leader says so, ahead of its update.
     Notices(Vec<(TaskId, String)>),
     /// How a command ended. [`Refusal::Busy`] has already been retried until the deadline.
     Outcome(RequestId, Outcome),

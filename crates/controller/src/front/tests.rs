@@ -1,10 +1,15 @@
 use super::*;
+use fatewire_wire::command::Reply;
+use fatewire_wire::controller::Interest;
 use fatewire_wire::view::{Active, Change, PartKind, PartRow, PartState};
 use std::cell::RefCell;
 use std::rc::Rc;
 
 const RACK: RackId = RackId(3);
 const SWITCH: LinkId = LinkId(100);
+const BLADE: LinkId = LinkId(101);
+const PROCESSOR: PartId = PartId(2);
+const REQUEST: RequestId = RequestId { client: 1, serial: 1 };
 const LIFE: Incarnation = Incarnation { part: PartId(1), epoch: Epoch(1) };
 
 #[derive(Default)]
@@ -29,6 +34,7 @@ impl Backend for Rc<RefCell<Asked>> {
 struct Links {
     dialled: u64,
     said: Vec<FromController>,
+    blade_heard: Vec<FromController>,
     closed: Vec<LinkId>,
 }
 
@@ -39,6 +45,7 @@ impl Io<Mail> for Links {
     }
     fn send(&mut self, link: LinkId, head: &[u8], _: &[u8]) {
         self.said.extend((link == SWITCH).then(|| decode::<FromController>(head).unwrap()));
+        self.blade_heard.extend((link == BLADE).then(|| decode::<FromController>(head).unwrap()));
     }
     fn close(&mut self, link: LinkId) {
         self.closed.push(link);
@@ -79,6 +86,24 @@ impl Scene {
         scene
     }
 
+    /// Applies a declaration that fails a task of a processor, and returns what that processor may hear of it.
+    fn declared(leads: bool) -> (Self, [FromController; 2]) {
+        let mut scene = Self::reigning();
+        scene.event(Event::Accepted(BLADE, Identity::Part("processor".into())));
+        for message in [ToController::Attach(RACK), ToController::Subscribe(Interest::Part(PROCESSOR))] {
+            scene.event(Event::Frame(BLADE, &encode(&message)));
+        }
+        scene.links.blade_heard.clear();
+        let notices = vec![(TaskId(5), "it died".to_owned())];
+        let ruling = Ruling { notices: [(PROCESSOR, notices.clone())].into(), declared: Some((REQUEST, Version(1))) };
+        let said = scene.event(Event::Mail(Mail::Ruling(RACK, ruling, leads)));
+        assert_eq!(said, [FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))))]);
+        let update = Update { version: Version(1), last_id: 0, changes: vec![Change::Part(PartId(3), None)] };
+        let said = scene.event(Event::Mail(Mail::Update(RACK, update.clone())));
+        assert_eq!(said, [FromController::Update(update.clone())]);
+        (scene, [FromController::Notices(notices), FromController::Update(update)])
+    }
+
     fn event(&mut self, event: Event<'_, Mail>) -> Vec<FromController> {
         self.front.handle(self.now, event, &mut self.links);
         self.front.tick(self.now, &mut self.links);
@@ -96,7 +121,7 @@ impl Scene {
 
     fn refuses_promotion(&mut self, urgent: bool) -> bool {
         let command = Command::Promote { switch: LIFE, replacing: SwitchEpoch(1), urgent };
-        self.say(&ToController::Propose(RequestId { client: 1, serial: 1 }, command));
+        self.say(&ToController::Propose(REQUEST, command));
         self.front.backend.borrow_mut().refusals.pop().unwrap().is_some()
     }
 }
@@ -110,6 +135,32 @@ fn a_reign_gets_no_lease_once_the_update_that_ends_it_has_left() {
         let update = Update { version: Version(1), last_id: 0, changes: vec![end] };
         assert_eq!(scene.event(Event::Mail(Mail::Update(RACK, update.clone()))), [FromController::Update(update)]);
         assert!(!scene.grants(1));
+    }
+}
+
+#[test]
+fn blades_hear_the_leaders_notices_at_once_and_all_else_after_a_lull() {
+    for leads in [true, false] {
+        let (mut scene, news) = Scene::declared(leads);
+        let due = scene.front.tick(scene.now, &mut scene.links);
+        assert_eq!((due, &scene.links.blade_heard[..]), (scene.now + feed::LULL, &news[..usize::from(leads)]));
+        scene.front.tick(due, &mut scene.links);
+        assert_eq!(scene.links.blade_heard, news[usize::from(!leads)..]);
+    }
+}
+
+#[test]
+fn a_promotion_or_an_answer_ends_the_lull_and_follows_what_waited() {
+    let changes = vec![Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2) })];
+    let promotion = Update { version: Version(2), last_id: 0, changes };
+    let answer = FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))));
+    for (mail, last) in [
+        (Mail::Update(RACK, promotion.clone()), FromController::Update(promotion)),
+        (Mail::Send(BLADE, encode(&answer)), answer),
+    ] {
+        let (mut scene, [_, update]) = Scene::declared(false);
+        scene.event(Event::Mail(mail));
+        assert_eq!(scene.links.blade_heard, [update, last]);
     }
 }
 

@@ -156,11 +156,15 @@ impl RaftStateMachine<Types> for StateMachine {
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
             let (outcome, update) = self.state.apply(&entry, |ruling| {
-                if ruling.declared.is_some() {
+                let (declares, leads) = (ruling.declared.is_some(), responder.is_some());
+                if declares {
                     *reader.declared_at.lock() = fatewire_net::now();
                 }
                 if reader.caught_up() {
-                    (self.outbox)(Mail::Ruling(self.id, ruling));
+                    (self.outbox)(Mail::Ruling(self.id, ruling, leads));
+                }
+                if declares && leads {
+                    tracing::info!(rack = %self.id, "ruled on a declaration");
                 }
             });
             // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
