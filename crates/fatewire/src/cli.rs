@@ -51,7 +51,7 @@ impl Global {
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct FateArgs {
-    /// Its fate class [default: mirrored]
+    /// Its fate class [default: the specification's, at first mirrored]
     #[arg(long = "fate", value_name = "CLASS")]
     pub class: Option<String>,
 }

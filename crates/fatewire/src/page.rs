@@ -5,9 +5,9 @@ use anyhow::Context;
 use fatewire_controller::Client;
 use fatewire_wire::view::PartKind;
 
-/// Print the address of the live web page, with your credential in it
+/// Print the address of the live web page, with a token that can only look
 ///
-/// The page only shows things. Whoever has the link sees what you see, and with --tenant only that tenant's things.
+/// Whoever has the link sees what you see, and with --tenant only that tenant's things.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   xdg-open \"$(fatewire page)\"

@@ -218,11 +218,12 @@ pub fn shape(config: &Config) -> String {
     let count = |kind| config.of_kind(kind).count();
     let some = |count, one: &str, ending| format!("{count} {one}{}", if count == 1 { "" } else { ending });
     format!(
-        "{} of {} processor, {} memory and {} storage blades in all, with {} and {}",
+        "{} of {} processor, {} memory and {} storage blades{}, with {} and {}",
         some(config.racks().len(), "rack", "s"),
         count(PartKind::Processor),
         count(PartKind::Memory),
         count(PartKind::Storage),
+        if config.racks().len() > 1 { " in all" } else { "" },
         some(count(PartKind::Switch), "switch", "es"),
         some(count(PartKind::Controller), "controller", "s"),
     )

@@ -4,7 +4,7 @@ use super::Session;
 use super::session::find_part;
 use super::table::{sections, table};
 use crate::cli::Global;
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use fatewire_rack::query::{Answer, Casualty, Description, Query};
 use fatewire_rack::status::{PartHealth, Status, TaskHealth};
 use fatewire_wire::domain::{Cause, Seeds, Verdict};
@@ -31,6 +31,7 @@ pub struct WhatIf {
 #[command(after_help = "Examples:
   fatewire why cache")]
 pub struct Why {
+    /// The task. For a part see `events`, and for a region `status`
     task: String,
 }
 
@@ -55,7 +56,11 @@ fn seeds(global: &Global, status: &Status, args: &WhatIf) -> anyhow::Result<Seed
 }
 
 fn rack_of_all(session: &mut Session, global: &Global, parts: &[String]) -> anyhow::Result<RackId> {
-    let racks = parts.iter().map(|part| session.rack_of(part)).collect::<anyhow::Result<Vec<_>>>()?;
+    let hint = |error: anyhow::Error| match error.downcast_ref() {
+        Some(fatewire_config::Error::NoPart(_)) => anyhow!("{error}, and a task is named with --task"),
+        _ => error,
+    };
+    let racks = parts.iter().map(|part| session.rack_of(part).map_err(hint)).collect::<anyhow::Result<Vec<_>>>()?;
     if racks.windows(2).any(|pair| pair[0] != pair[1]) {
         bail!("these parts are in different racks, and no domain leaves its rack; ask about one rack at a time");
     }

@@ -34,9 +34,13 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Validate a specification, and show its classes. This needs no cluster
-    Check { file: PathBuf },
+    Check {
+        /// The specification, in TOML
+        file: PathBuf,
+    },
     /// Install a specification in place of the present one, as one version in each rack
     Apply {
+        /// The specification, in TOML
         file: PathBuf,
         /// Only ask whether every rack would accept it
         #[arg(long)]
@@ -74,7 +78,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
 fn load(global: &Global, path: &Path) -> anyhow::Result<Option<Spec>> {
     let mut text = String::new();
     let read = std::fs::File::open(path).and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_string(&mut text));
-    if read.with_context(|| format!("cannot read {path:?} as UTF-8 text"))? as u64 > FILE_BYTES_MAX {
+    if read.with_context(|| format!("cannot read {path:?}"))? as u64 > FILE_BYTES_MAX {
         bail!("{path:?} is over 1 MiB, which no specification is; check the file's name");
     }
     // Applying it would drop every class but the built-in ones, which is more often a failed copy than a wish.

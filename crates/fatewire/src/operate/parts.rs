@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
   fatewire drain r0-mem1
   fatewire drain r0-switch0 --no-wait")]
 pub struct Drain {
+    /// The part, as `status` names it
     part: String,
     /// Return once the order is committed. The drain carries on either way
     #[arg(long)]
@@ -30,6 +31,7 @@ pub struct Drain {
 #[command(after_help = "Examples:
   fatewire undrain r0-mem1")]
 pub struct Undrain {
+    /// The part, as `status` names it
     part: String,
 }
 
@@ -38,6 +40,7 @@ pub struct Undrain {
 #[command(after_help = "Examples:
   fatewire remove r0-mem3")]
 pub struct Remove {
+    /// The part, as `status` names it
     part: String,
 }
 
@@ -47,6 +50,7 @@ pub struct Remove {
   fatewire what-if r0-mem1
   fatewire declare-dead r0-mem1")]
 pub struct DeclareDead {
+    /// The part, as `status` names it
     part: String,
 }
 

@@ -27,9 +27,15 @@ enum Action {
     #[command(flatten)]
     Common(Common),
     /// Accept a tainted region's contents as they are
-    Untaint { name: String },
+    Untaint {
+        /// The region
+        name: String,
+    },
     /// Empty a region, and bring a tainted or lost one back into use
-    Reset { name: String },
+    Reset {
+        /// The region
+        name: String,
+    },
 }
 
 /// What can be done to a region and to a volume alike.
@@ -40,7 +46,10 @@ pub enum Common {
     /// List them, with their health
     List,
     /// Delete one that no task maps
-    Delete { name: String },
+    Delete {
+        /// The region or volume
+        name: String,
+    },
     /// Move its copies off one blade, or hand it to another pipeline, while it is in use
     Move(Move),
 }
@@ -64,6 +73,7 @@ pub struct Create {
 
 #[derive(clap::Args)]
 pub struct Move {
+    /// The region or volume
     name: String,
     /// NAME is a task, and its private memory is to move
     #[arg(long)]

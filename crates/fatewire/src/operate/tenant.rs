@@ -27,6 +27,7 @@ enum Action {
     Set(Set),
     /// Name the user that runs a tenant's detached tasks on other hosts than their caller's
     User {
+        /// The tenant
         name: String,
         /// An account on those hosts [default: none, which keeps its tasks on their caller's host]
         user: Option<String>,
@@ -37,6 +38,7 @@ enum Action {
 #[group(skip)]
 #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
 struct Set {
+    /// The tenant, which need not exist yet
     name: String,
     /// Regions and tasks' remote memory, each page counted once; or `unlimited`
     #[arg(long, value_name = "SIZE", group = "limits", value_parser = |text: &str| limit(text, units::size))]

@@ -439,9 +439,10 @@ fn each_mistake_gets_one_line() {
         ("declare-dead ctl0", "fatewire restart ctl0"),
         ("remove ctl0", "controller replace"),
         ("what-if nope", "no part named"),
+        ("what-if nope", "--task"),
         ("why nope", "no task named"),
         ("tenant set t", "required"),
-        ("fate check nope.toml", "cannot read"),
+        ("fate check nope.toml", "\"nope.toml\": No such file"),
         ("fate check binary", "UTF-8"),
         ("fate apply /dev/null", "is empty"),
     ];
