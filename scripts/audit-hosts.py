@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """The audit of `audit.py`, for a new rack on several hosts. It makes no faults: break the hosts while it records.
 
-Run `keep` on every host, again after it loses power, and `record` on one that has a processor blade and is not
-stopped or restarted. Both need root. `keep` needs cc, and offers the rack's test data to anyone who can reach it.
+Run `keep` on every host before `up`, again after it loses power, and `record` on one that is not stopped or restarted.
+Both need root and a processor blade. `keep` needs cc, and offers the rack's test data to anyone who can reach it.
 """
 
 import argparse
@@ -19,9 +19,11 @@ def main() -> int:
     parser.add_argument("--binary", default="fatewire")
     parser.add_argument("--dir", required=True, type=Path, help="this host's cluster folder")
     parser.add_argument("--out", required=True, type=Path, help="a folder for logs and the record")
-    parser.add_argument("--port", type=int, default=8400, help="the first of the three ports that `keep` listens on")
+    parser.add_argument("--port", type=int, default=8400, help="the first of the four ports that `keep` takes")
     roles = parser.add_subparsers(dest="role", required=True)
-    roles.add_parser("keep").add_argument("address", help="this host's address in the topology")
+    keep = roles.add_parser("keep")
+    keep.add_argument("address", help="this host's address in the topology")
+    keep.add_argument("others", nargs="*", help="the other hosts' addresses, without which no partition is seen")
     record = roles.add_parser("record")
     record.add_argument("--seconds", type=float, default=180, help="every fault must have been undone by then")
     record.add_argument("--only-flushes", action="store_true", help="for power cuts of the whole rack")
@@ -30,7 +32,7 @@ def main() -> int:
     args.out.mkdir(parents=True, exist_ok=True)
     rack, ledger = Rack(args.binary, args.out, args.dir), Ledger("hosts")
     if args.role == "keep":
-        keeper.keep(rack, args.address, args.port)
+        keeper.keep(rack, args.dir, args.address, args.others, args.port)
     print(f"the checkers rejected all {selftest.run()} wrong records")
     hosts.record(rack, ledger, args.port, args.seconds, args.only_flushes)
     print(ledger.report())

@@ -15,7 +15,20 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from auditor import crowds, disks, domains, outages, rebuilds, selftest, storm, surface, tenants
+from auditor import (
+    amnesia,
+    crowds,
+    disks,
+    domains,
+    floods,
+    outages,
+    rebuilds,
+    selftest,
+    storm,
+    surface,
+    tenants,
+    upgrade,
+)
 from auditor.ledger import Ledger
 from auditor.rack import Rack
 
@@ -29,16 +42,22 @@ SCENARIOS: dict[str, Scenario] = {
     "surface": surface.play,
     "crowds": crowds.play,
     "tenants": tenants.play,
+    "floods": floods.play,
+    "amnesia": amnesia.play,
 }
 
 
-def play(name: str, binary: str, seed: int, seconds: float, links: str) -> Ledger:
+def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str) -> Ledger:
     """Runs one scenario on a new rack. One that cannot go on has found a rack that did not resume."""
     ledger = Ledger(name)
-    rack = Rack(binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
+    rack = Rack(previous if name == "upgrade" else binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
     try:
         rack.up("--links", links, *(crowds.OPTIONS if name == "crowds" else []))
-        SCENARIOS[name](rack, ledger, random.Random(f"{seed} {name}"), seconds)
+        draw = random.Random(f"{seed} {name}")
+        if name == "upgrade":
+            upgrade.play(rack, ledger, draw, binary)
+        else:
+            SCENARIOS[name](rack, ledger, draw, seconds)
     except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive
         ledger.check("10", False, f"the scenario could not go on: {traceback.format_exc(limit=-4)}")
     finally:
@@ -56,7 +75,8 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults and graphs, but not their timing")
     parser.add_argument("--seconds", type=float, default=90, help="how long to keep drawing faults")
     parser.add_argument("--links", choices=["sockets", "shared"], default="sockets", help="as for `fatewire up`")
-    parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--only", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--upgrade-from", metavar="BINARY", help="also upgrade a rack from this earlier release")
     parser.add_argument("--self-test", action="store_true", help="only show that the checkers reject wrong records")
     args = parser.parse_args()
 
@@ -67,9 +87,12 @@ def main() -> int:
     if binary is None or shutil.which("redis-server") is None:
         parser.error(f"needs redis-server and {args.binary}; name another build with --binary")
     total = Ledger("all")
-    with ProcessPoolExecutor(len(args.only)) as pool:
+    names = args.only + ["upgrade"] * bool(args.upgrade_from)
+    with ProcessPoolExecutor(len(names)) as pool:
         binary = str(Path(binary).resolve())
-        runs = [pool.submit(play, name, binary, args.seed, args.seconds, args.links) for name in args.only]
+        runs = [
+            pool.submit(play, name, binary, args.seed, args.seconds, args.links, args.upgrade_from) for name in names
+        ]
         for run in runs:
             total.absorb(run.result())
     print(total.report())

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException
 
+from . import minorities
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .keeper import TARGETS
 from .ledger import Ledger
@@ -26,6 +27,10 @@ from .watcher import watching
 TROUBLE = (RuntimeError, OSError, HTTPException, Refused, json.JSONDecodeError, subprocess.TimeoutExpired)
 SENTINELS, FLUSHED_PAGES = 4, 32
 now = time.monotonic_ns
+
+
+def address_of(part: Json) -> str:
+    return str(part["address"]).rpartition(":")[0]
 
 
 class Flusher:
@@ -67,6 +72,7 @@ class Recorder:
         self.leaders: list[tuple[int, str | None]] = []
         self.first_seen: dict[int, int] = {}
         self.programs: dict[str, Json] = {}
+        self.lives, self.homes = minorities.Lives(), dict[str, str]()
         self.sentinels: dict[str, tuple[int, list[str], float]] = {}
 
     def repeat(self, pause: float, step: Callable[..., None], *args: str) -> None:
@@ -83,10 +89,12 @@ class Recorder:
         with contextlib.closing(HTTPConnection(address, self.port, timeout=1)) as keeper:
             keeper.connect()
             asked = now()
-            keeper.request("GET", "/")
+            keeper.request("GET", f"/{self.lives.known(address)}")
             told = json.load(keeper.getresponse())
         self.readings[host].append(Reading(asked, told["unix_ns"], now()))
+        self.lives.hear(address, told["probes"], asked / 1e9, now() / 1e9)
         self.programs |= told["programs"]
+        self.homes |= dict.fromkeys(told["exports"], address)
         for task, uris in told["exports"].items():
             for region, uri in uris.items():
                 if uri not in self.racing or self.racing[uri].done():
@@ -146,9 +154,22 @@ class Recorder:
             else:
                 self.ledger.seen["notices that could not be timed"] += len(due)
 
-    def judge(self) -> None:
+    def judge_minorities(self, parts: list[Json], ops: list[Op]) -> None:
+        def hosts(*kinds: str) -> list[str]:
+            return [address_of(part) for part in parts if part["kind"] in kinds or not kinds]
+
+        account = minorities.Account(set(hosts()), hosts("controller"), set(hosts("storage")))
+        self.lives.enter(account)
+        for host in account.hosts:
+            heard = any(it["host"] == host for it in account.answers) and host in self.homes.values()
+            self.ledger.check("10", heard, f"{host} never told of an export and a probe: does `keep` run there?")
+        (self.rack.folder / "probes.json").write_text(json.dumps([vars(account), self.homes], default=sorted))
+        minorities.judge(account, self.ledger, [op for op in ops if TARGETS[op.region] == "volume"], self.homes)
+
+    def judge(self, parts: list[Json]) -> None:
         rack, ledger = self.rack, self.ledger
         ops = [op for _, record in self.records for op in record.result()[0]]
+        self.judge_minorities(parts, ops)
         for region, kind in TARGETS.items():
             task, disk = rack.attach(region)
             last = [op for page in set(HOT) for op in look(task, region, disk, page, now)]
@@ -186,13 +207,13 @@ class Recorder:
 
 def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only_flushes: bool) -> None:
     rack.heal()
-    recorder = Recorder(rack, ledger, port)
+    recorder, parts = Recorder(rack, ledger, port), rack.status()["parts"]
     flusher = Flusher(rack, ledger, recorder.stop)
     recorder.repeat(0.1, flusher.turn)
     if not only_flushes:
         for name, kind in TARGETS.items():
             rack.must(kind, "create", name, "--size", "1MiB")
-        for host, address in {it["host"]: it["address"].rpartition(":")[0] for it in rack.status()["parts"]}.items():
+        for host, address in {part["host"]: address_of(part) for part in parts}.items():
             recorder.repeat(0.1, recorder.ask, host, address)
         for step in [recorder.read_events, recorder.find_leader, *[recorder.stand_guard] * SENTINELS]:
             recorder.repeat(0.1, step)
@@ -201,10 +222,13 @@ def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only_flushes: 
     recorder.stop.set()
     for loop in recorder.loops:
         loop.result()
-    rack.heal()
-    flusher.turn()
-    scrub = rack.call("scrub")
-    ledger.check("10", True, "")
-    ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+    try:
+        rack.heal()
+        flusher.turn()
+        scrub = rack.call("scrub")
+        ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+        ledger.check("10", True, "")
+    except TROUBLE as error:
+        ledger.check("10", False, f"the rack did not resume: {error!r}")
     if not only_flushes:
-        recorder.judge()
+        recorder.judge(parts)

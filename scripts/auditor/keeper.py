@@ -4,12 +4,15 @@ import contextlib
 import json
 import random
 import secrets
+import socket
 import subprocess
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 from .nbd import Disk
+from .probes import Probes
 from .rack import Json, Program, Rack
 from .tenants import CAPS, build
 
@@ -46,14 +49,19 @@ def keep_program(rack: Rack, ended: dict[str, Json]) -> None:
         time.sleep(0.5)
 
 
-def keep(rack: Rack, address: str, port: int) -> None:
-    """Answers on `port` until it is killed. Its exports take the ports after that one."""
+def keep(rack: Rack, cluster: Path, address: str, others: list[str], port: int) -> None:
+    """Answers on `port` until it is killed. Its exports take the ports after that one, and knocks the next."""
     exports: dict[str, dict[str, str]] = {}
     ended: dict[str, Json] = {}
+    door = socket.socket()
+    door.bind((address, port + 1 + EXPORTS))
+    probes = Probes(rack, cluster, others, port + 1 + EXPORTS)
 
     class Teller(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            body = json.dumps({"unix_ns": time.time_ns(), "exports": exports.copy(), "programs": ended.copy()})
+            _, life, known = self.path.split("/")
+            told = {"unix_ns": time.time_ns(), "probes": probes.tell(int(known) if life == probes.life else 0)}
+            body = json.dumps(told | {"exports": exports.copy(), "programs": ended.copy()})
             self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body.encode())
 
     for seat in range(EXPORTS):

@@ -1,7 +1,9 @@
-"""A minimal NBD client: fixed newstyle, simple replies, one request at a time."""
+"""A minimal NBD client: fixed newstyle, simple replies, one request or one batch at a time."""
 
+import contextlib
 import socket
 import struct
+import threading
 from urllib.parse import parse_qs, unquote, urlsplit
 
 PAGE = 4096
@@ -28,19 +30,38 @@ class Disk:
         self._take(10)
 
     def _take(self, length: int) -> bytes:
-        data = b""
+        data = bytearray()
         while len(data) < length:
             more = self.socket.recv(length - len(data))
             if not more:
                 raise ConnectionError("closed")
             data += more
-        return data
+        return bytes(data)
 
     def _ask(self, command: int, page: int, length: int, data: bytes = b"", skip: int = 0) -> None:
         self.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, command, 0, page * PAGE + skip, length) + data)
         _, error, _ = struct.unpack(">IIQ", self._take(16))
         if error:
             raise Refused(error)
+
+    def at_once(self, commands: list[tuple[int, int, bytes]]) -> list[bytes]:
+        """Sends all without waiting. Each is an offset, a length, and a write's data or nothing. Returns what was read."""
+
+        def send() -> None:
+            with contextlib.suppress(OSError):  # The answers that are missing will say so.
+                for cookie, (offset, length, data) in enumerate(commands):
+                    head = struct.pack(">IHHQQI", 0x25609513, 0, WRITE if data else READ, cookie, offset, length)
+                    self.socket.sendall(head + data)
+
+        threading.Thread(target=send, daemon=True).start()
+        answers = {}
+        for _ in commands:
+            _, error, cookie = struct.unpack(">IIQ", self._take(16))
+            if error:
+                raise Refused(error)
+            _, length, data = commands[cookie]
+            answers[cookie] = b"" if data else self._take(length)
+        return [answers[cookie] for cookie in range(len(commands))]
 
     def read(self, page: int, pages: int = 1) -> bytes:
         self._ask(READ, page, pages * PAGE)

@@ -57,6 +57,7 @@ class Rack:
         self.paused: set[str] = set()
         self.killed: set[str] = set()
         self.programs: list[Program] = []
+        self.upgraded: dict[str, str] = {}  # Parts that start from another binary than the commands'.
 
     def log(self, text: str) -> None:
         with (self.folder / "audit.log").open("a") as file:
@@ -65,9 +66,9 @@ class Rack:
     def call(self, *args: str, key: Path | None = None) -> subprocess.CompletedProcess[str]:
         """Runs a command as the operator, or with a tenant's key."""
         env = os.environ | ({"FATEWIRE_CREDENTIALS": str(key)} if key else {})
-        done = subprocess.run(
-            [*self.command, *args], env=env, input="", capture_output=True, text=True, timeout=90, check=False
-        )
+        binary = self.upgraded.get(args[1], self.command[0]) if args[0] == "start" else self.command[0]
+        line = [binary, *self.command[1:], *args]
+        done = subprocess.run(line, env=env, input="", capture_output=True, text=True, timeout=90, check=False)
         if args[0] not in ("status", "events"):
             self.log(f"{' '.join(args)} -> {done.returncode} {done.stderr.strip()}")
         return done
@@ -229,12 +230,13 @@ class Program:
             self.process.communicate(timeout=90)
         return self.process.returncode
 
-    def judge(self, ledger: Ledger, declared: dict[str, int]) -> None:
+    def judge(self, ledger: Ledger, declared: dict[str, int], stopped: bool = False) -> None:
         """It ends right, or with 123 and a cause if it was declared, and then began no later round."""
         status, said = self.finish(), self.err.read_text()
         wrong = [f"{self.name}: {line}" for line in self.out.read_text().splitlines() if "WRONG" in line]
         ledger.tally("8", len(self.rounds()), wrong)
         death = declared.get(self.name)
-        ledger.check("8", (status == 123 and said) if death else status == 0, f"{self.name}: {status} {said}")
+        right = (status == 123 and said) if death else status == (-signal.SIGTERM if stopped else 0)
+        ledger.check("8", right, f"{self.name}: {status} {said}")
         if death:
             ledger.check("4", all(began < death for began in self.rounds()), f"{self.name} ran on after its death")

@@ -7,11 +7,14 @@ import tempfile
 import time
 from pathlib import Path
 
+from . import minorities
+from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
+from .ledger import Ledger
 from .moments import Reading, place
 from .oracle import Region, Task, domain
 from .racer import halves, image
-from .rack import PROGRAM, wait_for
+from .rack import PROGRAM, Json, wait_for
 from .surface import REGION, misfits
 from .tenants import build
 from .watcher import watching
@@ -42,6 +45,23 @@ def complains(command: list[str]) -> bool:
     return b"WRONG" in subprocess.run([*command, "--spoil"], input=b"", capture_output=True, check=False).stdout
 
 
+def answer(kind: str, host: str, began: float, **fields: object) -> Json:
+    usual = {"name": "r", "ended": began + 3, "status": 0, "said": ""}
+    return usual | {"kind": kind, "host": host, "began": began} | fields
+
+
+def look(host: str, began: float, version: int, stale: bool, *regions: str) -> Json:
+    return answer("status", host, began, version=version, stale=stale, regions=regions)
+
+
+def breaks(*answers: Json, ops: tuple[Op, ...] = ()) -> set[str]:
+    """The promises broken while host a is cut off from second 10 to 60, and b comes back forgetful at 40."""
+    cuts = [({"a", other}, 10.0, 60.0) for other in "bc"]
+    account = minorities.Account(set("abc"), list("abc"), set("ab"), cuts, [("b", 40)], list(answers))
+    minorities.judge(account, ledger := Ledger("self-test"), list(ops), {"b": "c"})
+    return set(ledger.failures)
+
+
 def run() -> int:
     """Returns how many wrong records were rejected, and raises if one was not."""
     page = stamp("r", 0, 1)
@@ -58,6 +78,9 @@ def run() -> int:
     readings = [Reading(at, at + 1000, at + 2) for at in range(0, 4 * 10**9, 10**8)]
     jumped = [each._replace(theirs=each.theirs + 10**6 * (at > 20)) for at, each in enumerate(readings)]
     right &= place(2 * 10**9 + 1000, 2 * 10**9 + 9, readings) == (2 * 10**9, 2 * 10**9 + 2)
+    made, refusal = answer("create", "c", 20), answer("create", "a", 20, status=1, said="no majority")
+    fine = [made, refusal, look("a", 30, 5, True), look("b", 30, 9, False, "r"), answer("run", "c", 61)]
+    right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
     if not right or domain(tasks, regions, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
     rejected = {
@@ -75,6 +98,17 @@ def run() -> int:
         "a late notice": 51 <= notice_ms(0.051) < math.inf,
         "a missing notice": notice_ms(None) == math.inf,
         "a stamp from a clock that was set": not place(2 * 10**9, 2 * 10**9 + 9, jumped),
+        "a minority's new region": breaks(answer("create", "a", 20)) == {"6"},
+        "a minority's new task": breaks(answer("run", "a", 20)) == {"6"},
+        "a refusal with no reason": breaks(refusal | {"said": "error"}) == {"6"},
+        "a slow refusal": breaks(refusal | {"ended": 31}) == {"6"},
+        "a minority that is not stale": breaks(look("a", 20, 5, False)) == {"6"},
+        "a minority that commits": breaks(look("a", 20, 5, True), look("a", 24, 6, True)) == {"6"},
+        "a forgetful replica's vote": breaks(answer("create", "c", 45)) == {"9"},
+        "a forgotten region": breaks(made, look("b", 70, 9, False)) == {"9"},
+        "a deleted region that is back": breaks(answer("delete", "c", 20), look("b", 70, 9, False, "r")) == {"9"},
+        "a forgetful disk's answer": breaks(ops=(read(1, 35e9, 45e9),)) == {"9"},
+        "a flood's wrong byte": differences(bytearray(b"abcd"), [(1, 3)], [b"bd"]),
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
         "a program's zeroed page": complains(PROGRAM),

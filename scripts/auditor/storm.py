@@ -35,6 +35,7 @@ class Load:
         self.redis: tuple[Program, Future[None]] | None = None
         self.homes: dict[str, str] = {}
         self.refused: set[str] = set()
+        self.stopped: set[str] = set()  # By the operator, with their processor blade.
 
     def name(self, prefix: str, processor: str) -> str:
         name = f"{prefix}{next(self.serial)}"
@@ -121,6 +122,33 @@ class Load:
                 if not self.stop.is_set():
                     self.refused.add(name)
 
+    def judge(self) -> None:
+        rack, ledger = self.rack, self.ledger
+        for client in self.clients:
+            client.result()
+        for name, (kind, _) in TARGETS.items():
+            task, disk = rack.attach(name)
+            for page in EDGES:
+                start, value = time.time_ns(), value_of(name, page, disk.read(page))
+                self.ops.append(Op(task, name, page, False, value, start, time.time_ns()))
+            mine = [op for op in self.ops if op.region == name and (op.write or op.task == task)]
+            ledger.tally("1" if kind == "region" else "2", len(EDGES), unlinearizable(mine))
+        (rack.folder / "record.json").write_text(json.dumps(self.ops))
+
+        declared = rack.deaths()
+        ledger.tally("3", len(self.ops), unlinearizable(self.ops))
+        ledger.tally("4", sum(op.task in declared for op in self.ops), late_acks(self.ops, declared))
+        unanswered = sum(op.task in declared and op.end == math.inf for op in self.ops)
+        ledger.tally("5", unanswered, unfenced(self.ops, declared))
+        for program in self.programs:
+            program.judge(ledger, declared, program.name in self.stopped)
+        events = rack.events("declared")
+        for task, home in self.homes.items():
+            with_home = any(task in event["tasks"] and event["part"] == home for event in events)
+            ledger.check("7", with_home or task not in declared, f"{task} failed, though {home} did not die with it")
+            excused = task in declared or task in self.stopped
+            ledger.check("7", excused or task not in self.refused, f"{task} got an error, and was not declared")
+
 
 def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
     """Fails one part of each kind, close together, and brings them back."""
@@ -176,26 +204,4 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
             ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
     finally:
         load.stop.set()
-    for client in load.clients:
-        client.result()
-    for name, (kind, _) in TARGETS.items():
-        task, disk = rack.attach(name)
-        for page in EDGES:
-            start, value = time.time_ns(), value_of(name, page, disk.read(page))
-            load.ops.append(Op(task, name, page, False, value, start, time.time_ns()))
-        mine = [op for op in load.ops if op.region == name and (op.write or op.task == task)]
-        ledger.tally("1" if kind == "region" else "2", len(EDGES), unlinearizable(mine))
-    (rack.folder / "record.json").write_text(json.dumps(load.ops))
-
-    declared = rack.deaths()
-    ledger.tally("3", len(load.ops), unlinearizable(load.ops))
-    ledger.tally("4", sum(op.task in declared for op in load.ops), late_acks(load.ops, declared))
-    unanswered = sum(op.task in declared and op.end == math.inf for op in load.ops)
-    ledger.tally("5", unanswered, unfenced(load.ops, declared))
-    for program in load.programs:
-        program.judge(ledger, declared)
-    events = rack.events("declared")
-    for task, home in load.homes.items():
-        with_home = any(task in event["tasks"] and event["part"] == home for event in events)
-        ledger.check("7", with_home or task not in declared, f"{task} failed, though {home} did not die with it")
-        ledger.check("7", task in declared or task not in load.refused, f"{task} got an error, and was not declared")
+    load.judge()

@@ -1,0 +1,86 @@
+"""Every controller replica loses its log, and later gets it back. Neither log may see or harm the other's data."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import time
+
+from .disks import Volume
+from .history import stamp
+from .ledger import Ledger
+from .nbd import Disk, Refused
+from .rack import EDGES, SIZE, Rack, wait_for
+
+REPLICAS = ["ctl0", "ctl1", "ctl2"]
+BLANK = stamp("", 0, 0)
+
+
+def meddle(disk: Disk) -> list[int]:
+    """A task of the lost log carries on as if nothing had happened. Returns the pages that were not as it left them."""
+    disk.socket.settimeout(1)
+    wrong = []
+    with contextlib.suppress(Refused, OSError):
+        for page in EDGES:
+            wrong += [page] * (disk.read(page) != stamp("old", page, 1))
+            disk.write(page, stamp("old", page, 1))
+    return wrong
+
+
+def lose_logs(rack: Rack, volume: Volume, draw: random.Random, running: bool) -> None:
+    ledger, parts, story = volume.ledger, rack.folder / "rack/parts", f"every log lost, {running=}"
+    volume.advance()
+    rack.must("region", "create", "memory", "--size", SIZE)
+    _, old = rack.attach("memory")
+    for page in EDGES:
+        old.write(page, stamp("old", page, 1))
+    rack.kill(*(REPLICAS if running else rack.pids))
+    for replica in REPLICAS:
+        (parts / replica).rename(rack.folder / f"{replica}.earlier")
+    if running:
+        # Parts that outlive their log do not join the new one. Each is restarted, while the others still serve the old.
+        rack.start(*REPLICAS)
+        others = sorted(rack.pids.keys() - REPLICAS)
+        for part in draw.sample(others, len(others)):
+            ledger.check("5", not meddle(old), f"{story}: an old task read another's page")
+            rack.kill(part, settle=0)
+            rack.start(part)
+    rack.must("up", "--detach")
+    rack.killed.clear()
+    rack.heal()
+
+    # The same steps as under the lost log, and then more of them than it took.
+    for round_ in range(3):
+        for kind, name in [("volume", "disk"), ("region", "memory")]:
+            rack.must(kind, "create", name, "--size", SIZE)
+            task, disk = rack.attach(name)
+            ledger.check(
+                "9", all(disk.try_read(page) == BLANK for page in EDGES), f"{story}: a new {kind} is not blank"
+            )
+            for page in EDGES:
+                disk.write(page, stamp("new", page, round_ + 1))
+            disk.flush()
+            ledger.check("5", not meddle(old), f"{story}: an old task read another's page")
+            kept = all(disk.try_read(page) == stamp("new", page, round_ + 1) for page in EDGES)
+            ledger.check("5", kept, f"{story}: an old task changed a new {kind}")
+            groups = [extent["group"] for extent in rack.rows(f"{kind}s")[name]["extents"]]
+            ledger.check("interface", max(groups) < 2**53, f"a double cannot hold the ids {groups}")
+            rack.must("stop", task)
+            rack.must(kind, "delete", name)
+
+    rack.must("down")
+    for replica in REPLICAS:
+        shutil.rmtree(parts / replica)
+        (rack.folder / f"{replica}.earlier").rename(parts / replica)
+    rack.must("up", "--detach")
+    volume.verify("2", story)
+    wait_for(lambda: not rack.call("region", "delete", "memory").returncode, 10)
+
+
+def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+    deadline = time.monotonic() + seconds / 2
+    volume = Volume(rack, ledger)
+    for running in itertools.cycle(draw.sample([False, True], 2)):
+        if time.monotonic() > deadline:
+            return
+        lose_logs(rack, volume, draw, running)

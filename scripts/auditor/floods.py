@@ -1,0 +1,78 @@
+"""Deep queues of long, unaligned commands, held to a model byte for byte, through stalls, deaths and rebuilds."""
+
+import itertools
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .ledger import Ledger
+from .nbd import Disk
+from .rack import EXTENT, PROCESSORS, SIZE, Rack
+from .storm import strike
+
+TARGETS = [("region", "mirrored"), ("region", "triple"), ("volume", "mirrored")]
+SPAN = 48 << 20  # More than an export reads ahead in a stall.
+FIRST = EXTENT * 4096 - SPAN // 2
+FAULTS = ["memory", "active", "storage", "both switches", "blink", "move"]
+
+
+def pieces(draw: random.Random) -> list[tuple[int, int]]:
+    """Ranges that do not overlap, in no order: a few long ones or many short ones."""
+    span = draw.choice([SPAN, SPAN // 16])
+    first = draw.randint(0, SPAN - span)
+    ends = sorted(draw.sample(range(first, first + span), draw.choice([40, 400, 2000])))
+    ranges = list(itertools.pairwise(ends))
+    return draw.sample(ranges, len(ranges) * 7 // 8)
+
+
+def differences(model: bytearray, ranges: list[tuple[int, int]], answers: list[bytes]) -> list[tuple[int, int]]:
+    return [(start, end) for (start, end), data in zip(ranges, answers, strict=True) if data != model[start:end]]
+
+
+def flood(name: str, writer: Disk, reader: Disk, draw: random.Random, stop: threading.Event) -> Ledger:
+    """Writes through one processor blade, and reads through another."""
+    ledger, model, noise = Ledger("floods"), bytearray(SPAN), draw.randbytes(2 * SPAN)
+    while not stop.wait(0.2):
+        ranges, shift = pieces(draw), draw.randrange(SPAN)
+        for start, end in ranges:
+            model[start:end] = noise[shift + start : shift + end]
+        writer.at_once([(FIRST + start, end - start, bytes(model[start:end])) for start, end in ranges])
+        ranges = pieces(draw)
+        answers = reader.at_once([(FIRST + start, end - start, b"") for start, end in ranges])
+        ledger.tally("3", len(ranges), [f"{name}: bytes {it} are wrong" for it in differences(model, ranges, answers)])
+        ledger.seen["MiB read in floods"] += sum(map(len, answers)) >> 20
+    return ledger
+
+
+def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+    deadline, stop = time.monotonic() + seconds, threading.Event()
+    with ThreadPoolExecutor() as threads:
+        clients = []
+        try:
+            for number, (kind, fate) in enumerate(TARGETS):
+                rack.must(kind, "create", name := f"flooded{number}", "--size", SIZE, "--fate", fate)
+                writer, reader = (rack.attach(name, "--on", on)[1] for on in draw.sample(PROCESSORS, 2))
+                clients.append(threads.submit(flood, name, writer, reader, random.Random(draw.random()), stop))
+            for kind in itertools.cycle(draw.sample(FAULTS, len(FAULTS))):
+                if time.monotonic() > deadline:
+                    break
+                time.sleep(1)
+                if kind == "both switches":
+                    rack.kill("r0-switch0", "r0-switch1", settle=4)
+                elif kind == "blink":
+                    for name in ("flooded0", "flooded2"):
+                        rack.pause(draw.choice((rack.rows("regions") | rack.rows("volumes"))[name]["blades"]))
+                        time.sleep(0.4)
+                        rack.resume()
+                elif kind == "move":
+                    rack.rearrange(draw, ["flooded0", "flooded1"])
+                else:
+                    strike(rack, ledger, draw, [kind])
+                rack.heal()
+                scrub = rack.call("scrub")
+                ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+        finally:
+            stop.set()
+    for client in clients:
+        ledger.absorb(client.result())

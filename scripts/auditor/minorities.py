@@ -1,0 +1,147 @@
+"""Promises 6 and 9 across hosts: what a host was told, held to whom it could reach and whose disks had forgotten.
+
+Times are seconds on the recorder's clock. Nobody tells it of the faults: cuts and forgetful disks are the hosts' own
+observations.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from .history import Op
+from .ledger import Ledger
+from .rack import Json
+
+PROMPT = 10  # A refusal's limit, as on one host.
+SLACK = 0.1  # For the error in placing another host's times.
+SETTLED = 2  # By then a replica that is cut off has applied all that it had, and knows that it is alone.
+REFUSAL = {"create": 1, "run": 125}
+
+
+@dataclass
+class Account:
+    """Hosts go by their addresses."""
+
+    hosts: set[str]
+    replicas: list[str]
+    storage: set[str]
+    cuts: list[tuple[set[str], float, float]] = field(default_factory=list)
+    forgot: list[tuple[str, float]] = field(default_factory=list)
+    answers: list[Json] = field(default_factory=list)
+
+    def side(self, host: str, since: float, until: float) -> set[str]:
+        """Every host that word from this one could have reached at some time in the span, through others too."""
+        cut = [pair for pair, first, last in self.cuts if first + SLACK < since and until + SLACK < last]
+        side = {host}
+        for _ in self.hosts:
+            side |= {other for other in self.hosts for one in side if {one, other} not in cut}
+        return side
+
+    def is_majority(self, hosts: set[str]) -> bool:
+        return 2 * sum(host in hosts for host in self.replicas) > len(self.replicas)
+
+    def lacks_majority(self, host: str, since: float, until: float) -> str | None:
+        """The promise by which the host must be refused throughout the span, if any."""
+        side = self.side(host, since, until)
+        if not self.is_majority(side):
+            return "6"
+        behind = {
+            one
+            for one, back in self.forgot
+            if back < since and not self.is_majority(self.side(one, back, until) - {one})
+        }
+        return None if self.is_majority(side - behind) else "9"
+
+
+class Lives:
+    """Gathers what each life of each host's probes tells."""
+
+    def __init__(self) -> None:
+        self.told: dict[str, Json] = {}
+        self.answers: dict[str, list[Json]] = defaultdict(list)
+        self.offsets: dict[str, tuple[float, float]] = {}
+        self.latest: dict[str, str] = {}
+
+    def known(self, host: str) -> str:
+        life = self.latest.get(host, "none")
+        return f"{life}/{len(self.answers.get(life, []))}"
+
+    def hear(self, host: str, told: Json, asked: float, answered: float) -> None:
+        life = self.latest[host] = told["life"]
+        self.answers[life][told["known"] :] = told.pop("answers")
+        self.told[life] = told | {"host": host}
+        reading = answered - asked, (asked + answered) / 2 - told["now"]
+        self.offsets[life] = min(self.offsets.get(life, reading), reading)
+
+    def enter(self, account: Account) -> None:
+        ages: dict[str, int] = {}
+        for life, told in self.told.items():
+            host, offset = told["host"], self.offsets[life][1]
+            if told["age_found"] < ages.get(host, 0):
+                account.forgot.append((host, told["born"] + offset))
+            ages[host] = told["age"]
+            account.cuts += [({host, it["peer"]}, it["since"] + offset, it["until"] + offset) for it in told["cuts"]]
+            for it in self.answers[life]:
+                account.answers.append(
+                    it | {"host": host, "began": it["began"] + offset, "ended": it["ended"] + offset}
+                )
+
+
+def judge_refusals(account: Account, ledger: Ledger) -> None:
+    for it in account.answers:
+        until = min(it["ended"], it["began"] + PROMPT)
+        if it["kind"] in REFUSAL and (topic := account.lacks_majority(it["host"], it["began"], until)):
+            named = it["status"] == REFUSAL[it["kind"]] and "majority" in it["said"]
+            ledger.check(topic, named and it["ended"] == until, f"with no majority: {it}")
+            ledger.seen[f"refusals due by promise {topic}"] += 1
+
+
+def judge_standstill(account: Account, ledger: Ledger) -> None:
+    """A minority says that it is stale, and commits nothing: no death, no dropped copy and no takeover."""
+    for host in account.hosts:
+        looks = [it for it in account.answers if it["host"] == host and "version" in it]
+        for it in looks:
+            if topic := account.lacks_majority(host, it["began"] - SETTLED, it["ended"]):
+                ledger.check(topic, it["stale"], f"with no majority, status was not stale: {it}")
+        for one, next_one in pairwise(it for it in looks if it["version"]):
+            if topic := account.lacks_majority(host, one["began"] - SETTLED, next_one["ended"]):
+                ledger.check(topic, next_one["version"] <= one["version"], f"a minority went from {one} to {next_one}")
+
+
+def judge_memory(account: Account, ledger: Ledger) -> None:
+    """An answer that is not marked stale holds every command that was acknowledged before it, on any host."""
+    times: dict[str, dict[str, float]] = defaultdict(dict)
+    for it in account.answers:
+        if not it["status"]:
+            times[it["kind"]][it["name"]] = it["ended"]
+    for it in account.answers:
+        if it.get("stale") is False:
+            made, gone = (
+                {name for name, at in times[k].items() if at + SLACK < it["began"]} for k in ("create", "delete")
+            )
+            due = {name for name in made if it["ended"] + SLACK < times["doom"].get(name, math.inf)}
+            wrong = (due - set(it["regions"])) | (gone & set(it["regions"]))
+            topic = "9" if any(back < it["ended"] for _, back in account.forgot) else "6"
+            ledger.check(topic, not wrong, f"at {it['began']:.1f}, status on {it['host']} was wrong about {wrong}")
+
+
+def judge_volume(account: Account, ledger: Ledger, ops: list[Op], homes: dict[str, str]) -> None:
+    """A volume that is being written answers nothing while its only disk in reach is one that has forgotten."""
+    for host, back in account.forgot:
+        last = max((last for _, first, last in account.cuts if first < back < last), default=back)
+        for op in ops:
+            until = min(op.end / 1e9, last - 2 * SLACK)
+            if op.start / 1e9 < until and back < until and op.task in homes:
+                side = account.side(homes[op.task], back, until)
+                if side & account.storage == {host}:
+                    ledger.check("9", until < op.end / 1e9, f"only {host}'s forgetful disk can have answered {op}")
+                    ledger.seen["requests with only a forgetful disk in reach"] += 1
+
+
+def judge(account: Account, ledger: Ledger, volume: list[Op], homes: dict[str, str]) -> None:
+    judge_refusals(account, ledger)
+    judge_standstill(account, ledger)
+    judge_memory(account, ledger)
+    judge_volume(account, ledger, volume, homes)
+    ledger.seen["hosts that came back forgetful"] += len(account.forgot)
