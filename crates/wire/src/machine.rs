@@ -83,6 +83,11 @@ pub trait Io<Mail> {
     /// sooner than its other links may. The machine has no more use for it.
     fn lifeline(&mut self, _: LinkId) {}
 
+    /// The bytes that are queued on a link, and that the kernel has yet to take.
+    fn queued(&self, _: LinkId) -> usize {
+        0
+    }
+
     /// Queues one control message.
     fn say(&mut self, link: LinkId, message: &impl Serialize) {
         self.send(link, &encode(message), &[]);

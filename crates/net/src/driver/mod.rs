@@ -441,6 +441,14 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         }
     }
 
+    #[inline]
+    fn queued(&self, id: LinkId) -> usize {
+        self.links.peek(id).map_or(0, |link| match &link.phase {
+            Phase::Dialling(dial) => dial.early.unsent().len(),
+            _ => link.stream.output.unsent().len(),
+        })
+    }
+
     fn lifeline(&mut self, id: LinkId) {
         self.write(id);
         if let Some(Err(error)) = self.remove(id).map(|link| fatewire_sys::lifeline::hold(link.stream.into())) {

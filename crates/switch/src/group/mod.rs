@@ -271,6 +271,9 @@ impl Group {
         }
         if self.requests > 0 {
             report.requests.push((self.id, std::mem::take(&mut self.requests)));
+        } else if !busy {
+            self.stream.trim();
+            self.backlog.shrink_to_fit();
         }
         if let Phase::Opening(opening) = &self.phase {
             opening.awaited().for_each(|life| turn.shared.blades.used(life, 0));

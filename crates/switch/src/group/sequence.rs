@@ -101,6 +101,15 @@ impl Stream {
         Self { sequenced: seq, confirmed: seq, flushed: seq, syncing: seq, ..Self::default() }
     }
 
+    /// Frees what its tables keep from busier times. Most of a full rack's groups are idle at any moment.
+    pub fn trim(&mut self) {
+        self.writes.shrink_to_fit();
+        self.dirty.shrink_to_fit();
+        self.reads.shrink_to_fit();
+        self.fetching.shrink_to_fit();
+        self.gated.shrink_to_fit();
+    }
+
     /// Everyone who waits for an answer.
     pub fn callers(&self) -> impl Iterator<Item = &Caller> {
         (self.writes.iter().map(|write| &write.caller))
@@ -155,7 +164,11 @@ impl Group {
                 Op::Read if stream.fetching.contains_key(&page) => false,
                 Op::Write if stream.absorbs(&turn.shared.tables, task, page) => false,
                 Op::Read | Op::Probe => stream.reads.len() >= share::READS_MAX,
-                Op::Write | Op::Discard => stream.writes.len() - stream.absorbed >= share::WRITES_MAX,
+                Op::Write | Op::Discard => match stream.writes.len() - stream.absorbed {
+                    0 => false,
+                    share::WRITES_MAX.. => true,
+                    _ => self.replicas.iter().any(|replica| turn.io.queued(replica.link) > share::QUEUED_BYTES_MAX),
+                },
                 Op::Flush => false,
             }
     }

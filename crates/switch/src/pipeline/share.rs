@@ -13,6 +13,10 @@ pub const READS_MAX: usize = 64;
 /// Likewise writes, which cost twice as much.
 pub const WRITES_MAX: usize = 32;
 
+/// While a link to one of its blades has more than this queued, a group has one write there at a time. The blade has
+/// work enough, and a write that waits in the backlog is kept once, where in the links' queues it is kept for each copy.
+pub const QUEUED_BYTES_MAX: usize = 512 << 10;
+
 /// How long a pipeline counts as shared after a second region has used it.
 const MEMORY: Duration = Duration::from_secs(1);
 
