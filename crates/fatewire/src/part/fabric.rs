@@ -1,7 +1,8 @@
 //! Switches and blades are plain state machines. This gives them sockets and threads.
 
+use super::roaming::Roaming;
 use anyhow::Context;
-use fatewire_blade::{Blade, Keeper, Server, Store};
+use fatewire_blade::{Blade, Keeper, MemoryStore, Server, Store};
 use fatewire_config::{Config, Links, Part};
 use fatewire_disk::DiskStore;
 use fatewire_net::{Listener, Options, Visitor};
@@ -9,7 +10,7 @@ use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Boot, PipelineId};
+use fatewire_wire::{Boot, Machine, PipelineId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -55,11 +56,21 @@ pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), supervisor, pipeline, options))
 }
 
-pub fn blade(config: &Config, part: &Part, store: impl Store) -> anyhow::Result<Exit> {
+pub fn memory_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+    blade(config, part, MemoryStore, |server| server)
+}
+
+/// `lane` makes each data lane's machine, on that lane's thread.
+fn blade<S: Store, M: Machine<Mail = fatewire_blade::Mail>>(
+    config: &Config,
+    part: &Part,
+    store: S,
+    lane: impl Fn(Server<S>) -> M + Send + Sync + 'static,
+) -> anyhow::Result<Exit> {
     let (listener, uplink, boot, options) = prepare(config, part)?;
     let blade = Blade::new(store, boot);
     let keeper = Keeper::new(blade.clone(), uplink);
-    let server = move |id| Server::new(blade.clone(), id);
+    let server = move |id| lane(Server::new(blade.clone(), id));
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
 }
 
@@ -76,7 +87,8 @@ pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         }
         synced
     });
-    let exit = blade(config, part, store)?;
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    let exit = blade(config, part, store, move |server| Roaming::new(server, allowed))?;
     waiting.close();
     last_sync.join().expect("a panic ends the process")?;
     Ok(exit)

@@ -2,10 +2,10 @@
 
 mod fabric;
 pub mod lock;
+mod roaming;
 
 use crate::cli::{self, Global};
 use anyhow::{Context, bail};
-use fatewire_blade::MemoryStore;
 use fatewire_config::{Config, Part};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
@@ -68,7 +68,7 @@ fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         PartKind::Processor => Ok(fatewire_processor::run(config, &part.name)?),
 
         PartKind::Switch => fabric::switch(config, part),
-        PartKind::Memory => fabric::blade(config, part, MemoryStore),
+        PartKind::Memory => fabric::memory_blade(config, part),
         PartKind::Storage => fabric::storage_blade(config, part),
     }
 }

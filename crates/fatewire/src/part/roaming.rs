@@ -1,0 +1,80 @@
+//! A storage lane leaves its pipeline's core while it moves pages in bulk.
+//!
+//! Sharing the core makes each hop cheap, which is what a lone flush needs. But a storage lane also checksums its pages
+//! and hands them to the disk, so in bulk that core is the limit.
+
+use fatewire_wire::{Event, Io, Machine, Time};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::time::Duration;
+
+/// Bulk is this many frames in one window: 80 MiB of pages a second.
+const BULK_FRAMES: u32 = 2048;
+const WINDOW: Duration = Duration::from_millis(100);
+
+/// A machine whose thread moves with its load.
+pub struct Roaming<M> {
+    machine: M,
+    home: CpuSet,
+    elsewhere: CpuSet,
+    away: bool,
+    frames: u32,
+    window_ends: Time,
+}
+
+impl<M> Roaming<M> {
+    /// Call it on the lane's own thread, once that is on its core. `allowed` is where the process may run.
+    pub fn new(machine: M, allowed: CpuSet) -> Self {
+        let (home, mut elsewhere) = (sched_getaffinity(None).expect("a thread may read its own affinity"), allowed);
+        (0..CpuSet::MAX_CPU).filter(|core| home.is_set(*core)).for_each(|core| elsewhere.unset(core));
+        Self { machine, home, elsewhere, away: false, frames: 0, window_ends: Time(0) }
+    }
+
+    /// Moves the thread if need be, and returns when to look again.
+    fn roam(&mut self, now: Time) -> Time {
+        let over = self.window_ends <= now;
+        let away = self.frames >= BULK_FRAMES || self.away && !over;
+        if std::mem::replace(&mut self.away, away) != away {
+            // With no other core this is refused, which costs speed and nothing else.
+            let _ = sched_setaffinity(None, if away { &self.elsewhere } else { &self.home });
+        }
+        if over {
+            (self.frames, self.window_ends) = (0, now + WINDOW);
+        }
+        if away { self.window_ends } else { Time::NEVER }
+    }
+}
+
+impl<M: Machine> Machine for Roaming<M> {
+    type Mail = M::Mail;
+
+    fn handle(&mut self, now: Time, event: Event<'_, M::Mail>, io: &mut impl Io<M::Mail>) {
+        self.frames += 1;
+        self.machine.handle(now, event, io);
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<M::Mail>) -> Time {
+        self.machine.tick(now, io).min(self.roam(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lane_is_away_from_its_first_bulk_until_a_window_has_passed_without() {
+        let (allowed, mut home) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+        home.set(rustix::thread::sched_getcpu());
+        sched_setaffinity(None, &home).unwrap();
+        let mut lane = Roaming::new((), allowed);
+        let mut is_home = |millis, frames| {
+            lane.frames += frames;
+            lane.roam(Time(0) + Duration::from_millis(millis));
+            sched_getaffinity(None).unwrap() == home
+        };
+        assert!(is_home(0, 1) && is_home(100, BULK_FRAMES - 1) && is_home(110, 1));
+        let away = [is_home(150, BULK_FRAMES), is_home(200, 0), is_home(299, 1)];
+        assert_eq!(away, [allowed == home; 3]);
+        assert!(is_home(300, 0));
+    }
+}
