@@ -167,10 +167,15 @@ impl Group {
                 Op::Write | Op::Discard => match stream.writes.len() - stream.absorbed {
                     0 => false,
                     share::WRITES_MAX.. => true,
-                    _ => self.replicas.iter().any(|replica| turn.io.queued(replica.link) > share::QUEUED_BYTES_MAX),
+                    _ => self.is_congested(turn.io),
                 },
                 Op::Flush => false,
             }
+    }
+
+    /// Whether a link to one of its blades has more queued than that blade needs to stay busy.
+    pub fn is_congested(&self, io: &impl Io<Mail>) -> bool {
+        self.replicas.iter().any(|replica| io.queued(replica.link) > share::QUEUED_BYTES_MAX)
     }
 
     /// Starts a request that has been admitted.

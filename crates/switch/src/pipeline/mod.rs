@@ -3,11 +3,13 @@
 pub(crate) mod batch;
 mod blades;
 pub(crate) mod pace;
+mod parked;
 mod ports;
 pub(crate) mod share;
 mod stages;
 
 pub(crate) use blades::Blades;
+pub(crate) use parked::Parked;
 pub(crate) use ports::{Caller, Ports};
 
 use crate::group::Group;
@@ -19,6 +21,7 @@ use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{Op, Request, Status};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, Time};
+use parked::Lot;
 use stages::{Stages, Stop};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,15 +38,6 @@ pub(crate) const ROUNDS_PER_EXCUSE: u32 = 4;
 
 /// Requests that wait for rows which may never come. Any more go back to their ports, to be sent again.
 const UNHEARD_MAX: usize = 2048;
-
-/// A request that waits its turn. Ports' credits bound how many there are.
-#[derive(Debug)]
-pub(crate) struct Parked {
-    pub origin: Origin,
-    pub request: Request,
-    body: Vec<u8>,
-    rounds: u32,
-}
 
 /// What a request waits for.
 enum Wait {
@@ -116,6 +110,7 @@ pub struct Pipeline {
     shared: Shared,
     /// Requests that wait for a lease, a rule or the end of a hold.
     parked: VecDeque<Parked>,
+    lot: Lot,
     /// At most this many of them wait for rows that the switch has not heard of.
     unheard: usize,
     /// The tables' stamp when the parked requests were last tried. `None` forces another try.
@@ -135,6 +130,7 @@ impl Pipeline {
             timers: BTreeSet::new(),
             serial: 0,
         };
+        let lot = Lot::new(tables.sizes);
         let (stages, groups, parked) = (Stages::new(tables), Map::default(), VecDeque::new());
         Self {
             id,
@@ -143,6 +139,7 @@ impl Pipeline {
             groups,
             shared,
             parked,
+            lot,
             unheard: 0,
             tried_at: None,
             next_round: Time::NEVER,
@@ -150,12 +147,13 @@ impl Pipeline {
     }
 
     /// Runs a request through the stages. Unless it has to wait, it is on its way or has been answered.
+    /// One whose body was not kept goes back to its port instead of on its way.
     fn run(
         &mut self,
         now: Time,
         origin: Origin,
         request: &Request,
-        body: &[u8],
+        body: Option<&[u8]>,
         io: &mut impl Io<Mail>,
     ) -> Option<Wait> {
         let (mapping, extent) = match self.stages.route(now, origin.port.task, request) {
@@ -177,6 +175,7 @@ impl Pipeline {
             }
         };
         if extent.pipeline != self.id {
+            let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;
             self.shared.counters.crossed += 1;
             self.shared.ports.cross(extent.pipeline, origin, request, body, io);
             return None;
@@ -191,6 +190,7 @@ impl Pipeline {
         {
             return Some(Wait::Group(extent.group));
         }
+        let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;
         let edge = match request.op {
             Op::Read | Op::Probe => Edge::READ,
             Op::Write | Op::Discard => Edge::WROTE,
@@ -204,8 +204,10 @@ impl Pipeline {
 
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
         self.shared.pace.request_arrived();
-        if let Some(wait) = self.run(now, origin, &request, body, io) {
-            self.park(&wait, Parked { origin, request, body: body.to_vec(), rounds: 0 });
+        if let Some(wait) = self.run(now, origin, &request, Some(body), io) {
+            // A whole backlog is asked for again at once, so most of a long one would come back only to wait again.
+            let must_keep = matches!(wait, Wait::Group(id) if self.groups[&id].backlog.len() >= share::WRITES_MAX);
+            self.park(&wait, self.lot.park(origin, request, body, must_keep));
         }
     }
 
@@ -224,7 +226,7 @@ impl Pipeline {
     /// Tries requests again. With `round`, those that have waited long are told why.
     fn retry(&mut self, now: Time, requests: VecDeque<Parked>, round: bool, io: &mut impl Io<Mail>) {
         for mut parked in requests {
-            let Some(wait) = self.run(now, parked.origin, &parked.request, &parked.body, io) else { continue };
+            let Some(wait) = self.run(now, parked.origin, &parked.request, parked.body(), io) else { continue };
             parked.rounds += u32::from(round);
             if round && parked.rounds % ROUNDS_PER_EXCUSE == 0 {
                 let reason = match wait {
@@ -249,12 +251,14 @@ impl Pipeline {
         act(group, &mut Turn { now, io, shared: &mut self.shared });
         let mut next = group.backlog.pop_front();
         while let Some(parked) = next {
-            let wait = self.run(now, parked.origin, &parked.request, &parked.body, io);
+            let wait = self.run(now, parked.origin, &parked.request, parked.body(), io);
             match wait {
                 Some(Wait::Group(same)) if same == id => {
                     return self.groups.get_mut(&id).expect("just looked up").backlog.push_front(parked);
                 }
                 Some(wait) => self.park(&wait, parked),
+                // There is room for one write only, and that has just been asked for.
+                None if parked.body().is_none() && self.groups[&id].is_congested(io) => return,
                 None => {}
             }
             next = self.groups.get_mut(&id).and_then(|group| group.backlog.pop_front());
@@ -354,6 +358,20 @@ impl Pipeline {
         io.post(Lane::Control, Mail(Letter::Report(self.id, report)));
         busy
     }
+}
+
+/// A request's body. If that was not kept, its port is told to send the request again.
+fn or_ask_again<'a>(
+    body: Option<&'a [u8]>,
+    ports: &mut Ports,
+    origin: Origin,
+    request: &Request,
+    io: &mut impl Io<Mail>,
+) -> Option<&'a [u8]> {
+    if body.is_none() {
+        ports.tell(origin, request, Status::Retry, "", io);
+    }
+    body
 }
 
 impl Machine for Pipeline {

@@ -14,7 +14,7 @@ pub const READS_MAX: usize = 64;
 pub const WRITES_MAX: usize = 32;
 
 /// While a link to one of its blades has more than this queued, a group has one write there at a time. The blade has
-/// work enough, and a write that waits in the backlog is kept once, where in the links' queues it is kept for each copy.
+/// work enough, and the links' queues keep a write once for each copy, where the backlog need not keep it at all.
 pub const QUEUED_BYTES_MAX: usize = 512 << 10;
 
 /// How long a pipeline counts as shared after a second region has used it.
