@@ -4,6 +4,7 @@ use fatewire_wire::{PAGE_SIZE, Page};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -16,6 +17,13 @@ const RUN_BLOCKS_MAX: usize = 256;
 /// A run this long bypasses the page cache, which costs more than the disk does. Shorter ones go through it, so that
 /// the next sync sends them to the disk all at once.
 const DIRECT_BLOCKS_MIN: usize = 32;
+
+/// A scan drops what it has read from the page cache after every so many blocks. It then fills the same memory again,
+/// which is cheaper than fresh memory, and pushes out nothing else.
+const SCAN_BLOCKS: u32 = 4096;
+
+/// How far a scan may skip ahead, as it does over index leaves.
+const SCAN_GAP_MAX: u32 = 256;
 
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
@@ -47,6 +55,8 @@ pub struct FileMedium {
     cached: File,
     direct: File,
     run: Mutex<Run>,
+    /// The blocks that have lately been read in order.
+    scan: Mutex<Range<u32>>,
 }
 
 /// Writes that the kernel has not seen yet.
@@ -76,11 +86,24 @@ impl FileMedium {
             cached.lock()?;
         }
         let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path)?;
-        Ok(Self { cached, direct, run: Mutex::default() })
+        Ok(Self { cached, direct, run: Mutex::default(), scan: Mutex::default() })
     }
 
     fn run(&self) -> MutexGuard<'_, Run> {
         self.run.lock().expect("a panic ends the process")
+    }
+
+    /// Notes that a block is about to be read, and drops what a long scan has left behind it.
+    fn follow_scan(&self, block: u32) -> io::Result<()> {
+        let mut scan = self.scan.lock().expect("a panic ends the process");
+        let start = if block.wrapping_sub(scan.end) <= SCAN_GAP_MAX { scan.start.min(block) } else { block };
+        let long = block - start >= SCAN_BLOCKS;
+        *scan = if long { block } else { start }..block;
+        drop(scan);
+        if long {
+            fadvise(&self.cached, bytes(start), NonZeroU64::new(bytes(block - start)), Advice::DontNeed)?;
+        }
+        Ok(())
     }
 
     fn end_run(&self, run: &mut Run) -> io::Result<()> {
@@ -108,6 +131,7 @@ impl Medium for FileMedium {
             return Ok(());
         }
         drop(run);
+        self.follow_scan(block)?;
         match self.cached.read_exact_at(into, bytes(block)) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 into.fill(0);
