@@ -62,23 +62,31 @@ impl Queue {
 
 /// Buffers that a thread lends to whichever links have output, so that an idle link holds none.
 #[derive(Default)]
-pub struct Spares(Vec<Vec<u8>>);
+pub struct Spares {
+    buffers: Vec<Vec<u8>>,
+    total_bytes: usize,
+}
 
 impl Spares {
     const COUNT_MAX: usize = 32;
     const BYTES_MAX: usize = 2 << 20;
+    /// Each buffer serves every link in turn, so in time all would be as large as the busiest link has needed.
+    const TOTAL_BYTES_MAX: usize = 8 << 20;
 
     pub fn lend(&mut self, queue: &mut Queue) {
         if queue.bytes.capacity() == 0 {
-            queue.bytes = self.0.pop().unwrap_or_default();
+            queue.bytes = self.buffers.pop().unwrap_or_default();
+            self.total_bytes -= queue.bytes.capacity();
         }
     }
 
     pub fn reclaim(&mut self, queue: &mut Queue) {
         if queue.bytes.is_empty() {
             let bytes = mem::take(&mut queue.bytes);
-            if self.0.len() < Self::COUNT_MAX && (1..=Self::BYTES_MAX).contains(&bytes.capacity()) {
-                self.0.push(bytes);
+            let room = Self::BYTES_MAX.min(Self::TOTAL_BYTES_MAX - self.total_bytes);
+            if self.buffers.len() < Self::COUNT_MAX && (1..=room).contains(&bytes.capacity()) {
+                self.total_bytes += bytes.capacity();
+                self.buffers.push(bytes);
             }
         }
     }
