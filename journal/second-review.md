@@ -69,9 +69,9 @@ not answer, a connection reads up to 32 MiB ahead. What lies beyond that counts 
 
 ## Left
 
-- No real-process test covers the closing of a connection whose acknowledgement a hold has caught.
 - A local user can keep a stopped part from starting by taking its socket name. `up` picks new ports only when the TCP
   ones are taken.
 - A port of the first release shows an empty reason for a request that was told of a crossing and then waits.
 - The client library's error repeats the port's, and the volume command's arguments the region's. Both
-  are declarations of a public face, with no logic.
+  are declarations of a public face, with no logic. Programs match on `Error::Failed` and the rest, so wrapping the port's
+  error would break them.

@@ -177,6 +177,33 @@ except nbd.Error as error:
 }
 
 #[test]
+fn a_connection_whose_acknowledgement_a_hold_has_caught_is_closed_and_never_gets_it() {
+    let cluster = Cluster::up();
+    let uri = export(&cluster, "region", "32MiB", &["--fate", "complete"]);
+    // The reply is longer than the socket holds, and the client reads none of it until the task is held.
+    let script = "
+import select, sys
+cookie = h.aio_pread(nbd.Buffer(32 << 20), 0)
+select.select([h.aio_get_fd()], [], [])
+print('ready', flush=True)
+sys.stdin.read()
+try:
+    while not h.aio_command_completed(cookie):
+        h.poll(-1)
+    assert False, 'answered'
+except nbd.Error:
+    assert not h.aio_is_ready()
+";
+    let client = Background::spawn(nbdsh(&cluster, &uri, script).stdin(Stdio::piped()));
+    wait_until("the reply to begin", || client.stdout().contains("ready"));
+    let blade = cluster.status().regions[0].blades[0].clone();
+    cluster.kill_all(&["ctl0", "ctl1"]);
+    cluster.kill(&blade);
+    cluster.wait_task("nbd", |task| task.waiting.as_ref().is_some_and(|why| why.contains("held")));
+    client.finish().ok();
+}
+
+#[test]
 fn commands_behind_a_full_port_fail_together_with_those_that_fill_it() {
     let cluster = Cluster::up();
     let uri = export(&cluster, "region", "16MiB", &[]);
