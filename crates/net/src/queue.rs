@@ -71,7 +71,7 @@ impl Spares {
     const COUNT_MAX: usize = 32;
     const BYTES_MAX: usize = 2 << 20;
     /// Each buffer serves every link in turn, so in time all would be as large as the busiest link has needed.
-    const TOTAL_BYTES_MAX: usize = 8 << 20;
+    const TOTAL_BYTES_MAX: usize = 4 << 20;
 
     pub fn lend(&mut self, queue: &mut Queue) {
         if queue.bytes.capacity() == 0 {

@@ -8,8 +8,8 @@ use fatewire_wire::page::Request;
 use fatewire_wire::view::TableSizes;
 use std::sync::Arc;
 
-/// A pipeline keeps one page for so many rows of the admission table: 4 MiB by default.
-const TASKS_PER_PAGE: u32 = 16;
+/// A pipeline keeps one page for so many rows of the admission table: 1 MiB by default.
+const TASKS_PER_PAGE: u32 = 64;
 
 #[derive(Debug)]
 pub struct Parked {
@@ -38,10 +38,11 @@ impl Lot {
         Self { kept: Arc::default(), kept_max: (sizes.tasks / TASKS_PER_PAGE) as usize }
     }
 
-    /// With `must_keep`, the body is kept even in a full lot.
+    /// With `must_keep`, the body is kept and takes none of the room.
     pub fn park(&self, origin: Origin, request: Request, body: &[u8], must_keep: bool) -> Parked {
-        let keeps = body.is_empty() || must_keep || Arc::strong_count(&self.kept) <= self.kept_max;
-        let _counted = (keeps && !body.is_empty()).then(|| self.kept.clone());
-        Parked { origin, request, rounds: 0, body: keeps.then(|| body.to_vec()), _counted }
+        let free = body.is_empty() || must_keep;
+        let counted = (!free && Arc::strong_count(&self.kept) <= self.kept_max).then(|| self.kept.clone());
+        let body = (free || counted.is_some()).then(|| body.to_vec());
+        Parked { origin, request, rounds: 0, body, _counted: counted }
     }
 }

@@ -55,9 +55,9 @@ fn only_so_many_pages_are_kept_for_writes_that_wait() {
     let mut pipeline = Pipeline::new(RackId(0), PipelineId(0), tables);
     let kept = |pipeline: &Pipeline| pipeline.parked.iter().filter_map(Parked::body).map(<[u8]>::len).sum::<usize>();
     (0..20).for_each(|link| fill_port(&mut pipeline, link, Op::Write, &[1; PAGE_SIZE]));
-    assert_eq!((pipeline.parked.len(), kept(&pipeline)), (20 * SLOTS_PER_PORT, 4 << 20));
+    assert_eq!((pipeline.parked.len(), kept(&pipeline)), (20 * SLOTS_PER_PORT, 1 << 20));
     pipeline.handle(Time(1), Event::Closed { link: LinkId(0), refused: false }, &mut Void);
-    assert_eq!(kept(&pipeline), 3 << 20);
+    assert_eq!(kept(&pipeline), 0);
     fill_port(&mut pipeline, 20, Op::Write, &[1; PAGE_SIZE]);
-    assert_eq!(kept(&pipeline), 4 << 20);
+    assert_eq!(kept(&pipeline), 1 << 20);
 }
