@@ -41,5 +41,27 @@ stood still while each 1 MiB run went to the disk, and moved that write to a thr
 against 320 to 364 without, and is gone too.
 
 The profile that we should have taken first explains it. The pipeline and both blades' lanes used 2.7 s of CPU for each GiB,
-and all three are pinned to one core, which caps an extent at about 380 MiB/s. That pinning is what makes a hop cheap. The way
-to more is more extents (`volume create --spread`), which we have not measured.
+and all three are pinned to one core, which caps an extent at about 380 MiB/s. That pinning is what makes a hop cheap.
+
+On a later machine that core was again over 90% busy, in writes and in reads, with the export's worker on it too. With
+`scripts/bench-volumes`:
+
+| Storage lanes | Writes, MiB/s | Flushed writes a second, 1 in flight |
+| --- | --- | --- |
+| Pinned, two runs | 638 · 480 | 3,009 · 2,904 |
+| Never pinned, in turn with those | 790 · 1,016 | 2,635 · 2,842 |
+| Pinned, three runs on another machine | 482 · 443 · 429 | 2,224 · 2,396 · 2,142 |
+| **Away while they get over 20,000 frames a second**, in turn with those | 697 · 691 · 764 | 2,116 · 2,117 · 2,404 |
+
+A lone flush has little to spare against its target, so a lane keeps its core until there is bulk. For more than that there are
+more extents (`volume create --spread`), which we have not measured.
+
+## Sequential reads
+
+A first read of 2 GiB took 310 to 370 MiB/s in most runs and up to 860 in a few, and a second read 840 to 1,000. Long writes
+bypass the page cache, so the first read fills it, and this virtual machine is [slow to hand out fresh memory](fresh-memory.md).
+A scan now drops each 16 MiB behind it, and so fills the same memory again. In turn with the code before, first reads went from 316
+to 697 and 741 MiB/s. On a machine that keeps its memory they did not change: 659 to 705 before, and 709 to 741 after.
+
+The price is that a repeated scan goes to the disk again, here at 560 to 640 MiB/s in place of 840. Reading with `O_DIRECT` would
+have cost the same, and lost the kernel's read-ahead.
