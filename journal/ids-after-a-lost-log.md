@@ -20,7 +20,8 @@ been looking for a backup of the log.
 | **The first id of a log is drawn from its replicas' boots** | Chosen. Boots are random and already in the log, so no frame or stored form changes. |
 
 The rule holds once every replica has joined with edition 2, and only for a log that has handed out no id. An existing log
-counts on from where it is, and its successor starts far from zero.
+counts on from where it is, and its successor starts far from zero. The first version took "no id" to mean a counter of zero,
+and so missed a log that begins with a forced recovery's leap.
 
 Ids stay below 2^53, since `status --json` shows them and many readers take numbers as doubles. Origins are 2^32 apart, which
 leaves 1.7 million. A default task name shows the id without its origin.
@@ -33,3 +34,6 @@ for logs that an earlier release began.
 ## Left
 
 Ids still repeat if every replica is rolled back together, since the origin is then the same.
+
+Parts that keep running through the loss do not join the new log until they are restarted. They cannot tell its early rows
+from those of a replica that lags, and starting afresh would end every task that they still serve.

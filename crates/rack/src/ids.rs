@@ -4,7 +4,7 @@
 //! of its own, drawn from the random boots of its replicas.
 
 use crate::Rack;
-use fatewire_wire::view::PartKind;
+use fatewire_wire::view::{LEAP, PartKind};
 use std::ops::Range;
 
 /// Origins are this far apart.
@@ -15,8 +15,9 @@ const ORIGINS: Range<u64> = 1 << 48..7 << 50;
 
 impl Rack {
     pub(crate) fn next_id(&mut self) -> u64 {
-        if self.view().last_id == 0 && self.edition() >= 2 {
-            self.state.view.last_id = self.origin();
+        let is_first = self.view().last_id == u64::from(self.state.leaps) * LEAP;
+        if is_first && self.edition() >= 2 {
+            self.state.view.last_id += self.origin();
         }
         self.state.view.last_id += 1;
         self.state.view.last_id

@@ -21,6 +21,9 @@ fn nameless() -> NewTask {
 #[test]
 fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
     let mut logs = [log(&[(1, 7)]), log(&[(2, 1 << 10)]), log(&[(2, 1 << 20)]), log(&[(2, u64::MAX)])];
+    // A forced recovery from blank disks begins its log with a leap.
+    let leap = logs[3].rack.leap();
+    logs[3].follower.apply(&leap);
     let ids = logs.each_mut().map(|rig| rig.add(nameless()).task.0);
     for (rig, own) in logs.iter_mut().zip(ids) {
         assert_eq!(rig.add(nameless()).name, "task-0-2");
