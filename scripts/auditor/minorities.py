@@ -135,7 +135,9 @@ def judge_volume(account: Account, ledger: Ledger, ops: list[Op], homes: dict[st
             if op.start / 1e9 < until and back < until and op.task in homes:
                 side = account.side(homes[op.task], back, until)
                 if side & account.storage == {host}:
-                    ledger.check("9", until < op.end / 1e9, f"only {host}'s forgetful disk can have answered {op}")
+                    # An earlier request's answer may have been on its way. Linearizability judges what that said.
+                    kept = until < op.end / 1e9 or op.start / 1e9 < back
+                    ledger.check("9", kept, f"only {host}'s forgetful disk can have answered {op}")
                     ledger.seen["requests with only a forgetful disk in reach"] += 1
 
 

@@ -1,5 +1,6 @@
 """What one host notes by its own monotonic clock: whom it cannot reach, what the rack tells it, and its disk's age."""
 
+import errno
 import itertools
 import json
 import math
@@ -69,7 +70,7 @@ class Probes:
 
         def listens(path: Path) -> bool:
             with socket.socket(socket.AF_UNIX) as door:
-                return door.connect_ex(str(path)) == 0
+                return door.connect_ex(str(path)) != errno.ECONNREFUSED
 
         wait_for(lambda: {listens(path) for path in sockets.glob("*")} == {True}, math.inf)
         for loop in (self.make_regions, self.make_tasks, self.look):

@@ -107,7 +107,7 @@ def run() -> int:
         "a forgetful replica's vote": breaks(answer("create", "c", 45)) == {"9"},
         "a forgotten region": breaks(made, look("b", 70, 9, False)) == {"9"},
         "a deleted region that is back": breaks(answer("delete", "c", 20), look("b", 70, 9, False, "r")) == {"9"},
-        "a forgetful disk's answer": breaks(ops=(read(1, 35e9, 45e9),)) == {"9"},
+        "a forgetful disk's answer": breaks(ops=(read(1, 41e9, 45e9),)) == {"9"},
         "a flood's wrong byte": differences(bytearray(b"abcd"), [(1, 3)], [b"bd"]),
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
