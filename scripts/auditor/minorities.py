@@ -131,7 +131,7 @@ def judge_volume(account: Account, ledger: Ledger, ops: list[Op], homes: dict[st
     for host, back in account.forgot:
         last = max((last for _, first, last in account.cuts if first < back < last), default=back)
         for op in ops:
-            until = min(op.end / 1e9, last - 2 * SLACK)
+            until = min(op.end / 1e9, last - 1)  # Hosts knock at different moments.
             if op.start / 1e9 < until and back < until and op.task in homes:
                 side = account.side(homes[op.task], back, until)
                 if side & account.storage == {host}:
