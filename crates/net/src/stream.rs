@@ -17,6 +17,9 @@ use std::time::Duration;
 /// A host that loses power closes nothing. Probes free its links within about this long, and as long again.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
+/// The longest that a link between hosts stays dumb once a partition has healed.
+const BACK_OFF_MAX: Duration = Duration::from_secs(1);
+
 pub struct Stream {
     pub carrier: Carrier,
     /// It is on a Unix socket, which never has TLS.
@@ -118,6 +121,9 @@ impl Stream {
 
     pub fn encrypt(&mut self, session: impl Into<rustls::Connection>) -> io::Result<()> {
         self.tls = Some(Box::new(session.into()));
+        fatewire_sys::tcp::bound_back_off(self.socket(), BACK_OFF_MAX);
+        // Without this, the kernel would give up after fifteen of those.
+        self.socket().set_tcp_user_timeout(Some(2 * KEEPALIVE))?;
         self.socket().set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9))
     }
 

@@ -5,6 +5,7 @@ use crate::disk::{Contents, Disk};
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{RACK, Rig};
 use fatewire_blade::{Blade, Keeper, Server};
+use fatewire_check::record::Nanos;
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
 use fatewire_rack::CAPACITY_OF_A_REPLICA;
@@ -124,6 +125,11 @@ impl Rig {
     /// Has the switches' hosts lose a core, or get it back. Whatever slept on it must be paused too.
     pub fn set_core_away(&mut self, away: bool) {
         self.cores.away.set(away);
+    }
+
+    /// Has links that a fault held up stay dumb for this long after it, as TCP's do. New ones work at once.
+    pub fn set_back_off(&mut self, span: Nanos) {
+        self.world.set_back_off(span);
     }
 
     /// Starts a new process for a part.

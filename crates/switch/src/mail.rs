@@ -26,6 +26,8 @@ pub(crate) enum Letter {
     Scrub(GroupId),
     /// The controller will never commit what the group asked for at this epoch.
     Refused(GroupId, Epoch),
+    /// The blade can be reached again, though the link to it may not have noticed.
+    Redial(Incarnation),
 
     // From a pipeline to the supervisor.
     Released(GroupId),

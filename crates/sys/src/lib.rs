@@ -8,6 +8,7 @@ pub mod mount;
 pub mod packet;
 pub mod priority;
 pub mod shared;
+pub mod tcp;
 
 pub mod anchor;
 pub mod courtesy;

@@ -28,6 +28,10 @@ impl World {
         self.net.weather = weather;
     }
 
+    pub fn set_back_off(&mut self, span: Nanos) {
+        self.net.back_off = span;
+    }
+
     pub fn kill(&mut self, process: ProcessId) {
         self.end(process, Ending::Crash);
     }

@@ -60,6 +60,8 @@ pub(super) struct Net {
     pub stuck: Vec<usize>,
     /// Directed pairs of sites, once for each fault that cuts them.
     pub cuts: Vec<(SiteId, SiteId)>,
+    /// How much longer a link that was stuck waits than a dial does.
+    pub back_off: Nanos,
     /// Filled only while somebody watches.
     pub sent: Option<Vec<Sent>>,
     mailboxes: BTreeMap<(Thread, Thread), usize>,
@@ -75,6 +77,7 @@ impl Net {
             pipes: Vec::new(),
             stuck: Vec::new(),
             cuts: Vec::new(),
+            back_off: 0,
             sent: None,
             mailboxes: BTreeMap::new(),
         }
@@ -164,7 +167,8 @@ impl Net {
     /// Lets stuck pipes try again, as a retransmission would.
     pub fn retry_stuck(&mut self, within: Nanos) {
         for index in std::mem::take(&mut self.stuck) {
-            let at = self.now + self.random.random_range(0..=within);
+            let back_off = if self.pipes[index].to.is_some() { self.back_off } else { 0 };
+            let at = self.now + back_off + self.random.random_range(0..=within);
             self.plan(at, Due::Deliver(index));
         }
     }

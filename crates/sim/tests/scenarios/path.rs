@@ -167,3 +167,27 @@ fn a_live_task_s_retry_record_outlasts_a_sweep_of_the_ledger() {
         it.overwrite_and_let_the_retry_in();
     });
 }
+
+#[test]
+fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_links_stay_dumb() {
+    for seconds in [4, 11, 15, 19] {
+        play(|it| {
+            it.complete(it.t0, Write, 0);
+            let split = it.fault(Fault::Split(vec![it.s0, it.s1], vec![it.a, it.b]));
+            it.stuck(it.t0, Write, 0);
+            it.rig.run_for(seconds * SECOND);
+            it.rig.set_back_off(seconds * SECOND);
+            it.lift(&split);
+            it.rig.set_back_off(0);
+            it.rig.run_for(SECOND / 2);
+            assert!(it.rig.task_idle(it.t0), "the write still waits, after a partition of {seconds} s");
+            // What the old links held arrives among later writes.
+            for _ in 0..=2 * seconds {
+                it.complete(it.t1, Write, 0);
+                it.rig.run_for(SECOND / 2);
+                it.complete(it.t0, Read, 0);
+            }
+            assert!(!it.is_dead(it.a) || !it.is_dead(it.b));
+        });
+    }
+}

@@ -40,6 +40,11 @@ impl Blades {
         self.lives.get(&link).copied()
     }
 
+    /// The link to a blade, if that owes an answer.
+    pub fn owing(&self, life: Incarnation) -> Option<LinkId> {
+        self.blades.get(&life).filter(|blade| blade.unanswered.is_some())?.link
+    }
+
     /// Notes that a group has sent a blade this many operations, or waits for it.
     pub fn used(&mut self, life: Incarnation, operations: u64) {
         self.blades.entry(life).or_default().used = true;

@@ -325,6 +325,12 @@ impl Pipeline {
                 self.tried_at = None;
             }
             Letter::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
+            Letter::Redial(life) => {
+                if let Some(link) = self.shared.blades.owing(life) {
+                    io.close(link);
+                    self.closed(now, link, io);
+                }
+            }
             Letter::Scrub(id) if self.groups.contains_key(&id) => self.visit(now, id, io, Group::scrub),
             Letter::Scrub(group) => {
                 io.post(Lane::Control, Mail(Letter::Scrubbed(Scrubbed { group, ..Scrubbed::default() })));

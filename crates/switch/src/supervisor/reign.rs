@@ -19,7 +19,7 @@ use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch};
 use fatewire_wire::switch::{Answer, Health, Question, ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, TaskRow, TaskState, Update, View};
-use fatewire_wire::{Event, Incarnation, Io, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -207,8 +207,13 @@ impl Reign {
     /// Step one of a death: weighs the evidence, and holds the domain in the tables and at the processors.
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
         let mut unanswered = BTreeMap::<_, Duration>::new();
-        for (life, wait) in self.reports.values().flat_map(|report| &report.unanswered) {
-            unanswered.entry(*life).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+        for (pipeline, report) in &self.reports {
+            for (life, wait) in &report.unanswered {
+                unanswered.entry(*life).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+                if base.watch.returned.contains(life) {
+                    io.post(Lane::Data(*pipeline), Mail(Letter::Redial(*life)));
+                }
+            }
         }
         let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
         self.doubted = suspects.doubted;

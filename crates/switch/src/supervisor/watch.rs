@@ -17,6 +17,9 @@ const SLEEP_MAX: Duration = Duration::from_millis(100);
 const REDIAL_SOON: Duration = Duration::from_millis(1);
 const QUICK_REDIALS: u32 = 4;
 
+/// A link that has owed an answer for this long is replaced. After a partition, TCP may wait for as long again.
+const STALE_AFTER: Duration = Duration::from_secs(3);
+
 /// A blade is asked for its groups when one may have left it, and this often besides, for a copy that opened late.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -39,6 +42,9 @@ pub struct Peer {
     due: Time,
     dials: u32,
     sweep_at: Time,
+    /// Since when that link has owed an answer, and whether one has been given up since the blade last spoke.
+    asked_at: Option<Time>,
+    stale: bool,
 }
 
 impl Peer {
@@ -57,6 +63,8 @@ pub struct Watch {
     /// What links to blades claim. Zero on a standby.
     reign: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
+    /// Blades that have spoken in this turn on a link that replaced a stale one. Their data links may be stale too.
+    pub returned: Vec<Incarnation>,
 }
 
 fn is_blade(row: &PartRow) -> bool {
@@ -74,7 +82,7 @@ fn is_stray(view: &View, part: PartId, group: GroupId) -> bool {
 
 impl Watch {
     pub fn new(cores: Box<dyn RollCall>) -> Self {
-        Self { attention: Attention::new(cores), reign: SwitchEpoch(0), peers: BTreeMap::new() }
+        Self { attention: Attention::new(cores), reign: SwitchEpoch(0), peers: BTreeMap::new(), returned: Vec::new() }
     }
 
     /// Moves the detector's clock on.
@@ -95,6 +103,8 @@ impl Watch {
             due: Time(0),
             dials: 0,
             sweep_at: Time(0),
+            asked_at: None,
+            stale: false,
         }
     }
 
@@ -136,7 +146,8 @@ impl Watch {
     pub fn heard(&mut self, part: PartId) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
         (peer.heard_at, peer.greeted, peer.dials) = (self.attention.clock(), true, 0);
-        (peer.hung_up, peer.refused) = (false, false);
+        (peer.hung_up, peer.refused, peer.asked_at) = (false, false, None);
+        self.returned.extend(std::mem::take(&mut peer.stale).then_some(peer.life));
     }
 
     /// Notes that a link which this switch dialled has ended.
@@ -185,7 +196,7 @@ impl Watch {
             _ => {
                 io.close(link);
                 let delay = if peer.dials < QUICK_REDIALS { REDIAL_SOON } else { view.parts[&part].detect.heartbeat };
-                (peer.link, peer.due) = (None, now + delay);
+                (peer.link, peer.asked_at, peer.due) = (None, None, now + delay);
                 self.closed(part, matches!(event, Event::Closed { refused: true, .. }));
             }
         }
@@ -195,6 +206,7 @@ impl Watch {
     /// Sends the heartbeats that are due. Returns when the next turn must begin, which is no later than `due`.
     pub fn tick(&mut self, now: Time, view: &View, due: Time, io: &mut impl Io<Mail>) -> Time {
         let mut next = due.min(now + SLEEP_MAX).max(now);
+        self.returned.clear();
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
             self.attention.confirm(peer.heard_at + row.detect.silence / 2);
@@ -208,6 +220,13 @@ impl Watch {
                 continue;
             }
             if peer.due <= now {
+                let clock = self.attention.clock();
+                if peer.asked_at.take_if(|at| clock.since(*at) >= STALE_AFTER).is_some() {
+                    // That this end hangs up is no evidence against the blade.
+                    peer.link.take().into_iter().for_each(|link| io.close(link));
+                    (peer.greeted, peer.stale) = (false, true);
+                }
+                peer.asked_at.get_or_insert(clock);
                 let link = *peer.link.get_or_insert_with(|| {
                     let link = io.dial(&row.endpoint(Lane::Control));
                     io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });

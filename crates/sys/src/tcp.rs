@@ -1,0 +1,12 @@
+//! TCP options that no library wraps yet.
+
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+/// Bounds the wait between retransmissions, which otherwise doubles up to two minutes. Linux can do that from 6.15 on.
+pub fn bound_back_off(socket: impl AsFd, most: Duration) {
+    const TCP_RTO_MAX_MS: i32 = 44;
+    let (fd, millis) = (socket.as_fd().as_raw_fd(), i32::try_from(most.as_millis()).unwrap_or(i32::MAX));
+    // SAFETY: the call only reads the four bytes of `millis`.
+    unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const millis).cast(), 4) };
+}
