@@ -16,7 +16,7 @@ const REST: Duration = Duration::from_micros(2);
 const REST_PER_REQUEST: Duration = Duration::from_nanos(600);
 
 /// The longest rest, so that busy tenants do not leave a group a copy short for long.
-const REST_MAX: Duration = Duration::from_millis(5);
+const REST_MAX: Duration = Duration::from_millis(2);
 
 /// For how long a piece that has not been confirmed holds up the pipeline's other rebuilds.
 const PIECE_MAX: Duration = Duration::from_millis(1);
