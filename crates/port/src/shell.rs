@@ -8,9 +8,14 @@ use fatewire_wire::{MapId, Time};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The token of the gate's bell, above any of the owner's.
 const BELL: u64 = 1 << 62;
+
+/// A port with more requests in flight sleeps at once. Its wake-up is then shared by many answers, whereas each yield
+/// of a poller puts it a whole slice behind the other threads of a busy core.
+const POLLED_REQUESTS_MAX: usize = 64;
 
 /// One thread's path to the switch. Only [`Port::poll`] ever waits.
 ///
@@ -22,16 +27,17 @@ pub struct Port {
     bell: Arc<dyn Bell>,
     ready: Vec<fatewire_net::Ready>,
     next_tick: Time,
+    spin: Duration,
 }
 
 impl Port {
     /// Port `index` of the task that holds `ticket`. No two ports of a task may have one index at the same time.
     /// It dials when it gets its first request.
     pub fn new(gate: Gate, bell: Arc<dyn Bell>, ticket: &[u8], index: u16, options: Options) -> io::Result<Self> {
-        let mut driver = Driver::new(&Ticket::from_bytes(ticket).map_err(io::Error::other)?.port(index))?;
-        driver.spin(options.spin);
+        let driver = Driver::new(&Ticket::from_bytes(ticket).map_err(io::Error::other)?.port(index))?;
         driver.watch(bell.as_fd(), BELL, Interest::Changes)?;
-        Ok(Self { core: Core::new(now(), gate, options), driver, bell, ready: Vec::new(), next_tick: Time::NEVER })
+        let (spin, core) = (options.spin, Core::new(now(), gate, options));
+        Ok(Self { core, driver, bell, ready: Vec::new(), next_tick: Time::NEVER, spin })
     }
 
     /// See [`Core::attach`].
@@ -85,6 +91,9 @@ impl Port {
         let before = core.outstanding();
         let next_tick = core.tick(now(), driver, &mut done);
         let until = if core.outstanding() < before { Time::default() } else { until.min(next_tick) };
+        // A wait that ends within the window is polled all the same, since arming a timer would cost more.
+        let sleeps = before > POLLED_REQUESTS_MAX && until > now() + self.spin;
+        driver.spin(if sleeps { Duration::ZERO } else { self.spin });
         driver.poll(until, |now, event, io| {
             if let Some(completion) = core.handle(now, event, io) {
                 done(completion);
