@@ -111,6 +111,7 @@ where
                 }
                 driver.offers_rings = options.shared_memory;
                 driver.spools = (!options.shared_memory).then(Spools::default);
+                driver.preview = Data::preview;
                 driver.idle.favour();
                 if options.spin {
                     driver.spin(LANE_SPIN);

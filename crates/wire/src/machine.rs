@@ -112,6 +112,9 @@ pub trait Machine {
     /// Takes one event. Leases rely on `now` having been read *after* the event's bytes arrived.
     fn handle(&mut self, now: Time, event: Event<'_, Self::Mail>, io: &mut impl Io<Self::Mail>);
 
+    /// Sees a turn's mail before it is handled, so as to draw into the cache what other cores wrote.
+    fn preview(_mail: &[Self::Mail]) {}
+
     /// Ends a turn, and returns the latest time at which the next must begin.
     fn tick(&mut self, now: Time, io: &mut impl Io<Self::Mail>) -> Time;
 

@@ -14,6 +14,7 @@ impl<Mail> Driver<Mail> {
     pub(super) fn read_post(&mut self, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
         let mut post = mem::take(&mut self.post);
         self.mailbox.collect(&mut post);
+        (self.preview)(&post.mail);
         let time = now();
         post.mail.drain(..).for_each(|mail| handle(time, Event::Mail(mail), self));
         for (peer, mut stream) in post.links.drain(..) {

@@ -85,6 +85,8 @@ pub struct Driver<Mail = ()> {
     last_failure: Option<LinkError>,
     mailbox: Mailbox<Mail>,
     post: Post<Mail>,
+    /// See [`Machine::preview`].
+    pub(crate) preview: fn(&[Mail]),
     /// Set on the lanes of a part, whose threads wait nowhere else.
     pub(crate) outbox: Option<Outbox<Mail>>,
     ready: Vec<Ready>,
@@ -118,6 +120,7 @@ impl<Mail> Driver<Mail> {
             last_failure: None,
             mailbox,
             post: Post::default(),
+            preview: |_| {},
             outbox: None,
             ready: Vec::new(),
             next_tick: Time::default(),

@@ -3,6 +3,7 @@
 use crate::Map;
 use fatewire_wire::{PAGE_SIZE, PipelineId};
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::sync::Arc;
 
 /// The batches that a pipeline keeps to fill again, and the most room in one of them.
@@ -43,6 +44,11 @@ pub struct Batch<Head> {
 }
 
 impl<Head: Copy> Batch<Head> {
+    /// Reads the start of its heads and of its bodies. Nothing waits for the result, so many such reads overlap.
+    pub fn touch(&self) {
+        black_box((self.heads.first().map(|(head, _)| *head), self.bodies.first().copied()));
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Head, &[u8])> {
         let mut rest = self.bodies.as_slice();
         self.heads.iter().map(move |(head, body)| match body {

@@ -406,6 +406,17 @@ impl Machine for Pipeline {
         }
     }
 
+    /// A batch holds a frame or two, so one at a time each would cost several cache misses in a row.
+    fn preview(mail: &[Mail]) {
+        for Mail(letter) in mail {
+            match letter {
+                Letter::Requests(batch) => batch.touch(),
+                Letter::Replies(batch) => batch.touch(),
+                _ => {}
+            }
+        }
+    }
+
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         self.shared.pace.turn_ended(now);
         while let Some(&(at, id)) = self.shared.timers.first().filter(|(at, _)| *at <= now) {
