@@ -13,7 +13,7 @@ pub const READS_BEFORE_OFFER: u32 = 64;
 const OFFERS_MAX: usize = 16;
 
 /// A link that has been quiet for this long is closed when another needs its rings. Its dialler comes back by itself.
-pub const STALE: Duration = Duration::from_secs(2);
+const STALE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Polled {

@@ -9,14 +9,14 @@
 
 use crate::carrier::progress;
 use crate::link::{Link, Table};
-use crate::polled::STALE;
 use fatewire_sys::packet;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::{LinkId, PAGE_SIZE, Time};
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice};
 use socket2::Socket;
-use std::io;
 use std::os::fd::OwnedFd;
+use std::time::Duration;
+use std::{io, mem};
 
 const SPOOL_BYTES: usize = 512 << 10;
 
@@ -25,6 +25,8 @@ const PIPE_BYTES: usize = 128 << 10;
 
 /// The most spools on one thread. Its other links copy.
 const SPOOLS_MAX: usize = 8;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A smaller batch is sooner copied.
 const BULK_BYTES: usize = 4 * PAGE_SIZE;
@@ -60,6 +62,7 @@ pub struct Spool {
     unsent: usize,
     /// The bytes after it that the peer is known to have read.
     room: usize,
+    used: bool,
 }
 
 impl Spool {
@@ -68,7 +71,7 @@ impl Spool {
         let pipe = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
         // With the usual size, a batch takes more calls.
         let _ = fcntl_setpipe_size(&pipe.0, PIPE_BYTES);
-        Ok(Self { memory, pipe, piped: 0, end: 0, unsent: 0, room: 0 })
+        Ok(Self { memory, pipe, piped: 0, end: 0, unsent: 0, room: 0, used: true })
     }
 
     #[inline]
@@ -80,6 +83,7 @@ impl Spool {
     #[inline]
     pub fn stage(&mut self, socket: &Socket, pieces: [&[u8]; 3]) -> bool {
         if self.unsent == 0 {
+            self.used = true;
             self.reclaim(socket);
         }
         let fits = pieces.iter().map(|piece| piece.len()).sum::<usize>() <= self.room;
@@ -131,24 +135,37 @@ impl Spool {
 
 /// The links of one thread that have spools.
 #[derive(Default)]
-pub struct Spools(Vec<LinkId>);
+pub struct Spools {
+    links: Vec<LinkId>,
+    next_sweep: Time,
+}
 
 impl Spools {
-    /// Gives `id` a spool, if the thread has few, or a link that has been quiet can give up its own.
-    pub fn grant(&mut self, id: LinkId, links: &mut Table<Link>, now: Time) {
-        self.0.retain(|other| {
-            links.get(*other).is_some_and(|link| {
-                let quiet = now.since(link.heard) > STALE;
-                link.stream.carrier.spool.take_if(|spool| quiet && spool.unsent == 0);
-                link.stream.carrier.spool.is_some()
-            })
-        });
-        if self.0.len() < SPOOLS_MAX
-            && let (Some(link), Ok(spool)) = (links.get(id), Spool::new())
+    /// Gives a link a spool, unless the thread has enough.
+    pub fn grant(&mut self, id: LinkId, link: &mut Link) {
+        if self.links.len() < SPOOLS_MAX
+            && let Ok(spool) = Spool::new()
         {
             link.stream.carrier.spool = Some(Box::new(spool));
-            self.0.push(id);
+            self.links.push(id);
         }
+    }
+
+    /// When [`Spools::sweep`] is due.
+    pub fn deadline(&self) -> Time {
+        if self.links.is_empty() { Time::NEVER } else { self.next_sweep }
+    }
+
+    /// Frees the spools that have not been used since the last sweep.
+    pub fn sweep(&mut self, links: &mut Table<Link>, now: Time) {
+        self.next_sweep = now + SWEEP_INTERVAL;
+        self.links.retain(|id| {
+            links.get(*id).is_some_and(|link| {
+                let spool = &mut link.stream.carrier.spool;
+                spool.take_if(|spool| !mem::take(&mut spool.used) && spool.unsent == 0);
+                spool.is_some()
+            })
+        });
     }
 }
 

@@ -157,7 +157,7 @@ fn busy_link(part: &Part, driver: &mut Driver) -> LinkId {
 }
 
 #[test]
-fn large_batches_go_by_reference_and_arrive_whole() {
+fn large_batches_go_by_reference_until_the_link_falls_idle() {
     let spools = || std::fs::read_to_string("/proc/self/maps").unwrap().matches("fatewire-spool").count();
     let (part, mut random) = (Part::with(Near::Unix), StdRng::seed_from_u64(5));
     let mut driver = Driver::new(&part.authority.part("peer")).unwrap();
@@ -171,9 +171,13 @@ fn large_batches_go_by_reference_and_arrive_whole() {
         assert!(collect(&mut driver, frames.len()).0 == frames);
     }
     assert!(spools() > 0);
-    driver.send(link, b"bye", &[]);
-    let (frames, failure) = collect(&mut driver, 2);
-    assert!(frames == [vec![7; 8 << 20]] && matches!(failure, Some(LinkError::Ended)), "{failure:?}");
+    let deadline = now() + PATIENCE;
+    while spools() > 0 {
+        assert!(now() < deadline, "an idle link keeps its spool");
+        thread::sleep(Duration::from_millis(50));
+    }
+    driver.send(link, b"still here", &[]);
+    assert_eq!(collect(&mut driver, 1).0, [b"still here"]);
 }
 
 #[test]

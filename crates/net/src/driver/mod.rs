@@ -327,7 +327,7 @@ impl<Mail> Driver<Mail> {
             && link.stream.unix
             && link.stream.carrier.asks_for_spool()
         {
-            spools.grant(id, &mut self.links, now());
+            spools.grant(id, link);
         }
     }
 
@@ -365,10 +365,14 @@ impl<Mail> Driver<Mail> {
     }
 
     fn link_deadline(&mut self) -> Time {
-        self.first_timeout().map_or(Time::NEVER, |(deadline, _)| deadline)
+        let sweep = self.spools.as_ref().map_or(Time::NEVER, Spools::deadline);
+        self.first_timeout().map_or(sweep, |(deadline, _)| deadline.min(sweep))
     }
 
     fn expire(&mut self) {
+        if let Some(spools) = self.spools.as_mut().filter(|spools| spools.deadline() <= now()) {
+            spools.sweep(&mut self.links, now());
+        }
         while let Some((_, id)) = self.first_timeout().filter(|(deadline, _)| *deadline <= now()) {
             self.fail(id, LinkError::TimedOut);
         }
