@@ -126,6 +126,10 @@ impl Core {
         self.slots.len() - self.free.len()
     }
 
+    pub(crate) fn is_scattered(&self) -> bool {
+        self.links.is_scattered(&self.options)
+    }
+
     /// How many more it would take.
     pub fn room(&self) -> usize {
         SLOTS_PER_PORT - self.outstanding()

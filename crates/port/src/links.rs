@@ -94,8 +94,7 @@ impl Links {
             if self.crossed[index] <= options.direct_after {
                 return None;
             }
-            let scattered = self.crossed.iter().filter(|count| **count > 0).count() > options.links_max;
-            let needed = if scattered { self.routed / SHARE_WHEN_SCATTERED } else { 0 };
+            let needed = if self.is_scattered(options) { self.routed / SHARE_WHEN_SCATTERED } else { 0 };
             if std::mem::take(&mut self.crossed[index]) < needed || self.links.len() >= options.links_max {
                 return None;
             }
@@ -103,6 +102,11 @@ impl Links {
         let id = io.dial(&Endpoint { name: switch.name.clone(), address: switch.address, lane: Lane::Data(pipeline) });
         self.links.push(Link { id, pipeline, greeted: false, used: now });
         Some(self.links.len() - 1)
+    }
+
+    /// Whether recent requests have crossed to more pipelines than it could dial.
+    pub fn is_scattered(&self, options: &Options) -> bool {
+        self.crossed.iter().filter(|count| **count > 0).count() > options.links_max
     }
 
     /// A link that nothing has used lately, while there is no room for another.

@@ -13,8 +13,8 @@ use std::time::Duration;
 /// The token of the gate's bell, above any of the owner's.
 const BELL: u64 = 1 << 62;
 
-/// A port with more requests in flight sleeps at once. Its wake-up is then shared by many answers, whereas each yield
-/// of a poller puts it a whole slice behind the other threads of a busy core.
+/// A scattered port with more requests in flight sleeps at once. Each yield would put it a whole slice behind its
+/// core's lane, which other ports keep busy. A port's own lane runs dry without it, and so gives the core back.
 const POLLED_REQUESTS_MAX: usize = 64;
 
 /// One thread's path to the switch. Only [`Port::poll`] ever waits.
@@ -92,7 +92,7 @@ impl Port {
         let next_tick = core.tick(now(), driver, &mut done);
         let until = if core.outstanding() < before { Time::default() } else { until.min(next_tick) };
         // A wait that ends within the window is polled all the same, since arming a timer would cost more.
-        let sleeps = before > POLLED_REQUESTS_MAX && until > now() + self.spin;
+        let sleeps = before > POLLED_REQUESTS_MAX && core.is_scattered() && until > now() + self.spin;
         driver.spin(if sleeps { Duration::ZERO } else { self.spin });
         driver.poll(until, |now, event, io| {
             if let Some(completion) = core.handle(now, event, io) {
