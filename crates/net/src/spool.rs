@@ -20,8 +20,8 @@ use std::{io, mem};
 
 const SPOOL_BYTES: usize = 512 << 10;
 
-/// As much as the peer reads at once. Pipes count against a limit for each user.
-const PIPE_BYTES: usize = 128 << 10;
+/// Most batches fit. Pipes count against a limit for each user, by default 64 MiB.
+const PIPE_BYTES: usize = 256 << 10;
 
 /// The most spools on one thread. Its other links copy.
 const SPOOLS_MAX: usize = 8;
