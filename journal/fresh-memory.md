@@ -61,10 +61,9 @@ four runs gave 0.59 to 0.64 GiB/s at 30 to 149 ms, and two without the lanes' pr
 0.27 and 0.55 GiB/s on a worse host still. So the whole rest and nice 0 are back, as in the table's best row. That combination has
 not been measured with the later changes.
 
-## What is left
+## What came of it
 
-The target of 2 GiB/s is not met under load. A blade's groups sit on four pipelines, each of which shares one core with its blades'
-threads and its tenants. With almost no load, 12 cores rebuilt at 2.1 GiB/s. To do that beside tenants, the pages would have to go
-from blade to blade on other cores, which needs a new rule for writes that race the copy. That is not built.
+The cause was where those threads ran. [Rebuilding beside tenants](rebuilding-beside-tenants.md) has it, and today's pacing. Huge
+pages and their touchers remain for a blade that grows by its tenants' writes.
 
 The longest request with no fault at all is followed in [stalls](stalls.md).

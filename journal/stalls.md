@@ -16,7 +16,13 @@ core, which sleeps for 2 ms at a time and notes how late it wakes. Nothing of ou
 
 So the worst of it is the host taking a core away, and a lane is pinned to its core. That is not all of it: on 32 cores about
 15 ms remain that the witness does not see, and on 12 they do not. A scheduler trace showed threads holding one core for 20 to
-40 ms without a switch, but the tracing itself disturbed that run. We did not find that cause.
+40 ms without a switch, but the tracing itself disturbed that run.
+
+A trace kept in memory until the run's end did not, and showed one cause. An ordinary thread from outside the rack landed on a busy
+core. Each yield of a poller gave it a whole slice, so the lane was off its core for 6 to 8 ms and the client for 15. A real-time
+witness sees none of that. It may not be the only cause: in most stalls of 12 to 20 ms in an earlier profile, one client's core,
+mostly one of cores 15 to 18, had next to no samples at all. **Wrong guess:** fresh memory in blades. No toucher or page fault stood
+out on a stalled core. Nothing was changed for this, and the floor was 15, 16 and 29 ms.
 
 ## A switch's crash
 
@@ -41,7 +47,8 @@ down to each growing its heap a page at a time under the address space's lock. W
 ## A memory blade's crash
 
 On 12 cores it costs 9 to 11 ms. On 32 it cost 16 to 36 on quiet hosts, where the first release took 17 and 21, so no gain is
-shown. On noisy hosts it cost 38 to 95. The rebuild that follows is [part of that](fresh-memory.md).
+shown. On noisy hosts it cost 38 to 95. The rebuild that follows was part of that. With [its new
+pacing](rebuilding-beside-tenants.md), three runs on a quiet host gave 13, 14 and 18, beside that floor.
 
 ## A silent part
 
@@ -51,5 +58,8 @@ holds both to their timeouts, at five phases of the heartbeat.
 
 A paused blade then cost 952 and 1,002 ms. A paused switch cost 1,070 and 1,133 before the last three steps above, and 1,057
 and 1,070 after them, on a noisy host.
+
+A paused blade later cost up to 1,116 ms, probably because the rebuild took the cores that were working off the second's backlog.
+With the new pacing it cost 965, 990 and 1,007.
 
 A silence that is no death has [its own file](a-lost-core.md).

@@ -1,0 +1,72 @@
+# Rebuilding beside tenants
+
+## The problem
+
+A rebuild at 2 M operations a second took tenants' p99 from 0.4 ms to between 6 and 398, and moved 0.6 to 0.9 GiB/s. The target is
+2 GiB/s with p99 at most doubled. [Three earlier rounds](fresh-memory.md) had tuned chunks and threads without finding the cause.
+
+Each thread's run time, waiting time and core, read from `/proc` during a rebuild, showed it at once. **All four of a newcomer's
+touching threads sat on the core of the lane that they were to relieve.** They were allowed every core, but every core was busy,
+and the kernel left them where they were woken. That core then could not carry its tenants' load, and their queue grew for as long
+as the rebuild lasted. Two more causes lay under that one:
+
+- Lanes and clients poll and yield, and a yield hands over a whole slice of about 3 ms, whatever the weight of the thread that gets
+  it. A huge page's first touch takes 3 to 7 ms and cannot stop part-way to give the core back.
+- The copy needs nothing from the tenant, so switch, source and newcomer can pass the core among themselves. The old rest measured
+  delay at the blade, and a client that is off its core causes none there.
+
+## Options
+
+1b75076 has all of these as settings, and `scripts/sweep.py` there drains a blade for each under one load. Each row is one run on
+a quiet 32-core machine, with 8 GiB and a p99 of 0.3 to 0.4 ms beforehand. p99 is of the rebuild's own seconds. *Cold* memory has
+never been touched by the virtual machine.
+
+| Touching | Chunks | Memory | GiB/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| Huge pages, wherever the kernel likes | 64 pages, no rest | Cold | 0.60 | 393 |
+| The same | The same | Warm | 1.01 | 6.2 |
+| Moved to a random core for each block, and then set free | 64, spaced from their starts | Cold | 0.77 | 135 |
+| Moved, and kept there | The same | Cold | 0.79 | 2.8 |
+| The same, at nice 10 · 19 | The same | Cold | 0.27 · 0.37 | 4.5 · 5.3 |
+| The same, at nice 10 | 64 · 32 · 16, spaced from their starts | Warm | 0.98 · 0.68 · 0.59 | 2.2 · 6.7 · 6.3 |
+| Small pages, moved, yielding every 40 µs | 16, then a rest of 30 µs + 5 for each request of a burst | Mixed | 0.70 | 1.5 |
+| The same | 30 + 10: **chosen** | Mixed | 0.56 | 0.96 |
+| The same | 100 + 15 | Mixed | 0.39 | 0.66 |
+| The same | 8, then 30 + 5 | Mixed | 0.38 | 0.88 |
+
+A *burst* is the most requests that reached the pipeline in one turn. It grows when a tenant is kept waiting, wherever that is, and
+does not grow with distance or with a slow disk.
+
+**Wrong guesses.** That a low priority would protect tenants: it only starved the touchers. That spacing chunks by their starts
+would leave gaps: a chunk cost more than twice our estimate, so there were none, and smaller chunks were then worse. That a toucher's
+turn could be a quarter of its wait, so that it gets on beside threads that never yield: on a copying core, two of them grew their
+turns to 0.6 ms. It is now a sixteenth.
+
+## Result
+
+`scripts/bench-faults.py rebuild`, alternating on that machine, with a drain and a crash in each run. The last two rows use a size
+and a load that nothing was tuned to.
+
+| Version | Load | GiB/s | p99 before, ms | p99 during, ms | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| a70bf14, three runs | 8 GiB, 2 M | 0.59 to 0.88 | 0.32 to 0.73 | 6.1 to 398 | 12 to 860 |
+| b848c65, three runs | | 0.57 to 0.67 | 0.36 to 0.49 | 0.68 to 1.75 | 1.7 to 3.6 |
+| The same with rests of 100 + 15 | | 0.39 to 0.47 | 0.33 to 0.47 | 0.64 to 1.48 | 1.8 to 3.7 |
+| a70bf14, one run | 5 GiB, 1.2 M | 0.55, 0.67 | 0.39, 0.49 | 4.1, 4.5 | 11, 9 |
+| b848c65, one run | | 0.72, 0.85 | 0.36, 0.47 | 0.74, 0.77 | 2.0, 1.6 |
+
+Longer rests cost a third of the rate and left the worst ratio as it was, so they lost. With three clients on each pipeline at
+0.7 M, an earlier build moved only 0.19 GiB/s: their p99 was 5.6 ms with no rebuild at all, and 6.1 with one.
+
+After a death the rebuild starts 50 ms late. On 8-core machines its touchers had taken four or five cores while notices were still
+going out. The delay counts from the death and not for each group, since a blade may have a thousand small ones.
+
+## What it costs, and what is left
+
+A rebuilt copy lies in small pages for good. We have not measured what that does to the peak rate, or to a killed blade's teardown.
+
+**The rate is a third of the target, and this design cannot reach it.** A blade's groups are on four pipelines, whose cores have
+about half their time to spare, and a page costs 3 to 8 µs there. Cold memory costs 6 to 14 µs a page more, on other cores. To go
+faster the pages must leave those four cores, straight from blade to blade. The rule for racing writes would be: a chunk carries the
+source's position, and the newcomer skips pages that it has since seen written whole, and asks again for those written in part. It
+also needs blades that dial each other, and today's path kept for older blades and for blades that cannot. That is not built.
