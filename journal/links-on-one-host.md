@@ -30,8 +30,8 @@ carrier. A profile put 24% of all time in `page_counter_charge` and `page_counte
 Unix socket's buffer is charged to the memory cgroup, and all the parts shared one. We guessed that smaller buffers would
 stay within each core's stock of charges. With 32, 64, 128 and 512 KiB we got 5.6, 6.5, 6.8 and 6.8 M.
 
-We kept Unix sockets, because a lone request takes a third less time and a tenant's slowdown matters most. Next to try: TCP
-for ports that keep many requests in flight, or a cgroup for each part.
+We kept Unix sockets, because a lone request takes a third less time and a tenant's slowdown matters most. The peak came
+back when lanes began to [send pages by reference](pages-by-reference.md).
 
 ## Rings
 

@@ -121,11 +121,42 @@ kept none of them.
 On a third such machine, later code did worse: 2.07–2.71 M/s at a p99 of 5–14 ms on sockets, and 2.22–2.52 M/s at 12–15 ms
 in shared memory, against the release's 1.46–1.52 M/s at 25–33 ms. Its peaks were 4.2–5.1 M, 6.1–6.3 M and 4.2–4.4 M.
 
+### The allocator, the cache, and whoever else wants a core
+
+With [pages sent by reference](pages-by-reference.md), a profile of scattered load on B showed pipelines sleeping on futexes. **Wrong
+guess:** the mailboxes' mutex. It was 5 samples, against 584 in `malloc`'s arena locks. A receiver refilled the batches that it was
+sent, but growing or dropping one took the lock of the thread that had made it. Now a batch is only lent, and its sender reuses it
+(fff21df). That took B from 3.2–3.3 M/s at a p99 of 10–16 ms to 4.0 M/s at 5.6–10 ms.
+
+Then 11% of all time was the first look at each batch: three cache misses in a row, for a frame or two. A backlog did not make a lane
+any more efficient, since batches are cut by their senders. A pipeline now touches all of a turn's batches first, so that the misses
+overlap (5f2b2f5). On B that gave 4.9 and 5.1 M/s against 4.3 and 4.7. On A it is within the noise.
+
+| Tried for the tail, on A, in two sittings | M/s | p99, ms |
+| --- | --- | --- |
+| No change | 2.9–3.1 | 2.9–3.5 |
+| Slices of 0.1 or 0.5 ms for whoever polls | 2.9–3.4 | 2.7–4.0 |
+| A lane that has been busy for 200 µs gets nice −10 | 2.7–3.1 | 4.0–4.7 |
+| That, and polling stops after yields of 100 µs | 2.9–3.1 | 4.3–4.7 |
+| No change, later | 2.8, 3.2, 3.2 | 5.2, 3.2, 3.2 |
+| A port with many requests in flight does not poll (7afa86d) | 2.6, 3.2, 3.4 | 6.4, 2.6, 2.3 |
+
+The host took time from the first of the later rounds. Not polling cost the ordinary peak 6% on B, and at a fixed rate it made a
+port that had fallen behind arm a timer for every request (p99 1.9 ms against 0.8). So it applies only to a scattered port with a long
+wait (34e1f13).
+
+**The target of 2 ms is not met.** On B the p99 is still 4 to 7 ms. We matched slow requests against a trace of context switches. They
+gather at one lane at a time: the hot page's, or for 20 to 100 ms the one whose core some other thread had taken for a slice, there
+mostly the tracer itself. Every client needs every lane, so all 4,096 requests pile up at the slowest, and its thirty-second of the
+traffic is more than the 1% that a p99 ignores. Stopping a whole port when one pipeline lags would even that out, but would let one
+paused blade stop requests that do not need it, so we did not build it.
+
 ## Peak load
 
 Unix sockets took ten cores of B from 1.8 to 2.5 M/s, and all 32 of a machine like A only from 4.3–5.1 to 4.4–5.2 M.
 Shared memory gave 3.7 M and 6.5–7.4 M. **Wrong guess:** that the kernel's accounting of socket buffers, on one counter for
-all cores, ate the gain. It was 7% of the profile on ten cores, and under 4% on 32. Copies were 28%.
+all cores, ate the gain. It was 7% of the profile on ten cores, and under 4% on 32. Copies were 28%. On all of B it was
+[the limit after all](pages-by-reference.md).
 
 The benchmark's own check of a page took 378 ns, 6% of all time, since a multiplication for each word kept it off the
 vector unit. It takes 128 ns now. Yielding before each turn, a higher threshold for slow yields, and pinned clients gave
@@ -209,9 +240,27 @@ On a machine like A, 32 neighbours had a p99 of 0.53–0.73 ms beside 2 M operat
 scattered load at its limit. In shared memory that was 0.30, 0.38 and 3.3 ms, and 4.2–5.1 ms. Those runs have no idle core,
 so a neighbour's own thread waits too, and we did not separate the two.
 
-## NBD at a fixed rate: open
+## NBD at a fixed rate
 
 On that machine `bench pages --nbd --depth 16` does 2.6 M/s at a p99 of 0.3 ms. Yet at a fixed 0.5 M/s, counted from when
 each request was due, the median is 1.2 ms and p99 6 to 7 ms, on either kind of link. On ten cores of B at 0.15 M/s the median
 is 0.17–0.34 ms, and 0.38 ms against the first release's rack. Neither the workers' pinning, their polling, nor the
-pipelines' polling is the cause: without each it was 0.20–0.27 ms. We have not found it, and it may lie in the benchmark.
+pipelines' polling is the cause: without each it was 0.20–0.27 ms. So we looked at the benchmark.
+
+A profile on B at 1 M/s put 22% of all time in the generator arming a timer for each request, which in a virtual machine leaves the
+guest. That filled every core. A trace then showed the generator and the export taking turns while the pipeline, which had yielded,
+waited behind both. The library's generator never had the problem, since a port polls through short waits.
+
+| At 1 M/s, p50 · p99 in µs | B | A |
+| --- | --- | --- |
+| The generator sleeps | 1,212 · 4,554 | 1,433 · 4,653 |
+| It sleeps, and neither export nor pipeline polls | 192 · 987 | |
+| It sleeps, and both poll with slices of 0.5 ms | 520 · 3,096 | 581 · 3,129 |
+| The generator polls through waits under 100 µs (e76f44f) | 147 · 497 | 189 · 460 |
+
+Later runs of the last row had a p99 of 0.8 to 1.4 ms. We changed the generator, and **the product's half remains**: on a full core, a
+yield puts a poller a whole slice behind a thread that only sleeps. A real client that paces itself so, on every core, sees the first
+row. Short slices for the lanes alone did not help it (1,286 · 4,358 on A), and without polling a lone request takes twice as long.
+
+They did not help a program's scan of remote memory beside 2 M operations a second either: 71 and 87 MiB/s on A, against 64 and 75.
+That load leaves no core idle, and in a trace the pager's threads waited for one three times as long as they ran.
