@@ -153,6 +153,8 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        // The followers hear of the commit first. The tasks that tell them share this thread, and would wait for the rows.
+        tokio::task::yield_now().await;
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
             let (outcome, update) = self.state.apply(&entry, |ruling| {
