@@ -34,7 +34,7 @@ const SLOW_YIELDS_EXCUSED: u32 = 2;
 const BACK_OFF_MAX: Duration = Duration::from_millis(200);
 
 /// How many steps of niceness a lane gains while it does not poll: about ten times an ordinary thread's weight.
-const FAVOUR: i32 = 10;
+pub const FAVOUR: i32 = 10;
 
 #[derive(Default)]
 pub struct Idle {

@@ -65,6 +65,12 @@ pub fn run_ordinarily() {
     let _ = priority::set(Priority::Prompt(Duration::ZERO));
 }
 
+/// Lets ordinary threads share the calling one's core, of which it keeps the greater part. It needs the same privilege
+/// as [`run_urgently`], which undoes it.
+pub fn run_favoured() {
+    let _ = priority::set(Priority::Nice(-crate::idle::FAVOUR));
+}
+
 /// Runs a task's thread that hands over notices ahead of ordinary ones, where permitted, and behind those of parts.
 pub fn hasten(thread: Pid) {
     raise(thread, Priority::Notice);

@@ -157,6 +157,7 @@ impl RaftStateMachine<Types> for StateMachine {
         tokio::task::yield_now().await;
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
+            let mut gave_way = false;
             let (outcome, update) = self.state.apply(&entry, |ruling| {
                 let (declares, leads) = (ruling.declared.is_some(), responder.is_some());
                 if declares {
@@ -168,7 +169,15 @@ impl RaftStateMachine<Types> for StateMachine {
                 if declares && leads {
                     tracing::info!(rack = %self.id, "ruled on a declaration");
                 }
+                // Whatever carries the notices may be queued on this core, and must not wait for the rows.
+                if declares {
+                    fatewire_net::run_favoured();
+                    gave_way = true;
+                }
             });
+            if gave_way {
+                fatewire_net::run_urgently();
+            }
             // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
             let caught_up = reader.caught_up();
             if let Some(update) = update.filter(|_| caught_up) {
