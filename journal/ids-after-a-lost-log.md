@@ -16,10 +16,10 @@ been looking for a backup of the log.
 | A salt in the ticket's key | Released programs would carry it unawares, but a released switch or processor would not, and the switch cannot see a part's edition. It would not save the volumes. |
 | A new secret whenever a log is new | Every host's bundle and every tenant's file would have to be replaced, by hand. |
 | An origin from the wall clock | It is the only input that we promise not to trust. |
-| A new kind of log entry that carries the origin | A released replica cannot decode it. |
-| **The first id of a log is drawn from its replicas' boots** | Chosen. Boots are random and already in the log, so no frame or stored form changes. |
+| A new rule for a log's first id, behind the upgrade gate | Built first, and wrong. We restarted such a cluster with the released binary, which replayed the same log with other ids and said nothing. Its volumes would have read as new. |
+| **An entry that draws the origin from the replicas' random boots** | Chosen. No frame changes, and a released replica stops at the entry, or at a later snapshot, that it cannot decode. |
 
-The rule holds once every replica has joined with edition 2, and only for a log that has handed out no id. An existing log
+The leader adds it ahead of the first command that takes an id, if every replica has joined with edition 2. An existing log
 counts on from where it is, and its successor starts far from zero. The first version took "no id" to mean a counter of zero,
 and so missed a log that begins with a forced recovery's leap.
 
@@ -29,7 +29,7 @@ leaves 1.7 million. A default task name shows the id without its origin.
 The rows have no field for the origin, and cannot gain one while released parts read them. The switch bounds it instead: a
 log's ids span less than one leap (2^40) more than its version does. An older copy inside that span is still erased, which has
 one chance in 7,000, and none if the lost log counted from zero. The refusal of a foreign copy under a new volume's number stays,
-for logs that an earlier release began.
+for logs that an earlier release began or that were rolled back.
 
 ## Left
 

@@ -240,12 +240,15 @@ impl Rack {
 enum Stored<S, P, C> {
     V1(S),
     V2(S, P, C),
+    /// The same, with ids from an origin, for which an earlier release would make up other names.
+    V3(S, P, C),
 }
 
 impl Serialize for Rack {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         // Replicas of the first release can take a snapshot for as long as they can take the log.
         match (&self.state.pins, &self.state.claimants) {
+            (pins, claimants) if self.has_origin() => Stored::V3(&self.state, pins, claimants),
             (pins, claimants) if *pins == Pins::default() && claimants.is_empty() => Stored::V1(&self.state),
             (pins, claimants) => Stored::V2(&self.state, pins, claimants),
         }
@@ -257,7 +260,9 @@ impl<'de> Deserialize<'de> for Rack {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(Self::restore(match Stored::deserialize(deserializer)? {
             Stored::V1(state) => state,
-            Stored::V2(state, pins, claimants) => State { pins, claimants, ..state },
+            Stored::V2(state, pins, claimants) | Stored::V3(state, pins, claimants) => {
+                State { pins, claimants, ..state }
+            }
         }))
     }
 }

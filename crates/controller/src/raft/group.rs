@@ -233,8 +233,16 @@ impl Group {
         let Ok(_permit) = self.proposals.try_acquire() else {
             return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
         };
+        let takes_id = matches!(command, Command::Create(_) | Command::AddTask { .. } | Command::AddService { .. });
+        if takes_id && self.reader.wishes().ready_for_origin as u64 >= self.peers.count() {
+            self.commit(raft, Record::Origin).await?;
+        }
         let unix_ns = calls::Clocks::read().unix_ns;
-        let mut commit = pin!(raft.client_write(Arc::new(Record::Command { sender, id, command, unix_ns })));
+        self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
+    }
+
+    async fn commit(&self, raft: &Raft, record: Record) -> Result<Option<Outcome>, NotLeader> {
+        let mut commit = pin!(raft.client_write(Arc::new(record)));
         // A leader that has lost its majority stays the leader, so the sender would otherwise wait with no reason.
         let committed = loop {
             match timeout(HEARTBEAT, &mut commit).await {
@@ -242,7 +250,7 @@ impl Group {
                 Err(_) => self.leading()?,
             };
         };
-        committed.ok().and_then(|response| response.data).ok_or_else(|| self.deposed())
+        committed.map(|response| response.data).map_err(|_| self.deposed())
     }
 
     /// Returns once a majority has confirmed that this replica leads, and it has applied all that was committed.

@@ -41,6 +41,7 @@ impl State {
                 }
                 // A subscriber may hold rows from the lost commands, so it needs a snapshot and not an update.
                 Record::Leap => drop(self.rack.leap()),
+                Record::Origin => self.rack.draw_origin(),
             },
         }
         (None, None)
@@ -56,13 +57,15 @@ pub struct Wishes {
     pub drained: Vec<String>,
     /// Every replica can read this release's commands.
     pub upgraded: bool,
+    /// See [`Rack::ready_for_origin`].
+    pub ready_for_origin: usize,
 }
 
 impl Wishes {
     fn of(rack: &Rack) -> Self {
         let drained = rack.view().parts.values().filter(|row| row.drained && row.kind == PartKind::Controller);
         let drained = drained.map(|row| row.name.clone()).collect();
-        Self { tick: rack.wants_tick(), drained, upgraded: rack.upgraded() }
+        Self { tick: rack.wants_tick(), drained, upgraded: rack.upgraded(), ready_for_origin: rack.ready_for_origin() }
     }
 }
 

@@ -52,6 +52,8 @@ pub enum Record {
     },
     /// Commands before this one may have been lost, so every counter jumps past what they could have handed out.
     Leap,
+    /// Ids start from a point of this log's own. As an entry, it stops an earlier release from replaying other ids.
+    Origin,
 }
 
 impl fmt::Display for Record {
@@ -59,6 +61,7 @@ impl fmt::Display for Record {
         match self {
             Self::Command { id, .. } => write!(f, "command {:x}.{}", id.client, id.serial),
             Self::Leap => f.write_str("leap"),
+            Self::Origin => f.write_str("origin"),
         }
     }
 }

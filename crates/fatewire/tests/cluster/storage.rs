@@ -3,7 +3,7 @@
 use crate::drive::Drive;
 use crate::harness::{Cluster, output, wait_until};
 use fatewire_client::{Attachment, Error, Options, PAGE_SIZE, Port, Task};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role};
+use fatewire_rack::status::{PartHealth, RegionHealth, Role, Status};
 use fatewire_wire::Page;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -338,6 +338,37 @@ fn an_earlier_copy_never_answers_while_the_current_one_is_away() {
         });
         volume.verify_copies(BLADES[0]);
     }
+}
+
+#[test]
+fn a_new_volume_never_shows_one_that_the_controller_has_forgotten() {
+    let cluster = Cluster::up_with(SHAPE);
+    Task::open(cluster.dir(), &Options::default()).and_then(|task| task.close(0)).unwrap();
+    let logs = ["ctl0", "ctl1", "ctl2"].map(|replica| folder(&cluster, replica).join("raft.redb"));
+    cluster.ok(&["down"]);
+    logs.iter().for_each(|log| _ = fs::copy(log, log.with_extension("earlier")).unwrap());
+    cluster.ok(&["up", "--detach"]);
+    cluster.ok(&["volume", "create", "old", "--size", "1MiB"]);
+    let mut old = Client::open(&cluster, "old").unwrap();
+    old.write(0, 1).and_then(|()| old.flush()).unwrap();
+    cluster.ok(&["down"]);
+    logs.iter().for_each(|log| fs::rename(log.with_extension("earlier"), log).unwrap());
+    cluster.ok(&["up", "--detach"]);
+
+    // The same steps give it the same ids.
+    cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
+    let mut new = Client::open(&cluster, "new").unwrap();
+    let name = new.port.task().name().to_owned();
+    let read = std::thread::spawn(move || new.read(0));
+    let refused = |status: Status| status.volumes[0].cause.as_ref().is_some_and(|why| why.contains("lost its log"));
+    wait_until("the volume to be refused", || read.is_finished() || refused(cluster.status()));
+    cluster.ok(&["stop", &name]);
+    let read = read.join().unwrap();
+    assert!(read.is_err(), "{read:?}");
+
+    cluster.ok(&["volume", "delete", "new"]);
+    cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
+    assert_eq!(Client::open(&cluster, "new").unwrap().read(0).unwrap(), 0);
 }
 
 #[test]

@@ -24,6 +24,8 @@ fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
     // A forced recovery from blank disks begins its log with a leap.
     let leap = logs[3].rack.leap();
     logs[3].follower.apply(&leap);
+    assert_eq!(logs.each_ref().map(|rig| rig.rack.ready_for_origin()), [0, 1, 1, 1]);
+    logs[1..].iter_mut().for_each(|rig| rig.rack.draw_origin());
     let ids = logs.each_mut().map(|rig| rig.add(nameless()).task.0);
     for (rig, own) in logs.iter_mut().zip(ids) {
         assert_eq!(rig.add(nameless()).name, "task-0-2");
@@ -32,13 +34,16 @@ fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
             rig.rack.leap();
         }
         assert!(own < 1 << 53);
+        let stored = fatewire_wire::encode(&rig.rack);
+        assert_eq!((stored[1] == 2, fatewire_wire::decode(&stored).ok().as_ref()), (own > 1, Some(&rig.rack)));
     }
 }
 
 #[test]
 fn a_log_that_began_beside_an_earlier_release_goes_on_counting_from_zero() {
     let mut rig = log(&[(2, 5), (1, 6)]);
-    assert_eq!(rig.add(nameless()).task.0, 1);
+    assert_eq!((rig.rack.ready_for_origin(), rig.add(nameless()).task.0), (0, 1));
     rig.join("c1").unwrap();
-    assert_eq!((rig.rack.edition() >= 2, rig.add(nameless()).task.0), (true, 2));
+    rig.rack.draw_origin();
+    assert_eq!((rig.rack.ready_for_origin(), rig.add(nameless()).task.0), (0, 2));
 }
