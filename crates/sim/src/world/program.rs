@@ -61,6 +61,11 @@ impl<Mail: Any> Io<Mail> for Wires<'_> {
         self.net.send(self.thread, link, [head, body].concat());
     }
 
+    /// Simulated traffic is too light to fill a link, so one link in seven always seems full.
+    fn queued(&self, link: LinkId) -> usize {
+        if link.0.is_multiple_of(7) { usize::MAX } else { 0 }
+    }
+
     fn close(&mut self, link: LinkId) {
         self.net.close(link);
     }
