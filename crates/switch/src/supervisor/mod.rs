@@ -69,7 +69,7 @@ impl Supervisor {
             balancing,
             loader: Loader::new(tables.clone()),
             tables,
-            watch: Watch::new(Box::new(cores)),
+            watch: Watch::new(Box::new(cores), timing.slack()),
         };
         Self { base, role: Role::Standby(Standby::default()), visitors: BTreeMap::new(), exit: None }
     }

@@ -17,7 +17,8 @@ const SLEEP_MAX: Duration = Duration::from_millis(100);
 const REDIAL_SOON: Duration = Duration::from_millis(1);
 const QUICK_REDIALS: u32 = 4;
 
-/// A link that has owed an answer for this long is replaced. After a partition, TCP may wait for as long again.
+/// A link that has owed an answer for this long, and twice the topology's slack, is replaced.
+/// After a partition, TCP may wait for as long again.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
 /// A blade is asked for its groups when one may have left it, and this often besides, for a copy that opened late.
@@ -60,6 +61,7 @@ impl Peer {
 
 pub struct Watch {
     attention: Attention,
+    stale_after: Duration,
     /// What links to blades claim. Zero on a standby.
     reign: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
@@ -81,8 +83,15 @@ fn is_stray(view: &View, part: PartId, group: GroupId) -> bool {
 }
 
 impl Watch {
-    pub fn new(cores: Box<dyn RollCall>) -> Self {
-        Self { attention: Attention::new(cores), reign: SwitchEpoch(0), peers: BTreeMap::new(), returned: Vec::new() }
+    pub fn new(cores: Box<dyn RollCall>, slack: Duration) -> Self {
+        let stale_after = STALE_AFTER + 2 * slack;
+        Self {
+            attention: Attention::new(cores),
+            stale_after,
+            reign: SwitchEpoch(0),
+            peers: BTreeMap::new(),
+            returned: Vec::new(),
+        }
     }
 
     /// Moves the detector's clock on.
@@ -221,7 +230,7 @@ impl Watch {
             }
             if peer.due <= now {
                 let clock = self.attention.clock();
-                if peer.asked_at.take_if(|at| clock.since(*at) >= STALE_AFTER).is_some() {
+                if peer.asked_at.take_if(|at| clock.since(*at) >= self.stale_after).is_some() {
                     // That this end hangs up is no evidence against the blade.
                     peer.link.take().into_iter().for_each(|link| io.close(link));
                     (peer.greeted, peer.stale) = (false, true);
