@@ -169,14 +169,14 @@ impl RaftStateMachine<Types> for StateMachine {
                 if reader.caught_up() {
                     (self.outbox)(Mail::Ruling(self.id, ruling, leads));
                 }
+                // If this process is killed, nothing else shows whether it had ruled.
+                if declares && leads {
+                    tracing::info!(rack = %self.id, "ruled on a declaration");
+                }
                 // Whatever carries the notices may be queued on this core, and must not wait for the rows.
                 if declares {
                     fatewire_net::run_favoured();
                     gave_way = true;
-                }
-                // If this process is killed, nothing else shows whether it had ruled.
-                if declares && leads {
-                    tracing::info!(rack = %self.id, "ruled on a declaration");
                 }
             });
             if gave_way {

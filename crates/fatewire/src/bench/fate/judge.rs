@@ -46,12 +46,13 @@ pub fn judge(
     timeline: &Timeline,
     after: u64,
 ) -> anyhow::Result<Figures> {
+    let readings = clocks::read(scene, client, &timeline.clocks);
     let (events, signal) = (events(scene, client, after)?, last_signal(scene, client)?);
     let declarations = || events.iter().filter(|event| event.event == EventKind::Declared);
     let death = declarations().find(|event| event.part.as_ref() == Some(&scene.victim.name));
     let death = death.context("the blade was killed and never declared dead; see `fatewire status`")?;
-    let only = declarations().all(|event| event.seq == death.seq);
-    let readings = clocks::read(scene, client, &timeline.clocks);
+    // A replica remembers the last declaration that failed a task. Another, as of a replica that restarts, hides nothing.
+    let only = declarations().all(|event| event.seq == death.seq || event.tasks.is_empty());
     let placed = clocks::place(&timeline.clocks, &readings, timeline.killed, death.unix_ns, only);
     // An acknowledgement counts as late from the proposal on, which is earlier than any replica's applying it.
     let Declaration { proposed, ruled: declared, error, unwitnessed } =
