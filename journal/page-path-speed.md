@@ -145,7 +145,7 @@ The host took time from the first of the later rounds. Not polling cost the ordi
 port that had fallen behind arm a timer for every request (p99 1.9 ms against 0.8). So it applies only to a scattered port with a long
 wait (34e1f13).
 
-**The target of 2 ms is not met.** On B the p99 is still 4 to 7 ms. We matched slow requests against a trace of context switches. They
+**The target of 2 ms is not met.** On B the p99 is still 3 to 7 ms. We matched slow requests against a trace of context switches. They
 gather at one lane at a time: the hot page's, or for 20 to 100 ms the one whose core some other thread had taken for a slice, there
 mostly the tracer itself. Every client needs every lane, so all 4,096 requests pile up at the slowest, and its thirty-second of the
 traffic is more than the 1% that a p99 ignores. Stopping a whole port when one pipeline lags would even that out, but would let one

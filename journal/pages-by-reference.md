@@ -48,6 +48,9 @@ page in the page cache again, which was 7% of B's profile, against 4% for `vmspl
 Reading 64 · 128 · 256 KiB at a time gave 8.4 · 9.9 · 9.9 M on B. The profile there now has the charges at about 1%, and is led
 by our own copies to and from the blades' cold pages (18%), the kernel's one remaining copy (8%) and the benchmark's own work.
 
+B's own speed drifted by a third within the hour. In its last and slowest minute the finished code did 7.9 and 8.4 M/s at a p99 of
+0.9 ms, `baseline` 6.7 and 6.6 M at 1.1 ms, and the relay 8.2 M.
+
 ## What makes it safe
 
 - **Bytes stay until they are read.** `SIOCOUTQ` gives an upper bound on what the peer has yet to read, and the ring keeps that much.
