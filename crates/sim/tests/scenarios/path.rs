@@ -173,7 +173,9 @@ fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_lin
     for seconds in [4, 11, 15, 19] {
         play(|it| {
             it.complete(it.t0, Write, 0);
-            let split = it.fault(Fault::Split(vec![it.s0, it.s1], vec![it.a, it.b]));
+            // A standby would take over when it hears the blades first, and all its links would be new.
+            it.fault(Fault::Crash(it.s1));
+            let split = it.fault(Fault::Split(vec![it.s0], vec![it.a, it.b]));
             it.stuck(it.t0, Write, 0);
             it.rig.run_for(seconds * SECOND);
             it.rig.set_back_off(seconds * SECOND);
