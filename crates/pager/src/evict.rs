@@ -168,11 +168,11 @@ impl Reclaimer<'_> {
 
     fn unshare(space: &Space, pages: &[u64]) {
         if !pages.is_empty()
-            && let Some(evictor) = &mut *lock(&space.evictor)
+            && let Some(evictor) = &*lock(&space.evictor)
         {
             space.evictor_may_fault.store(true, SeqCst);
             // If the evictor has gone, the next command finds that out.
-            let _ = evictor.ask(action::UNSHARE, pages, &mut []);
+            let _ = evictor.bay().ask(action::UNSHARE, pages);
             space.evictor_may_fault.store(false, SeqCst);
         }
     }
@@ -182,21 +182,23 @@ impl Reclaimer<'_> {
         if pages.is_empty() {
             return Ok(Left::default());
         }
-        let mut channel = lock(&space.evictor);
-        let Some(evictor) = &mut *channel else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
+        let channel = lock(&space.evictor);
+        let Some(evictor) = channel.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
+        let bay = evictor.bay();
         let (pages, former) = claim(space, pages, action == action::REMAP);
         if pages.is_empty() {
             return Ok(Left::default());
         }
         space.evictor_may_fault.store(action == action::REMAP, SeqCst);
-        let outcomes = evictor.ask(action, &pages, &mut self.data);
+        let outcomes = bay.ask(action, &pages);
         space.evictor_may_fault.store(false, SeqCst);
+        drop(channel);
+        let outcomes = outcomes.and_then(|outcomes| bay.unload(&outcomes, &mut self.data).map(|()| outcomes));
         // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
         let Ok(outcomes) = outcomes else {
             space.under_clock.store(false, SeqCst);
             return Ok(Left::default());
         };
-        drop(channel);
         self.settle(space, &pages, &former, &outcomes, caches)
     }
 

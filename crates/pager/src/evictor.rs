@@ -1,47 +1,101 @@
 //! The pager's end of the channel to an address space's evictor.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use fatewire_sys::ptrace::Tracee;
 use zerocopy::IntoBytes;
 
-use crate::PAGE_BYTES;
-use crate::abi::{BATCH_PAGES, Command, PAGE, action, outcome};
-use crate::proc;
+use crate::abi::{BATCH_PAGES, BAYS, Command, PAGE, action, area, outcome};
+use crate::crew::lock;
+use crate::{PAGE_BYTES, proc};
 
 /// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
 pub struct Evictor {
     channel: UnixStream,
     /// Whether the space has ever registered buffers with an io_uring, which its count of pinned pages leaves out.
     has_registered: Arc<AtomicBool>,
-    pub process: Option<Tracee>,
+    /// With its memory, which stays readable if the tenant later forbids inspection.
+    process: OnceLock<(Tracee, File)>,
+    /// Their addresses. Each is locked from an order until its pages have been read.
+    bays: [Mutex<u64>; BAYS],
+    next_bay: AtomicUsize,
+}
+
+/// The use of one bay, for one order.
+pub struct Bay<'a> {
+    evictor: &'a Evictor,
+    address: MutexGuard<'a, u64>,
 }
 
 impl Evictor {
-    pub fn new(channel: UnixStream, has_registered: Arc<AtomicBool>) -> Self {
-        Self { channel, has_registered, process: None }
+    pub fn new(channel: UnixStream, has_registered: Arc<AtomicBool>, stub: u64) -> Self {
+        let bays = std::array::from_fn(|index| Mutex::new(stub + area::STAGING + index as u64 * area::BAY_BYTES));
+        Self { channel, has_registered, process: OnceLock::new(), bays, next_bay: 0.into() }
     }
 
-    /// Returns the outcome for each page, and puts those that were taken at the start of `data`, which has room for all.
-    pub fn ask(&mut self, action: u32, pages: &[u64], data: &mut [u8]) -> io::Result<Vec<u8>> {
+    pub fn set_process(&self, process: Tracee) {
+        if let Ok(memory) = File::open(format!("/proc/{}/mem", process.0)) {
+            let _ = self.process.set((process, memory));
+        }
+    }
+
+    pub fn has_process(&self) -> bool {
+        self.process.get().is_some()
+    }
+
+    /// Waits for the next bay.
+    pub fn bay(&self) -> Bay<'_> {
+        Bay { evictor: self, address: lock(&self.bays[self.next_bay.fetch_add(1, SeqCst) % BAYS]) }
+    }
+}
+
+impl Bay<'_> {
+    /// Returns the outcome for each page. An evictor may be asked by one thread at a time.
+    pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
+        let Evictor { channel, has_registered, .. } = self.evictor;
         // The kernel would remap a page that is pinned for good, as io_uring's and RDMA's registered buffers are.
-        if action == action::REMAP && (self.has_registered.load(SeqCst) || self.process.is_none_or(proc::has_pins)) {
+        if action == action::REMAP && (has_registered.load(SeqCst) || proc::has_pins(self.process()?.0)) {
             return Ok(vec![outcome::BUSY; pages.len()]);
         }
+        self.send(action, pages)?;
+        let mut outcomes = vec![0; BATCH_PAGES];
+        Read::read_exact(&mut &*channel, &mut outcomes)?;
+        outcomes.truncate(pages.len());
+        Ok(outcomes)
+    }
+
+    /// Moves the pages that were taken to the start of `data`, which has room for all.
+    pub fn unload(self, outcomes: &[u8], mut data: &mut [u8]) -> io::Result<()> {
+        let mut address = *self.address;
+        for run in outcomes.chunk_by(|a, b| a == b) {
+            if run[0] == outcome::TAKEN {
+                let pages = data.split_off_mut(..run.len() * PAGE_BYTES).expect("there is room for all");
+                // An evictor whose channel has closed exits, and the tracer takes it from there.
+                let hang_up = |_: &_| drop(self.evictor.channel.shutdown(Shutdown::Both));
+                self.process()?.1.read_exact_at(pages, address).inspect_err(hang_up)?;
+            }
+            address += run.len() as u64 * PAGE;
+        }
+        self.send(action::EMPTY, &[])
+    }
+
+    fn process(&self) -> io::Result<&(Tracee, File)> {
+        self.evictor.process.get().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    /// A command is so short that the kernel writes it whole, whoever else is writing.
+    fn send(&self, action: u32, pages: &[u64]) -> io::Result<()> {
         let mut command: Command = [0; _];
-        command[0] = (pages.len() as u64) << 32 | u64::from(action);
-        for (address, page) in command[1..].iter_mut().zip(pages) {
+        command[..2].copy_from_slice(&[(pages.len() as u64) << 32 | u64::from(action), *self.address]);
+        for (address, page) in command[2..].iter_mut().zip(pages) {
             *address = page * PAGE;
         }
-        self.channel.write_all(command.as_bytes())?;
-        let mut outcomes = vec![0; BATCH_PAGES];
-        self.channel.read_exact(&mut outcomes)?;
-        outcomes.truncate(pages.len());
-        let taken = outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count();
-        self.channel.read_exact(&mut data[..taken * PAGE_BYTES])?;
-        Ok(outcomes)
+        (&self.evictor.channel).write_all(command.as_bytes())
     }
 }

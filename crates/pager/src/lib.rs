@@ -72,7 +72,7 @@ pub enum Failure {
     NoPrivilege(String),
     #[error("only 64-bit x86 programs can be paged")]
     Not64Bit,
-    #[error("it has more than {0} processes; the hard limit on open files allows a quarter of its number")]
+    #[error("it has more than {0} processes; the hard limit on open files allows a fifth of its number")]
     TooManyProcesses(u32),
     #[error("the pager's code in a process got signal {0}; the program's own seccomp filter may forbid it")]
     StubKilled(i32),

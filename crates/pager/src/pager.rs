@@ -24,8 +24,8 @@ use crate::{Failure, PAGE_BYTES, evict, serve};
 
 /// The most address spaces in one task, and so the most processes.
 const SPACES_MAX: u32 = 8192;
-/// Each address space takes a userfaultfd, an anchor, a channel and a page map.
-const DESCRIPTORS_PER_SPACE: u64 = 4;
+/// Each address space takes a userfaultfd, an anchor, a channel, a page map and its evictor's memory.
+const DESCRIPTORS_PER_SPACE: u64 = 5;
 const SERVERS_MAX: usize = 16;
 pub const RECLAIMERS_MAX: usize = 12;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.

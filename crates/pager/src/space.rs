@@ -46,7 +46,8 @@ pub struct Space {
     pub is_paused: AtomicBool,
     pub company: Mutex<Company>,
     pub page_map: OnceLock<File>,
-    pub evictor: Mutex<Option<Evictor>>,
+    /// Locked from the choice of its pages until it has answered.
+    pub evictor: Mutex<Option<Arc<Evictor>>>,
     /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
     pub under_clock: AtomicBool,
     /// Whether the evictor's command may itself fault, so that waiting for room would be waiting for itself.

@@ -4,10 +4,12 @@
 pub const PAGE: u64 = 4096;
 /// The most pages that one [`Command`] names.
 pub const BATCH_PAGES: usize = 128;
+/// The staging area has this many bays, each for a batch. The evictor fills one while the pager reads another.
+pub const BAYS: usize = 2;
 
 /// Offsets within the area that the pager maps into each address space.
 pub mod area {
-    use super::{BATCH_PAGES, PAGE};
+    use super::{BATCH_PAGES, BAYS, PAGE};
 
     /// The end of the code, which comes first.
     pub const CODE_END: u64 = 2 * PAGE;
@@ -19,13 +21,15 @@ pub mod area {
     pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + 2 * PAGE;
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
     pub const SENTINEL: u64 = EVICTOR_STACK;
-    /// Where evicted pages wait to be sent to the pager.
+    /// The size of a bay, and of the siding.
+    pub const BAY_BYTES: u64 = BATCH_PAGES as u64 * PAGE;
+    /// Where evicted pages wait for the pager to read them.
     pub const STAGING: u64 = SENTINEL + PAGE;
     /// Where pages from unwritable mappings stop on their way to the staging area.
-    pub const SIDING: u64 = STAGING + BATCH_PAGES as u64 * PAGE;
+    pub const SIDING: u64 = STAGING + BAYS as u64 * BAY_BYTES;
     /// A page that is mapped as a stack. An `mremap` that fails may leave a hole in the siding, and the kernel puts
     /// nothing of the tenant's so close beneath a stack.
-    pub const GUARD: u64 = SIDING + BATCH_PAGES as u64 * PAGE;
+    pub const GUARD: u64 = SIDING + BAY_BYTES;
     /// The size of the area.
     pub const BYTES: u64 = GUARD + PAGE;
 }
@@ -62,9 +66,12 @@ pub mod action {
     pub const REMAP: u32 = 2;
     /// Leave them in place, but stop sharing them with the other side of a fork.
     pub const UNSHARE: u32 = 3;
+    /// Only empty the bay, which every command does first. This one has no answer.
+    pub const EMPTY: u32 = 4;
 }
 
-/// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, then the pages that it took.
+/// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and leaves each page that it took at
+/// the same index of the bay.
 pub mod outcome {
     /// It was taken.
     pub const TAKEN: u8 = 0;
@@ -80,5 +87,5 @@ pub mod outcome {
 pub const STRANDED: u8 = 1;
 
 /// An order to the evictor: a first word with the action in its low half and the number of pages in its high
-/// half, then the address of each page.
-pub type Command = [u64; 1 + BATCH_PAGES];
+/// half, then the address of a bay, and then that of each page.
+pub type Command = [u64; 2 + BATCH_PAGES];

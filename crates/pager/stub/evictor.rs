@@ -2,6 +2,7 @@
 
 use core::mem::MaybeUninit;
 
+use crate::abi::area::BAY_BYTES;
 use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, action, area, outcome};
 use crate::kernel::{self, EXECUTABLE, READABLE, Result, WRITABLE, call};
 
@@ -62,7 +63,7 @@ fn prepare(base: u64) -> Result<()> {
         call(kernel::IOCTL, [UFFD, UFFDIO_API, &raw mut api as u64, 0, 0])?;
         kernel::map(base + area::GUARD, PAGE, 0, PRIVATE_ANONYMOUS_FIXED | GROWS_DOWN, u64::MAX)?;
         map_staging(base + area::STAGING)?;
-        kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::STAGING).map(drop)
+        kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::SIDING).map(drop)
     }
 }
 
@@ -102,50 +103,41 @@ fn confine() -> Result<()> {
 }
 
 /// Obeys commands until the pager closes the channel.
-extern "C" fn serve(staging: u64) -> ! {
+extern "C" fn serve(siding: u64) -> ! {
     if confine().is_ok() {
-        while obey(staging).is_ok() {}
+        while obey(siding).is_ok() {}
     }
     kernel::exit(0)
 }
 
-fn obey(staging: u64) -> Result<()> {
+fn obey(siding: u64) -> Result<()> {
     let mut command = MaybeUninit::<Command>::uninit();
     transfer(kernel::READ, command.as_mut_ptr() as u64, size_of::<Command>() as u64)?;
     // SAFETY: the transfer filled it.
-    let [header, pages @ ..] = unsafe { command.assume_init_ref() };
-    let (action, pages) = (*header as u32, pages.get(..(header >> 32) as usize).unwrap_or(&[]));
+    let &[header, bay, ref pages @ ..] = unsafe { command.assume_init_ref() };
+    let (action, pages) = (header as u32, pages.get(..(header >> 32) as usize).unwrap_or(&[]));
     let mut outcomes = [outcome::REFUSED; BATCH_PAGES];
 
-    // The tenant's `mlockall` may have locked and filled the staging area since the last command.
-    empty_staging(staging)?;
+    // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
+    empty_bay(bay)?;
     match action {
-        action::MOVE => take(pages, staging, &mut outcomes),
+        action::MOVE => take(pages, bay, &mut outcomes),
         action::MOVE_EXECUTABLE => {
-            if protect_staging(staging, READABLE | WRITABLE | EXECUTABLE).is_ok() {
-                take(pages, staging, &mut outcomes);
-                protect_staging(staging, READABLE | WRITABLE)?;
+            if protect_bay(bay, READABLE | WRITABLE | EXECUTABLE).is_ok() {
+                take(pages, bay, &mut outcomes);
+                protect_bay(bay, READABLE | WRITABLE)?;
             }
         }
         action::REMAP => {
-            take_unwritable(pages, staging, &mut outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
+            take_unwritable(pages, siding, bay, &mut outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
         }
         action::UNSHARE => for_each_run(pages, |first, count| {
             let _ = advise(first, count as u64 * PAGE, ADVISE_POPULATE_WRITE);
         }),
-        _ => {}
+        _ => return Ok(()),
     }
 
-    transfer(kernel::WRITE, &raw const outcomes as u64, BATCH_PAGES as u64)?;
-    let mut at = staging;
-    for run in outcomes.chunk_by(|a, b| a == b) {
-        let bytes = run.len() as u64 * PAGE;
-        if run.first() == Some(&outcome::TAKEN) {
-            transfer(kernel::WRITE, at, bytes)?;
-        }
-        at += bytes;
-    }
-    empty_staging(staging)
+    transfer(kernel::WRITE, &raw const outcomes as u64, BATCH_PAGES as u64)
 }
 
 fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
@@ -156,14 +148,14 @@ fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
     }
 }
 
-/// Moves each page to its own place in the staging area. The kernel refuses a page that a device may be writing.
-fn take(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) {
+/// Moves each page to its own place in the bay. The kernel refuses a page that a device may be writing.
+fn take(pages: &[u64], bay: u64, outcomes: &mut [u8; BATCH_PAGES]) {
     const ATTEMPTS: u32 = 8;
     let mut index = 0;
     for_each_run(pages, |mut source, mut left| {
         let (mut span, mut attempts) = (left, 0);
         while left > 0 {
-            let mut request = [staging + index as u64 * PAGE, source, span as u64 * PAGE, DONT_WAKE, 0];
+            let mut request = [bay + index as u64 * PAGE, source, span as u64 * PAGE, DONT_WAKE, 0];
             // SAFETY: `request` is laid out as `uffdio_move`, and the pager holds back any thread that wants these pages.
             let result = unsafe { call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) };
             let (count, outcome) = match result {
@@ -189,9 +181,8 @@ fn take(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) {
 }
 
 /// Takes one run from a mapping that `UFFDIO_MOVE` refuses, by way of the siding, where it can be made writable.
-fn take_unwritable(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+fn take_unwritable(pages: &[u64], siding: u64, bay: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
-    let siding = staging + STAGING_BYTES;
     let mut set_all = |outcome| outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
     // The advice fails on a locked mapping, whose pages must stay.
     if advise(source, bytes, ADVISE_COLD).is_err() {
@@ -206,13 +197,13 @@ fn take_unwritable(pages: &[u64], staging: u64, outcomes: &mut [u8; BATCH_PAGES]
             // SAFETY: the addresses are the stub's own.
             unsafe { call(kernel::MPROTECT, [siding, bytes, READABLE | WRITABLE, 0, 0]) }?;
             for (offset, place) in (0..bytes).step_by(PAGE as usize).zip(outcomes) {
-                set(place, take_once_unpinned(siding + offset, staging + offset)?);
+                set(place, take_once_unpinned(siding + offset, bay + offset)?);
             }
         }
     }
     // Even an `mremap` that fails may have unmapped its target.
     // SAFETY: the addresses are the stub's own.
-    unsafe { kernel::map(siding, STAGING_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
+    unsafe { kernel::map(siding, BAY_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
 }
 
 /// Moves page tables and leaves their mapping in place, empty. Says whether it did.
@@ -277,17 +268,17 @@ fn map_staging(staging: u64) -> Result<()> {
     advise(staging, STAGING_BYTES, ADVISE_WIPEONFORK)
 }
 
-fn empty_staging(staging: u64) -> Result<()> {
-    advise(staging, STAGING_BYTES, ADVISE_DONTNEED).or_else(|_| {
+fn empty_bay(bay: u64) -> Result<()> {
+    advise(bay, BAY_BYTES, ADVISE_DONTNEED).or_else(|_| {
         // SAFETY: the addresses are the stub's own.
-        unsafe { call(kernel::MUNLOCK, [staging, STAGING_BYTES, 0, 0, 0]) }?;
-        advise(staging, STAGING_BYTES, ADVISE_DONTNEED)
+        unsafe { call(kernel::MUNLOCK, [bay, BAY_BYTES, 0, 0, 0]) }?;
+        advise(bay, BAY_BYTES, ADVISE_DONTNEED)
     })
 }
 
-fn protect_staging(staging: u64, protection: u64) -> Result<()> {
+fn protect_bay(bay: u64, protection: u64) -> Result<()> {
     // SAFETY: the addresses are the stub's own.
-    unsafe { call(kernel::MPROTECT, [staging, STAGING_BYTES, protection, 0, 0]) }.map(drop)
+    unsafe { call(kernel::MPROTECT, [bay, BAY_BYTES, protection, 0, 0]) }.map(drop)
 }
 
 fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {

@@ -215,7 +215,7 @@ impl Tracer {
             Step::StartEvictor => {
                 if let Some(image) = self.image(id) {
                     // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
-                    lock(&image.space.evictor).take_if(|evictor| evictor.process.is_none());
+                    lock(&image.space.evictor).take_if(|evictor| !evictor.has_process());
                     image.space.under_clock.store(true, SeqCst);
                 }
                 self.pager.make_room();
@@ -257,14 +257,16 @@ impl Tracer {
             // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
             Stop::CallEntry => {
                 if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
-                    *lock(&image.space.evictor) = Some(Evictor::new(channel.into(), Arc::clone(&image.has_registered)));
+                    let evictor =
+                        Evictor::new(channel.into(), Arc::clone(&image.has_registered), image.space.origin.stub);
+                    *lock(&image.space.evictor) = Some(evictor.into());
                 }
             }
             Stop::Spawned => {
                 let evictor = id.other()?;
                 if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
                     self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
-                    lock(&self.images[&place].space.evictor).iter_mut().for_each(|end| end.process = Some(evictor));
+                    lock(&self.images[&place].space.evictor).iter().for_each(|end| end.set_process(evictor));
                 }
             }
             _ => {}
