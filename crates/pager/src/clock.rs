@@ -21,7 +21,8 @@ pub struct Standing {
     pub evicted: Moment,
     /// Its life on arrival doubles with every four of these.
     pub rank: u8,
-    /// Turns left, in all but the top bit. That bit says that the page has been marked since it arrived.
+    /// Turns left, in all but the top bit. That bit says that the page has been marked since it arrived,
+    /// or was last found to have been written.
     life: u8,
 }
 
@@ -32,7 +33,14 @@ pub const USUAL: u8 = 8;
 /// What a page that is wanted back at once would earn, but for the limit.
 const RANK_AT_ONCE: u8 = 24;
 /// The life of a page that is found to have been written.
-const WRITTEN_TURNS: u8 = 9;
+const WRITTEN_TURNS: u8 = 16;
+/// A chunk is marked once in this many turns, since that costs the tenant a minor fault for each page that it writes.
+const TURNS_PER_MARK: u64 = 4;
+/// A page with no more turns than this left goes with a victim beside it, since each run of pages that is taken
+/// interrupts the tenant's cores.
+const NEIGHBOUR_TURNS_MAX: u8 = 4;
+/// The most pages that one victim takes with it, itself included.
+const NEIGHBOURHOOD_PAGES: usize = 8;
 pub const RANK_MAX: u8 = 18;
 const MARKED: u8 = 0x80;
 
@@ -94,14 +102,18 @@ pub struct Victim {
     pub shared: bool,
 }
 
-/// Takes a turn from each of a chunk's local pages. Returns their number, and whether any is near enough to its end
-/// for the chunk to need [`inspect`]ing, which costs the tenant a minor fault for each page that it then writes.
+fn is_marking_turn(table: &Table, number: u64) -> bool {
+    (table.turns + number).is_multiple_of(TURNS_PER_MARK)
+}
+
+/// Takes a turn from each of a chunk's local pages. Returns their number, and whether the chunk needs [`inspect`]ing.
 pub fn pass(table: &mut Table, number: u64) -> (u64, bool) {
+    let marks = is_marking_turn(table, number);
     let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
     entries.filter(|entry| entry.is_local()).fold((0, false), |(local, due), entry| {
         let turns = entry.standing.turns();
         entry.standing.life -= u8::from(turns > 0);
-        (local + 1, due || turns == 0 || entry.standing.life & MARKED == 0)
+        (local + 1, due || turns == 0 || (marks && entry.standing.life & MARKED == 0))
     })
 }
 
@@ -119,7 +131,8 @@ pub fn inspect_scanned(table: &mut Table, run: Range<u64>, seen: &[Observation],
     }
 }
 
-/// Renews the pages that have been written, and appends those whose life is over. Returns whether any needs a mark.
+/// Renews the pages that have been written, and appends those whose life is over, with their neighbours whose life
+/// nearly is. Returns whether the chunk is to be marked.
 pub fn inspect(
     table: &mut Table,
     number: u64,
@@ -127,23 +140,63 @@ pub fn inspect(
     any_will_do: bool,
     victims: &mut Vec<Victim>,
 ) -> bool {
+    let marks = is_marking_turn(table, number);
     let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
-    let mut needs_marks = false;
+    let (mut needs_marks, mut old) = (false, Vec::new());
     for ((page, entry), seen) in (number * CHUNK_PAGES..).zip(entries).zip(seen) {
         if !entry.is_local() {
             continue;
         }
-        let is_taken_anyway = any_will_do && entry.state() == State::Resident;
+        let is_resident = entry.state() == State::Resident;
         let standing = &mut entry.standing;
         if standing.life & MARKED != 0 && seen.is_unmarked() {
             standing.life = standing.turns().max(WRITTEN_TURNS);
             standing.rank = standing.rank.max(SCANNED + 1);
         }
-        if is_taken_anyway || (standing.turns() == 0 && standing.life & MARKED != 0) {
-            victims.push(Victim { page, shared: seen.is_shared() });
+        let is_due = standing.turns() == 0 || (is_resident && any_will_do);
+        if is_due || (is_resident && standing.turns() <= NEIGHBOUR_TURNS_MAX) {
+            old.push((Victim { page, shared: seen.is_shared() }, is_due));
         }
-        standing.life |= MARKED;
-        needs_marks |= seen.is_unmarked();
+        if marks {
+            standing.life |= MARKED;
+            needs_marks |= seen.is_unmarked();
+        }
     }
+    let runs = old.chunk_by(|(a, _), (b, _)| a.page + 1 == b.page).flat_map(|run| run.chunks(NEIGHBOURHOOD_PAGES));
+    victims.extend(runs.filter(|run| run.iter().any(|(_, is_due)| *is_due)).flatten().map(|(victim, _)| *victim));
     needs_marks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UNWRITTEN: Observation = Observation(1 << 63 | 1 << 57 | 1 << 56);
+    const WRITTEN: Observation = Observation(1 << 63 | 1 << 56);
+
+    /// Turns the hand once. Returns the victims, and whether the chunk is to be marked.
+    fn turn(table: &mut Table, seen: Observation) -> (Vec<u64>, bool) {
+        let mut victims = Vec::new();
+        let marks = pass(table, 0).1 && inspect(table, 0, &[seen; 64], false, &mut victims);
+        table.turns += 1;
+        (victims.iter().map(|victim| victim.page).collect(), marks)
+    }
+
+    #[test]
+    fn a_victim_takes_only_old_pages_beside_it() {
+        let mut table = Table::default();
+        for (page, life) in [(1, 3), (2, 0), (3, 3), (4, 20), (5, 3), (7, 3)] {
+            table.set(page, State::Resident).standing.life = life;
+        }
+        assert_eq!(turn(&mut table, UNWRITTEN).0, [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_page_that_is_always_written_stays_and_is_seldom_marked() {
+        let mut table = Table::default();
+        table.set(0, State::Resident).standing.arrive(USUAL);
+        let turns: Vec<_> = (0..100).map(|_| turn(&mut table, WRITTEN)).collect();
+        assert!(turns.iter().all(|(victims, _)| victims.is_empty()));
+        assert!((1..=25).contains(&turns.iter().filter(|(_, marks)| *marks).count()));
+    }
 }

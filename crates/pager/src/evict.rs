@@ -100,6 +100,7 @@ impl Reclaimer<'_> {
             let mut table = space.table();
             let Some(number) = table.next_chunk(*hand) else {
                 *hand = 0;
+                table.turns += 1;
                 space.clock.fetch_add(1, Relaxed);
                 break;
             };

@@ -25,10 +25,8 @@ pub struct Run {
     pub sources: Vec<Source>,
     pub data: Vec<u8>,
     pub unanswered: usize,
-    /// Whether it is part of a long sequential read.
+    /// Whether it is part of a long sequential read. Only such pages arrive marked.
     pub scanned: bool,
-    /// Whether the fault was a write, so that marking the pages would only cost another.
-    pub written: bool,
 }
 
 /// Where a page's contents come from.
@@ -44,7 +42,7 @@ pub struct Source {
 
 impl Run {
     /// Cuts a plan into runs.
-    pub fn all(space: &Arc<Space>, table: &Table, slots: &mut Slots, plan: &Plan, written: bool) -> Vec<Self> {
+    pub fn all(space: &Arc<Space>, table: &Table, slots: &mut Slots, plan: &Plan) -> Vec<Self> {
         let is_remote = |page: &u64| table.get(*page).slot.is_some();
         let mut source = |page: &u64| {
             let slot = table.get(*page).slot.inspect(|slot| slots.share(*slot))?;
@@ -59,7 +57,6 @@ impl Run {
             data: Vec::new(),
             unanswered: 0,
             scanned: plan.is_scan,
-            written,
         };
         adjacent.flat_map(|pages| pages.chunks(RUN_PAGES_MAX)).map(run).collect()
     }
@@ -80,7 +77,7 @@ impl Run {
         drop(table);
 
         let data = if self.data.is_empty() { &ZEROS[..] } else { &self.data };
-        let style = FillStyle { wake, mark: !self.written && !self.data.is_empty() };
+        let style = FillStyle { wake, mark: self.scanned && !self.data.is_empty() };
         let mut states = Vec::with_capacity(claimed.len());
         for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
             let offset = usize::try_from(pages[0] - self.pages.start).unwrap_or(0) * PAGE_BYTES;

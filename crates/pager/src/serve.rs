@@ -260,7 +260,7 @@ impl Server<'_> {
         let most = if is_born { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
         let is_ready = |entry: Entry| entry.slot.is_none() || link_room > 0;
         let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
-        let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan, write);
+        let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan);
         drop((table, events));
         let urgent = usize::from(runs.first().is_some_and(|run| run.pages.contains(&page)));
         if !self.wakes && plan.pages.len() > RUN_PAGES_MAX / 2 && runs.len() > urgent {
