@@ -24,8 +24,6 @@ const STOP_GRACE: Duration = Duration::from_secs(8);
 const NOTICE_WAIT: Duration = Duration::from_secs(2);
 /// A held pager asks for slices this short, so that on a busy machine it gets a core as soon as its notice comes.
 const HELD_SLICE: Duration = Duration::from_micros(100);
-/// For this long it waits only for its verdict. Hearing of each thread's stop would take cores from others' freezing.
-const HELD_NAP: Duration = Duration::from_millis(100);
 
 /// What to run.
 #[derive(Debug)]
@@ -84,9 +82,7 @@ struct Supervisor<'a> {
 impl Supervisor<'_> {
     fn follow(mut self) -> Result<Ending, Failure> {
         let mut exit = loop {
-            let mut nap = Duration::ZERO;
-            while let Some(event) = self.events.next(Some(nap)) {
-                nap = if matches!(event, Event::Held(_)) { HELD_NAP } else { Duration::ZERO };
+            while let Some(event) = self.events.try_next() {
                 self.obey(event);
             }
             if self.tenant.has_started() {
