@@ -100,3 +100,26 @@ some 40 ms after the kill, while the rebuild touched fresh memory, and that hit 
 
 The rest is the kernel's waking of processes. A library task's notice costs its processor about 24 µs and the task about 40.
 A program costs about 130 µs to freeze and 100 to kill. Those costs divide by the cores, and we found nothing else of size.
+
+## The exits of programs
+
+With 3,000 programs the bystanders still stalled for 467 to 639 ms. A profile put most of the exits' time in the task list's
+lock, for which cores wait with interrupts off, and in `mm_update_next_owner`, which holds it. When the first thread of an address
+space exits before its other users, that function looks for an heir among all the machine's processes. Each task did so twice or
+more: a program left its memory to its evictor, and a pager to its server. And an exit cost about 7 ms, so 6,400 a second were more than
+the machine could do.
+
+| Worst of two runs, ms | Bystanders' stall | Kill to last exit |
+| --- | --- | --- |
+| Evictors and servers end first | 452 | 1,318 |
+| Programs leave a third as fast | 965 | 3,188 |
+| Both (chosen) | 66 | 2,302 |
+| Both, at half the rate in place of a third | 53 | 1,528 |
+
+Neither is enough alone. We took a third to leave room on slower machines. On one such, with nothing else running, three more
+pairs of runs gave 70, 74 and 89 ms.
+
+**The last notice is no sooner**, and misses 50 ms: the worse of two runs was 67 to 92 ms, and 82 to 108 on the slower machine. In a
+profile, freezing filled every core for about 25 ms, the ruling took one thread about 30, much of it in page faults, and the
+signals filled the cores for 20 more. A held pager that slept until its verdict, and so did not wake for its threads' stops
+(`9fc1139`), gave 83, 95 and 215 ms against those 82, 92 and 108, and was removed.

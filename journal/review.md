@@ -77,9 +77,13 @@ its tags give pages that compress, its threads end by faulting together, and one
 pager's own heap, that case had 17,221 cache hits, 276 background read-aheads, and 162 escorts that began beside another,
 67 of them with mailboxes. Then 118 seeds passed on the heap and 58 on a rack, with caps from 1 to 64 MiB and 2 to 24 threads.
 
-These were left, and none has been reproduced:
+Two more were reproduced later, and each now has a scene:
 
-- **A `clone3` whose flags the pager may not read** is taken to share memory. If it forks during an eviction, the pager
-  stops at an assertion and the task ends. That needs a pager without root and a program that forbids inspection.
-- **A reclaimer spins** while it is over the cap and a traced call has paused eviction.
-- `/proc/PID/stat` is parsed in `space.rs` as well as in `trace/proc.rs`, which also serves code outside the tracer.
+- **A `clone3` whose flags the pager may not read** was taken to share memory. That needs a pager without root and a program
+  that forbids inspection. We expected an assertion, and the scene hung. The call now fails with `ENOSYS`, as in many
+  containers, and libraries fall back to `clone`. Treating it as a possible fork would have left a thread's exit word unknown.
+- **Reclaimers spun** while a traced call had paused eviction: 1.06 s of a core in a pause of 0.5 s. They now pass over that space.
+
+`it_is_frozen_before_its_paused_processor_is_declared_dead` failed once under load, and its message was lost. The lease ends some
+400 ms before the declaration, so the pager would have had to get no core for that long. The test had a likelier race: it wanted the
+state `t` at once, which a frozen thread shows only after it has had a core and finished its `write`. It now allows that one write.
