@@ -23,3 +23,24 @@ Replicas on the benchmark's own host have no error, so on one machine the check 
 and after it, and the earlier placing counts, which covers drift. A stamp that does not land between the kill and the ruling came
 from a clock that was set, or from a new leader, and the ruling stands in for it. If the leader is lost it may have been the first
 to rule, so its stamp stands in for the ruling, and the reported error covers the wait for its successor.
+
+## A leader that is lost at that moment
+
+Such runs could only be bounded, and the bound included the election.
+
+| Case | What the benchmark does |
+| --- | --- |
+| Paused | It waits up to 10 s for the leader to answer, which then says when it ruled, before the pause or after. That is exact. |
+| Killed | The stamp still stands in. `unwitnessed_ms` says how much of the time rests on that, and the leader's log has a line if it had ruled. |
+
+We considered a file in which a leader notes each ruling, for its next life to report. It would need guards against a reboot, a wiped
+folder and an older release, each of which would pass for "never ruled". That is much code in the product for a benchmark's sake, and
+it was not built. Counting from the first survivor's ruling would have weakened the check, and hidden the case below.
+
+The log line follows the ruling by microseconds, so its absence is strong evidence and no proof. Of 35 runs whose leader was killed, 29
+had no line. Five had one, and their last notice came within 25 ms of it. In one the leader was killed 0.7 ms after it ruled, before any
+word had left, and the notices waited 229 ms for the election. That is the exception which [the promise](../docs/promises.md) names.
+
+Two faults of the benchmark came to light. A leader that was killed and *started again* passed for a witness, though it remembers
+only its replay; its process id is now compared. And a restarted replica's own declaration, which fails no task, made the benchmark
+distrust every other replica's memory.

@@ -41,8 +41,8 @@ been tuned with a core for each processor. Here 32 shared four cores, each had s
 
 **The rebuild takes the cores next.** A profile of five machines showed the threads that touch fresh huge pages on 70 to 90% of all
 four cores, 40 ms after the kill. With fewer of them at a lower priority, the bystanders' longest stall fell from about 80 to about
-30 ms. They still take up to half of the cores while the last tasks wake. We did not try holding a rebuild back for the 50 ms of the
-notices, which is the next step; it would lengthen the time with one copy by as much.
+30 ms. They still take up to half of the cores while the last tasks wake. A rebuild now [starts 50 ms late](notices-in-a-fleet.md), which
+lengthens the time with one copy by as much.
 
 ## Four cores and eight
 
@@ -79,7 +79,7 @@ misses down to saturated cores, and ran it again on 8-core machines, at commit b
 **Wrong guess:** that more cores in the racks would end the misses. They made the racks' share shorter, but the declaration and the
 first notice came twice as late. In two of the three misses, of 60 and 50.2 ms, the first notice alone took 43 and 44 ms. That points to
 the five 2-core replicas, which serve 24 failures at once, but we did not profile them or try larger ones. Both the machines and the
-commit differ between the runs.
+commit differ between the runs. It was the replicas: see [notices in a fleet](notices-in-a-fleet.md).
 
 **Wrong guess:** that a replica killed with the blades costs almost nothing. The 4-core times show no election in any rack, and we had
 not noted who led. This time we did. Each of the 13 racks that lost its leader had its last notice 201 to 330 ms after the kill. Of ten
@@ -98,7 +98,16 @@ The 480 failures came between the first pass and the second.
 
 Rack 3 fell while it was idle, with no fault in that time, and its p99 went from 0.7 ms to between 29 and 80 ms. Rack 18 ended at 0.43 M,
 from 1.1 M. No part of either was declared dead. A busy host under the virtual machine would look like this, and so might memory that
-Fatewire had fragmented. We kept no record of stolen time or of memory, and the machines were gone when we saw it. The next run should keep both.
+Fatewire had fragmented. We kept no record of stolen time or of memory, and the machines were gone when we saw it. The next run kept both.
+
+**Looking for a leak.** Four racks of that release each had 160 failures and 54 runs of `bench pages` in nine minutes. None slowed, but
+for one that fell from 1.2 to 0.8 M just when its machine's stolen time rose from 0.1% to 5%. In the rack whose processes we compared, processors stayed at 9 MiB each, the
+switches grew by 4 MiB, and no thread was left behind. Over 192 runs in 24 racks, the median was 1.19 M where less than 1% was stolen,
+0.95 M up to 3%, and 0.84 M above. So the hosts' other work explains a fall of a fifth. We never saw a fall to 0.1 M again, and that
+stays unexplained.
+
+`status` grew because it lists the tasks that have ended, of which a rack remembers at most 18,432. After 38 failures in each rack, the fleet's
+JSON was 107 MB and took 2 to 3 s. It is bounded and documented, and `--rack` asks for less, so we left it.
 
 ## A machine for every part
 
