@@ -58,6 +58,12 @@ and a load that nothing was tuned to.
 Longer rests cost a third of the rate and left the worst ratio as it was, so they lost. With three clients on each pipeline at
 0.7 M, an earlier build moved only 0.19 GiB/s: their p99 was 5.6 ms with no rebuild at all, and 6.1 with one.
 
+**Other machines gave worse figures.** A shared machine whose memory goes cold gave 0.60 to 0.84 GiB/s and 1.5 to 3.0 ms, from 0.4 to
+4.4 beforehand. On another host, 18b3f39 had a p99 of 0.7 to 7.5 ms with no rebuild at all, and then 1 to 522 ms at 0.10 to 0.58 GiB/s,
+in four runs. That host seems to have had no time to spare at this load, where even a third copy of each write is too much, but we did
+not run a70bf14 there to show it. Moving a toucher on whenever it had waited 350 µs for its turn gave 4 to 105 ms there, which is
+within that noise. It is not committed.
+
 After a death the rebuild starts 50 ms late. On 8-core machines its touchers had taken four or five cores while notices were still
 going out. The delay counts from the death and not for each group, since a blade may have a thousand small ones.
 

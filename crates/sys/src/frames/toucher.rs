@@ -99,3 +99,23 @@ fn run(blocks: &[AtomicUsize], grain: Grain, cores: &CpuSet) {
     Pool::lock().touchers.retain(|toucher| toucher.thread.id() != thread::current().id());
     blocks.iter().for_each(|block| release(block.load(Acquire) & !FRESH));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::thread::sched_getaffinity;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn a_toucher_keeps_to_one_core_after_another() {
+        let cores = sched_getaffinity(None).unwrap();
+        let visit = |_| {
+            hop(&cores);
+            let kept_to = sched_getaffinity(None).unwrap();
+            assert_eq!(kept_to.count(), 1);
+            (0..CpuSet::MAX_CPU).find(|core| kept_to.is_set(*core))
+        };
+        let visited: BTreeSet<_> = thread::scope(|scope| scope.spawn(|| (0..40).map(visit).collect()).join().unwrap());
+        assert!(visited.len() >= cores.count().min(2) as usize);
+    }
+}
