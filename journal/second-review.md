@@ -75,3 +75,36 @@ not answer, a connection reads up to 32 MiB ahead. What lies beyond that counts 
 - The client library's error repeats the port's, and the volume command's arguments the region's. Both
   are declarations of a public face, with no logic. Programs match on `Error::Failed` and the rest, so wrapping the port's
   error would break them.
+
+## A later pass, over the changes since a70bf14
+
+It followed the manual from a clean checkout, as root and as an ordinary user, with about fifty ordinary mistakes, and then
+read each change to the product's code as it landed. It did not try the release archive, systemd or several hosts. The
+findings in the second table came from reading, and none from a failing run.
+
+| A newcomer met | Now |
+| --- | --- |
+| The quick start asked `what-if` of an empty blade, and got three zeros | It asks about a blade that holds the volume. |
+| A missing specification "could not be read as UTF-8" | The error gives only the system's reason. |
+| `what-if TASK` said only that there is no such part | It names `--task`. |
+| Thirteen arguments had no help, and `--fate` gave `mirrored` as the default whatever the specification said | Both mended. |
+| The manual lacked the limit on a task's processes, what `Task::open`'s folder is, and what the example script needs | Added. |
+
+Large ids show only in JSON and logs. The sample files, saved again in 25 to 28 ways each, were never misread.
+
+| Found | What became of it |
+| --- | --- |
+| A new log that begins with a forced recovery's leap got no random origin, and would erase the volumes of a log that counted from zero | Fixed, with a test. |
+| The switch gave a new link to a blade 3 s whatever the topology. Its first answer takes four round trips, so at 0.75 s and more no blade could ever be heard | The limit now grows with the round trip. No test has so long a one. |
+| An idle rack kept its spools for good, and their pipes could use up an ordinary user's allowance | A spool is freed after 1 to 2 s unused. |
+| No simulated link was ever full, so the rule for blades that lag never ran in a storm | One link in seven now seems full. |
+| Busy tenants could hold a pipeline's rebuilds to 12 MiB a second, which no page said | The floor is about twice that, and documented. |
+
+Read, and found sound: a spool's reuse of its bytes, the roll call, the lull's order of rows, answers and leases, writes that
+wait without their data, and the pager's reading of one bay while the evictor fills the other.
+
+Left:
+
+- A new log that is used before every replica has joined it counts from zero. The manual says so.
+- While more than 256 links have spools, an ordinary user's other new pipes are of two pages.
+- `volume mount` on a file says only that the file exists.
