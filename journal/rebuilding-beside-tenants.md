@@ -62,7 +62,8 @@ Longer rests cost a third of the rate and left the worst ratio as it was, so the
 4.4 beforehand. On another host, 18b3f39 had a p99 of 0.7 to 7.5 ms with no rebuild at all, and then 1 to 522 ms at 0.10 to 0.58 GiB/s,
 in four runs. That host seems to have had no time to spare at this load, where even a third copy of each write is too much, but we did
 not run a70bf14 there to show it. Moving a toucher on whenever it had waited 350 µs for its turn gave 4 to 105 ms there, which is
-within that noise. It is not committed.
+within that noise. It is not committed. The code had not regressed: on a third host, in three alternating runs, b848c65 gave 0.64 to
+1.69 ms at 0.50 to 0.73 GiB/s, and 274f69c gave 0.76 to 1.33 ms, or 1.9 to 2.8 times the p99 before, at 0.47 to 0.69.
 
 After a death the rebuild starts 50 ms late. On 8-core machines its touchers had taken four or five cores while notices were still
 going out. The delay counts from the death and not for each group, since a blade may have a thousand small ones.
