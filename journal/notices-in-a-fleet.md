@@ -20,7 +20,7 @@ A build with a stamp at each hop gave these medians from the kill, in 20 runs wi
 A rack that fails alone is declared after 8.5 ms. The rest is a queue: each replica applies all 24 declarations, at 1.2 to 3 ms each.
 A profile of each core by the millisecond then showed three things.
 
-1. **Everybody told everybody.** Each of five replicas sent 32 notices and 56 updates for each rack. A processor was woken eleven
+1. **Everybody told everybody.** Each of five replicas sent 32 notices and 56 updates for each rack. A processor was woken up to eleven
    times for one piece of news, at real-time priority, ahead of the tasks that it had just rung.
 2. **Four Raft threads on two cores** kept the front, which sends the notices, waiting behind other racks' rows.
 3. **The tunnel starved.** With the Raft thread on one core and the front on the other, both real-time, it did not run for tens of
@@ -33,7 +33,7 @@ The first four rows are from four racks with machines of their own, beside 20 th
 
 | Option | Runs | Declaration to last notice | Verdict |
 | --- | --- | --- | --- |
-| As released | 20 | 15 · 22 | |
+| All changes switched off | 20 | 15 · 22 | |
 | One Raft thread on two cores, and the rebuild 50 ms late | 20 | 12 · 57 | Kept. A replica leaves one core without a Raft thread. |
 | That, and a lull: only the leader tells processors at once, and blades get the rows 20 ms later | 20 | 10 · 13 | Kept (98e13d3) |
 | That, and followers apply declarations one at a time, behind other work | 20 | 9 · 25 | No gain that we could see, to the declaration either. An experiment of five lines, never committed. |

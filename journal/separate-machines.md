@@ -101,7 +101,7 @@ from 1.1 M. No part of either was declared dead. A busy host under the virtual m
 Fatewire had fragmented. We kept no record of stolen time or of memory, and the machines were gone when we saw it. The next run kept both.
 
 **Looking for a leak.** Four racks of that release each had 160 failures and 54 runs of `bench pages` in nine minutes. None slowed, but
-for one that fell from 1.2 to 0.8 M just when its machine's stolen time rose from 0.1% to 5%. In the rack whose processes we compared, processors stayed at 9 MiB each, the
+for one that fell from 1.2 to 0.8 M just when its machine's stolen time rose from 0.1% to about 4%. In the rack whose processes we compared, processors stayed at 9 MiB each, the
 switches grew by 4 MiB, and no thread was left behind. Over 192 runs in 24 racks, the median was 1.19 M where less than 1% was stolen,
 0.95 M up to 3%, and 0.84 M above. So the hosts' other work explains a fall of a fifth. We never saw a fall to 0.1 M again, and that
 stays unexplained.
