@@ -62,6 +62,12 @@ long only the leader knew of the declaration. The apply path now yields first.
 
 ## What is left
 
+- **The tail is rarer, and not gone.** The 360 runs flattered it. Later, alternating twice, the released code took 18.1 · 60 with
+  8 misses in 576 runs, and the new 7.9 · 47 with none, but 19 over 30 ms. With the replicas under a profiler 1 of 309 took 53 ms, and
+  in the [final run](../docs/performance.md#a-fleet-on-separate-machines) 1 of 835 took 51. In the profile, the slowest six all belonged to one
+  replica, which led 13 of the 24 racks. Its Raft thread filled one core, and its real-time front most of the other for 50 ms, starting as the
+  lulls ended. We take that to be the 56 shares that it cuts and sends for each of 24 racks. Next: send those from a thread of ordinary
+  priority, or from one replica only, and spread the leaders again after a staggered start, which left two replicas leading nothing.
 - **Kill to declaration** did not improve. It is 21 to 23 ms at the median, where the released code took 17 on the same machines
   with four threads. From the kill to the last notice it is 29 to 31 against 32. Applying is flat work in cold trees.
 - **One machine with 3,000 tasks** is no quicker: medians of six runs were 14.9 and 16.2 as released, 13.2 with the lull alone, and
