@@ -22,6 +22,9 @@ use std::time::Duration;
 const SILENCE: Duration = Duration::from_secs(3);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(1);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// A full rack's rows take about half this long to send, so a late ruling waits for one rack's at most.
+const LULLS_APART: Duration = Duration::from_millis(4);
 /// Unanswered calls on an operator's or a tenant's link. One more closes it.
 const CALLS_MAX: usize = 64;
 
@@ -193,11 +196,20 @@ impl<B: Backend> Front<B> {
         io.send(link, frame, &[]);
     }
 
+    fn put_off_others(&mut self, rack: RackId, until: Time) {
+        self.feeds.iter_mut().filter(|(other, _)| **other != rack).for_each(|(_, feed)| feed.put_off(until));
+    }
+
     fn take(&mut self, now: Time, mail: Mail, io: &mut impl Io<Mail>) {
         match mail {
             Mail::Rows(rack, view) => self.feeds.entry(rack).or_default().replace(*view, io),
             Mail::Update(rack, update) => self.feeds.entry(rack).or_default().update(update, io),
-            Mail::Ruling(rack, ruling, leads) => self.feeds.entry(rack).or_default().rule(now, ruling, leads, io),
+            Mail::Ruling(rack, ruling, leads) => {
+                if ruling.declared.is_some() {
+                    self.put_off_others(rack, now + feed::LULL);
+                }
+                self.feeds.entry(rack).or_default().rule(now, ruling, leads, io);
+            }
             Mail::Send(link, frame) => {
                 let Some(client) = self.clients.get_mut(&link) else { return };
                 client.owed = client.owed.saturating_sub(1);
@@ -248,7 +260,12 @@ impl<B: Backend> Machine for Front<B> {
                 None => self.ask(now, id, &encode(&ToController::Ping), io),
             }
         }
-        let lulls = self.feeds.values_mut().map(|feed| feed.tick(now, io));
+        let first = self.feeds.iter_mut().min_by_key(|(_, feed)| feed.lull_ends());
+        if let Some((&rack, feed)) = first.filter(|(_, feed)| feed.lull_ends() <= now) {
+            feed.flush(io);
+            self.put_off_others(rack, now + LULLS_APART);
+        }
+        let lulls = self.feeds.values().map(Feed::lull_ends);
         lulls.chain(self.peers.values().map(|peer| peer.due)).min().unwrap_or(Time::NEVER)
     }
 

@@ -3,6 +3,9 @@
 //! Waking a part costs as much as waking a task, and every replica tells every part. So after a declaration only the
 //! switches, and the processors from the replica that committed it, hear at once. The rest follows after a lull, in
 //! which the tasks have the cores and the network. By then it is news only if that replica and the switch are both lost.
+//!
+//! When many racks fail at once, the later ones' notices must not queue behind the earlier ones' rows. So a rack that
+//! still has both its switches lets the others put its lull off.
 
 use super::Mail;
 use fatewire_rack::Ruling;
@@ -16,15 +19,19 @@ use std::time::Duration;
 /// Most notices have arrived by then, and those that leave only then still keep their 50 ms.
 pub const LULL: Duration = Duration::from_millis(20);
 
+/// The longest that other racks can make a lull.
+pub const LULL_MAX: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub struct Feed {
     /// None until the rack's group has caught up.
     view: Option<View>,
     switches: BTreeSet<LinkId>,
     blades: BTreeMap<LinkId, PartId>,
-    /// What the blades have yet to hear, and when they must.
+    /// What the blades have yet to hear, since when, and until when other racks would have it wait.
     backlog: Vec<Update>,
-    lull_until: Option<Time>,
+    lull_since: Option<Time>,
+    put_off_until: Time,
     /// The last lease that this replica granted.
     pub granted: Option<(SwitchEpoch, Time)>,
 }
@@ -70,7 +77,7 @@ impl Feed {
                 io.say(link, &FromController::Notices(notices));
             }
         }
-        self.lull_until = self.lull_until.or(declared.map(|_| now + LULL));
+        self.lull_since = self.lull_since.or(declared.map(|_| now));
     }
 
     pub fn update(&mut self, update: Update, io: &mut impl Io<Mail>) {
@@ -79,7 +86,7 @@ impl Feed {
         let promotes = update.changes.iter().any(|change| matches!(change, Change::Active(_)));
         self.tell_switches(&FromController::Update(update.clone()), io);
         self.backlog.push(update);
-        if promotes || self.lull_until.is_none() {
+        if promotes || self.lull_since.is_none() {
             self.flush(io);
         }
     }
@@ -91,12 +98,14 @@ impl Feed {
         }
     }
 
-    /// Ends a lull that is over, and returns when to call again.
-    pub fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
-        if self.lull_until.is_some_and(|until| until <= now) {
-            self.flush(io);
-        }
-        self.lull_until.unwrap_or(Time::NEVER)
+    pub fn put_off(&mut self, until: Time) {
+        self.put_off_until = self.put_off_until.max(until);
+    }
+
+    /// When to [flush](Feed::flush).
+    pub fn lull_ends(&self) -> Time {
+        let longest = if self.switches.len() > 1 { LULL_MAX } else { LULL };
+        self.lull_since.map_or(Time::NEVER, |since| self.put_off_until.clamp(since + LULL, since + longest))
     }
 
     fn tell_switches(&self, message: &FromController, io: &mut impl Io<Mail>) {
@@ -104,8 +113,9 @@ impl Feed {
         self.switches.iter().for_each(|link| io.send(*link, &frame, &[]));
     }
 
-    fn flush(&mut self, io: &mut impl Io<Mail>) {
-        self.lull_until = None;
+    /// Ends the lull.
+    pub fn flush(&mut self, io: &mut impl Io<Mail>) {
+        self.lull_since = None;
         for update in self.backlog.drain(..) {
             for (link, part) in &self.blades {
                 if let Some(share) = Interest::Part(*part).update(&update) {

@@ -8,6 +8,7 @@ use std::rc::Rc;
 const RACK: RackId = RackId(3);
 const SWITCH: LinkId = LinkId(100);
 const BLADE: LinkId = LinkId(101);
+const STANDBY: LinkId = LinkId(102);
 const PROCESSOR: PartId = PartId(2);
 const REQUEST: RequestId = RequestId { client: 1, serial: 1 };
 const LIFE: Incarnation = Incarnation { part: PartId(1), epoch: Epoch(1) };
@@ -89,6 +90,7 @@ impl Scene {
     /// Applies a declaration that fails a task of a processor, and returns what that processor may hear of it.
     fn declared(leads: bool) -> (Self, [FromController; 2]) {
         let mut scene = Self::reigning();
+        scene.add_standby();
         scene.event(Event::Accepted(BLADE, Identity::Part("processor".into())));
         for message in [ToController::Attach(RACK), ToController::Subscribe(Interest::Part(PROCESSOR))] {
             scene.event(Event::Frame(BLADE, &encode(&message)));
@@ -108,6 +110,25 @@ impl Scene {
         self.front.handle(self.now, event, &mut self.links);
         self.front.tick(self.now, &mut self.links);
         std::mem::take(&mut self.links.said)
+    }
+
+    fn add_standby(&mut self) {
+        self.event(Event::Accepted(STANDBY, Identity::Part("standby".into())));
+        for message in [ToController::Attach(RACK), ToController::Subscribe(Interest::Everything)] {
+            self.event(Event::Frame(STANDBY, &encode(&message)));
+        }
+    }
+
+    /// Moves the time on, and has `rack` rule on a declaration then.
+    fn declare_in(&mut self, rack: RackId, now: Time) {
+        self.now = now;
+        let ruling = Ruling { notices: BTreeMap::new(), declared: Some((REQUEST, Version(1))) };
+        self.event(Event::Mail(Mail::Ruling(rack, ruling, false)));
+    }
+
+    fn hears_rows_by(&mut self, now: Time) -> bool {
+        self.front.tick(now, &mut self.links);
+        !self.links.blade_heard.is_empty()
     }
 
     fn say(&mut self, message: &ToController) -> Vec<FromController> {
@@ -146,6 +167,29 @@ fn blades_hear_the_leaders_notices_at_once_and_all_else_after_a_lull() {
         assert_eq!((due, &scene.links.blade_heard[..]), (scene.now + feed::LULL, &news[..usize::from(leads)]));
         scene.front.tick(due, &mut scene.links);
         assert_eq!(scene.links.blade_heard, news[usize::from(!leads)..]);
+    }
+}
+
+#[test]
+fn another_rack_s_declaration_puts_a_lull_off_and_lulls_end_one_at_a_time() {
+    let ((mut scene, _), late) = (Scene::declared(false), Time(0) + feed::LULL / 2);
+    // Both lulls would end together, and the lower rack goes first.
+    scene.declare_in(RackId(0), late);
+    assert!(!scene.hears_rows_by(Time(0) + feed::LULL) && !scene.hears_rows_by(late + feed::LULL));
+    assert!(scene.hears_rows_by(late + feed::LULL + LULLS_APART));
+}
+
+#[test]
+fn a_lull_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
+    for (switch_goes, longest) in [(false, feed::LULL_MAX), (true, feed::LULL)] {
+        let (mut scene, _) = Scene::declared(false);
+        while scene.now + LULLS_APART < Time(0) + longest {
+            scene.declare_in(RackId(7), scene.now + LULLS_APART);
+        }
+        if switch_goes {
+            scene.event(Event::Closed { link: SWITCH, refused: false });
+        }
+        assert!(!scene.hears_rows_by(scene.now) && scene.hears_rows_by(Time(0) + longest));
     }
 }
 
