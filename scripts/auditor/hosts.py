@@ -171,8 +171,12 @@ class Recorder:
         ops = [op for _, record in self.records for op in record.result()[0]]
         self.judge_minorities(parts, ops)
         for region, kind in TARGETS.items():
-            task, disk = rack.attach(region)
-            last = [op for page in set(HOT) for op in look(task, region, disk, page, now)]
+            try:
+                task, disk = rack.attach(region)
+                last = [op for page in set(HOT) for op in look(task, region, disk, page, now)]
+            except TROUBLE as error:
+                ledger.check("10", False, f"{region} cannot be read back: {error!r}")
+                continue
             writes = [op for op in ops if op.write and op.region == region]
             ledger.tally("1" if kind == "region" else "2", len(last), unlinearizable(writes + last))
             ops += last
