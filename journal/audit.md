@@ -129,7 +129,86 @@ hour forward and back. It kept every check, over 549,669 operations and 19 decla
 `record --only-flushes` followed, while the four hosts that had disks lost power together, twice. The cuts dropped 64 unflushed
 pages, and none that had been flushed.
 
+## Minorities and old disks across hosts
+
+Nobody tells the recorder of the faults, so that it works with any way of making them. It has to find out who was cut off.
+
+| Question | Chosen | Passed over, and why |
+| --- | --- | --- |
+| Who was cut off | Each host knocks on a closed port of every other, four times a second | A listener stops answering when it is paused. `status` is the rack's own word. |
+| Who had no majority | Hosts from which no chain of working links led to one, throughout the request | Direct links alone would blame a replica that forwards. |
+| Whose disk forgot | A counter in the cluster's folder, which goes back with it | A list of faults needs the breaker's clock. |
+
+Three scenarios aim at what changed after a70bf14: `floods` at the transport and the export's read-ahead, `amnesia` at the ids'
+random origin, and `upgrade` at the mixing of releases. The self-test now rejects 31 wrong records, and whole runs failed when they should:
+
+| Given | Broke |
+| --- | --- |
+| A wrapper that reports success without a majority, and hides `stale` | 6, in 226 checks |
+| A build whose replica catches up from one other, and whose switch trusts the first copy that answers | 9, for votes and for the volume, and also 2, 3 and 5 |
+| A build that flips a bit when an export's input buffer changes size | 3, in `floods` |
+| a70bf14, whose ids start again after a lost log | 9, in `amnesia` |
+
+`upgrade` has the storm's checkers. Its own checks, of cold pages and definitions, have not been shown a faulty build.
+
+The audit's own mistakes, while it was being written:
+
+- A run in which no host's keeper ever answered ended with 0. It now fails.
+- It blamed a forgetful disk for a right answer that had been in a TCP queue since before the power cut. Requests from before a
+  host's return are now left to the linearizability check.
+- It took "there is no cluster here" for an unnamed refusal, on a host that had yet to run `up`. The probes now wait for that.
+- It expected 143 from a stopped program, and extents from a lost region. The manual says otherwise.
+- It lost its record when the rack did not come back. It now judges what it has.
+
+### A healed partition lost memory
+
+In a rehearsal in five network namespaces, three programs lost their last copy 5.4 s after a partition of 14 s had healed. The grace is
+20 s, but TCP retransmits at about 13 s and then at 26, and the switch kept pinging on the old link. One cut of 15 s lost a region in
+both of two tries, one of them on a70bf14. The earlier runs had missed it: `hosts-chaos.py` cuts for 4 s at most.
+
+87fc479 [mends it](after-a-partition.md). Cuts of 8, 14, 17 and 18.5 s then kept the region, and the first read came within 0.9 s
+of the healing. One of 23 s lost it, as specified, and one of 75 s kept it under a grace of three minutes.
+
+### Parts that outlive every log
+
+If all replicas are wiped while the other parts keep running, those never join the new log, and `status` shows only `joining`.
+a70bf14 does the same. No answer was wrong. The manual now says to run `down` and `up`, and `amnesia` restarts each part in turn.
+
+## On the third release
+
+Each seed ran once on each kind of link, for 90 s, with an upgrade from a70bf14, on 32 cores. Every check was kept, as it had been with
+seeds 401 and 402 on development builds.
+
+| | d3967ff | dca4f05, which has one more fix |
+| --- | --- | --- |
+| Seeds | 102, 201, 206, 301, 501 to 504 | 102, 206, 601, 602 |
+| Load average | 50 to 118 | 160 |
+| Operations checked for promise 3 | 2,551,884 | 311,108 |
+| Random deaths held to the oracle | 397 | 61 |
+| Notices timed, and the worst | 1,158, 8.9 ms | 212, 19.9 ms |
+| Losses of every log | 70 | 16 |
+| Parts upgraded under load | 240 | 120 |
+
+Then the auditor ran one rack over five 8-core virtual machines, with the controller on three and the two storage blades on the others.
+The faults took 300 s: four two-way and two one-way partitions of 12 to 15 s, four pauses, six power cuts, wall clocks an hour off
+in both directions, and a core taken from each switch's host. After four of the power cuts a replica or a storage blade came back
+wiped or rolled back, while the host with the current copy was cut off.
+
+| Run | Result |
+| --- | --- |
+| d3967ff | Spoiled. The auditor had not synced its saved folders, so a power cut emptied them and two hosts stayed down. Only the probes survived, and they kept promises 6 and 9. |
+| d3967ff again | Stopped after 45 s, unjudged, for the newer build. |
+| dca4f05 | **Promise 7 failed for four exports.** All else was kept, over 381,195 operations and 45 declarations. 96 requests were refused for want of a majority, and 120 operations had only a forgetful disk in reach. The worst of 23 timed notices took 9.5 ms, and 13 could not be timed. |
+| dca4f05, `--only-flushes` | Kept, through two power cuts of the four hosts besides the recorder's. It proves little: there were 10 flushes, and no unflushed page was dropped. |
+
+The four exports ended as a spell without a majority healed. The active switch had been the one cut off, and its accusation of both
+storage blades and three processor blades was committed. Then the standby took over, with no memory of the volume's last write,
+and failed the exports for "lost writes". None had been lost: the volume's history is linearizable across that moment. The manual
+allowed this under promise 2, and now says so under 7 too. It errs on the safe side, but the domain was not exact and the message
+claims more than the rack knows. The checker is unchanged.
+
 ## Not covered
 
-On separate machines nothing checks promises 6 and 9. The audit does not cover several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades, trims
-that race hot writes, or clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands.
+The audit does not cover several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades across
+hosts, trims that race hot writes, or clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands. It counts
+deaths that no fault caused, and does not fail for them.
