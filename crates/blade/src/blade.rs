@@ -2,11 +2,12 @@
 
 use crate::replica::{Fault, Replica};
 use crate::store::{Store, StoreError};
-use fatewire_wire::blade::ToBlade;
-use fatewire_wire::{Boot, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
+use crate::will::{Bequest, Will};
+use fatewire_wire::blade::{Forebear, ToBlade};
+use fatewire_wire::{Boot, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// The one link that a copy listens to.
 pub(crate) type Owner = (PipelineId, LinkId);
@@ -16,6 +17,8 @@ pub(crate) struct Shelf<P> {
     /// Absent until the first `Open`, and again once dropped.
     pub replica: Option<Replica<P>>,
     pub owner: Option<Owner>,
+    /// What the blade's last life left, until the first `Open`.
+    bequest: Option<Bequest>,
     /// The reign and rows of the latest `Open`.
     opened: (SwitchEpoch, Version),
 }
@@ -30,6 +33,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct Blade<S: Store> {
     store: S,
     boot: Boot,
+    epoch: OnceLock<Epoch>,
     reign: AtomicU32,
     last_flushed: AtomicU64,
     shelves: Mutex<BTreeMap<GroupId, SharedShelf<S>>>,
@@ -38,12 +42,14 @@ pub struct Blade<S: Store> {
 }
 
 impl<S: Store> Blade<S> {
-    /// A blade over `store`, in the process that joins as `boot`.
-    pub fn new(store: S, boot: Boot) -> Arc<Self> {
-        let shelves = Mutex::new(store.groups().into_iter().map(|group| (group, Self::empty_shelf())).collect());
+    /// A blade over `store`, in the process that joins as `boot`, with the will of its last life.
+    pub fn new(store: S, boot: Boot, Will(mut will): Will) -> Arc<Self> {
+        let shelves = store.groups().into_iter().map(|group| (group, Self::new_shelf(will.remove(&group))));
+        let shelves = Mutex::new(shelves.collect());
         Arc::new(Self {
             store,
             boot,
+            epoch: OnceLock::new(),
             reign: AtomicU32::new(0),
             last_flushed: AtomicU64::new(0),
             shelves,
@@ -51,8 +57,27 @@ impl<S: Store> Blade<S> {
         })
     }
 
-    fn empty_shelf() -> SharedShelf<S> {
-        Arc::new(Mutex::new(Shelf { replica: None, owner: None, opened: Default::default() }))
+    fn new_shelf(bequest: Option<Bequest>) -> SharedShelf<S> {
+        Arc::new(Mutex::new(Shelf { replica: None, owner: None, bequest, opened: Default::default() }))
+    }
+
+    pub(crate) fn joined(&self, epoch: Epoch) {
+        self.epoch.get_or_init(|| epoch);
+    }
+
+    /// Closes every copy for good and makes it durable, so that this life acknowledges nothing that its will lacks.
+    pub fn bequeath(&self) -> Result<Will, StoreError> {
+        let (shelves, mut will) = (lock(&self.shelves).clone(), Will::default());
+        for (group, shelf) in shelves {
+            let mut shelf = lock(&shelf);
+            let (_, opened) = std::mem::replace(&mut shelf.opened, (SwitchEpoch(u32::MAX), Version(u64::MAX)));
+            if let Some(mut copy) = shelf.replica.take() {
+                copy.sync()?;
+                shelf.bequest = Some(Bequest::of(copy, self.epoch.get().map(|&epoch| Forebear { epoch, opened })));
+            }
+            will.0.extend(shelf.bequest.take().map(|bequest| (group, bequest)));
+        }
+        Ok(will)
     }
 
     /// Takes the first frame of a link, and returns the reign that it speaks for.
@@ -102,7 +127,7 @@ impl<S: Store> Blade<S> {
         at: (SwitchEpoch, Version),
     ) -> Result<(), Fault> {
         let housekeeping = lock(&self.housekeeping);
-        let shelf = lock(&self.shelves).entry(group).or_insert_with(Self::empty_shelf).clone();
+        let shelf = lock(&self.shelves).entry(group).or_insert_with(|| Self::new_shelf(None)).clone();
         let mut shelf = lock(&shelf);
         drop(housekeeping);
         if at < shelf.opened {
@@ -110,7 +135,11 @@ impl<S: Store> Blade<S> {
         }
         (shelf.opened, shelf.owner) = (at, Some(owner));
         if shelf.replica.is_none() {
-            shelf.replica = Some(Replica::new(self.store.open(group, pages)?, pages));
+            let mut copy = Replica::new(self.store.open(group, pages)?, pages);
+            if let Some(bequest) = shelf.bequest.take() {
+                bequest.pass_to(&mut copy);
+            }
+            shelf.replica = Some(copy);
         }
         Ok(())
     }

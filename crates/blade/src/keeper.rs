@@ -90,7 +90,10 @@ impl<S: Store> Machine for Keeper<S> {
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         while let Some(heard) = self.uplink.poll() {
             match heard {
-                Heard::Joined(me) => tracing::info!(epoch = %me.epoch, "joined"),
+                Heard::Joined(me) => {
+                    tracing::info!(epoch = %me.epoch, "joined");
+                    self.blade.joined(me.epoch);
+                }
                 Heard::Fenced if self.blade.is_claimed() => self.leave_at = now,
                 Heard::Fenced => self.leave_at = self.leave_at.min(now + UNREACHED_DELAY),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),

@@ -12,12 +12,14 @@ mod memory;
 mod replica;
 mod server;
 pub mod store;
+mod will;
 
 pub use blade::Blade;
 pub use keeper::Keeper;
 pub use memory::MemoryStore;
 pub use server::Server;
 pub use store::{Content, Edit, Pages, Store, StoreError};
+pub use will::Will;
 
 /// What the lanes of a blade post to each other.
 #[derive(Debug)]

@@ -2,7 +2,7 @@
 
 use crate::habit::Habit;
 use crate::store::{Content, Edit, Pages, StoreError};
-use fatewire_wire::blade::{Apply, CHUNK_PAGES, DIGEST_PAGES, Digest, Patch, Tag};
+use fatewire_wire::blade::{Apply, CHUNK_PAGES, DIGEST_PAGES, Digest, Forebear, Patch, Tag};
 use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::{Malformed, PAGE_SIZE, Page, Position};
@@ -66,11 +66,14 @@ pub struct Replica<P> {
     tail: VecDeque<(u64, Recent)>,
     pub ledger: Ledger,
     pub habit: Habit,
+    /// The earlier lives whose writes and ledger it has, latest first. A row that still names one has sent it no more.
+    pub forebears: Vec<Forebear>,
 }
 
 impl<P: Pages> Replica<P> {
     pub fn new(pages: P, length: u32) -> Self {
-        Self { pages, length, tail: VecDeque::new(), ledger: Ledger::default(), habit: Habit::default() }
+        let (tail, ledger, habit, forebears) = Default::default();
+        Self { pages, length, tail, ledger, habit, forebears }
     }
 
     pub fn position(&self) -> Position {
@@ -210,6 +213,9 @@ impl<P: Pages> Replica<P> {
     pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, ledger: Ledger) -> Result<(), Fault> {
         if position.seq < self.position().seq {
             self.tail.clear();
+        }
+        if position.seq != self.position().seq || ledger != self.ledger {
+            self.forebears.clear();
         }
         self.import(patch, position)?;
         let discarded = patch.holes.iter().cloned().map(Recent::Discarded);

@@ -125,6 +125,9 @@ impl<S: Store> Server<S> {
                 self.visits.remove(&(link, call.group));
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
+                    if call.serial & Call::ASKS_FOR_FOREBEARS != 0 {
+                        say(FromBlade::Heir { call, forebears: copy.forebears.clone() })?;
+                    }
                     say(FromBlade::Opened { call, position: copy.position(), ledger: copy.ledger.clone() })
                 })
             }

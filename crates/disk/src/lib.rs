@@ -11,6 +11,7 @@
 //! replaced used again. So nothing that recovery needs is ever overwritten.
 //!
 //! A second file, the *seal*, notes how much of the journal has been synced. It tells a damaged tail from a torn one.
+//! A third, the *will*, exists only between two lives of a blade that ended in good order.
 
 mod block;
 mod checkpoint;
@@ -21,9 +22,11 @@ mod medium;
 mod recover;
 mod space;
 mod store;
+mod will;
 
 pub use medium::{FileMedium, Medium};
 pub use store::{DiskPages, DiskStore, Limits};
+pub use will::{leave_will, take_will};
 
 /// The layout that this release writes, and the newest that it reads.
 pub const FORMAT_VERSION: u32 = 1;

@@ -135,16 +135,6 @@ impl<M: Medium> DiskStore<M> {
         let shared = Shared { name, medium, seal, limits, state: Mutex::new(state), sync_ended: Condvar::new() };
         Ok(Self { shared: Arc::new(shared), groups })
     }
-
-    /// A way to make every copy durable from any thread, for a blade that is asked to stop.
-    pub fn syncer(&self) -> impl Fn() -> Result<(), StoreError> + use<M> {
-        let shared = self.shared.clone();
-        move || {
-            let state = shared.lock()?;
-            let committed = state.committed;
-            shared.sync(state, committed).map(drop)
-        }
-    }
 }
 
 impl<M: Medium> Shared<M> {

@@ -199,7 +199,7 @@ impl Rack {
         }
         if !lost_writes.is_empty() {
             lost_writes.into_iter().for_each(|task| self.condemn(task, Cause::LostWrites(region)));
-            self.log_region(region, "lost writes that had not been flushed");
+            self.log_region(region, "may have lost writes that had not been flushed");
         }
         Ok(())
     }

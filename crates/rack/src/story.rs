@@ -143,9 +143,10 @@ impl Story {
         let (predicate, next) = match cause {
             Cause::Crashed(how) => (format!("crashed ({})", one_line(how)), None),
             Cause::Quota(how) => (format!("ran out of remote memory ({})", one_line(how)), None),
-            Cause::LostWrites(volume) => {
-                (format!("maps {}, which lost writes that were not flushed", region_title(state, *volume)), None)
-            }
+            Cause::LostWrites(volume) => (
+                format!("maps {}, which may have lost writes that were not flushed", region_title(state, *volume)),
+                None,
+            ),
             Cause::Processor(part) => (format!("ran on {}", state.part_title(*part)), self.parts.get(part).copied()),
             Cause::Broken(region) => (depends(region), self.regions.get(region).copied()),
             Cause::Hurt(region, blade) => (depends(region), Some(self.hurt(state, *region, *blade))),

@@ -185,7 +185,15 @@ impl Rig {
                 PartKind::Processor => deaf.push(Some(part.name.clone())),
                 PartKind::Controller => deaf.push(None),
                 PartKind::Storage => {
-                    self.witness.storage_faults = (self.witness.storage_faults.0 + usize::from(begins), now)
+                    self.witness.storage_faults = (self.witness.storage_faults.0 + usize::from(begins), now);
+                    self.witness.storage_crashed |= matches!(
+                        fault,
+                        Fault::Crash(_)
+                            | Fault::PowerLoss(_)
+                            | Fault::Wipe(_)
+                            | Fault::OldDisk(_)
+                            | Fault::DiskFails(_)
+                    );
                 }
                 PartKind::Memory | PartKind::Switch => {}
             }

@@ -4,7 +4,7 @@ use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{RACK, Rig};
-use fatewire_blade::{Blade, Keeper, Server};
+use fatewire_blade::{Blade, Keeper, Server, Will};
 use fatewire_check::record::Nanos;
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
@@ -19,6 +19,7 @@ use rand::Rng;
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A part's place among its rig's.
@@ -83,6 +84,9 @@ pub(crate) struct Part {
     /// Its latest process, which may have ended.
     pub process: ProcessId,
     pub boot: Boot,
+    pub blade: Option<Arc<Blade<Disk>>>,
+    /// What a storage blade that was fenced leaves to its next process.
+    pub will: Will,
     pub disk: Disk,
     pub backup: Option<Contents>,
     pub processor: Option<Shared<Processor<SimulatedHost>>>,
@@ -95,7 +99,8 @@ pub(crate) struct Part {
 impl Part {
     pub fn new(name: String, kind: PartKind, site: SiteId) -> Self {
         let (disk, boot) = (Disk::new(kind == PartKind::Storage), Boot(0));
-        Self { name, kind, site, process: 0, boot, disk, backup: None, processor: None, faults: 0, troubled: false }
+        let (blade, will, backup, processor) = Default::default();
+        Self { name, kind, site, process: 0, boot, blade, will, disk, backup, processor, faults: 0, troubled: false }
     }
 
     fn address(&self, port: u16) -> SocketAddr {
@@ -188,7 +193,8 @@ impl Rig {
                 (Box::new(share(supervisor)), Some(Box::new(pipeline)))
             }
             PartKind::Memory | PartKind::Storage => {
-                let blade = Blade::new(part.disk.clone(), boot);
+                let blade = Blade::new(part.disk.clone(), boot, std::mem::take(&mut part.will));
+                part.blade = Some(blade.clone());
                 let keeper = Keeper::new(blade.clone(), Uplink::new(RACK, controllers, timing, join));
                 let server = move |id| Box::new(share(Server::new(blade.clone(), id))) as Box<dyn Program>;
                 (Box::new(share(keeper)), Some(Box::new(server)))

@@ -248,6 +248,9 @@ impl Rig {
             .expect(Promise::Resumes, expected, || format!("{} gave up: {exit:?}", part.name));
         self.orphan_clients(process);
         if exit == Exit::Fenced {
+            let part = &mut self.parts[index];
+            let blade = part.blade.take().filter(|_| part.kind == PartKind::Storage);
+            part.will = blade.and_then(|blade| blade.bequeath().ok()).unwrap_or_default();
             self.launch(index);
         }
     }

@@ -23,6 +23,8 @@ pub(crate) struct Witness {
     rolled_back: BTreeSet<RegionIndex>,
     /// Faults that storage blades have had, and when the last began or ended.
     pub storage_faults: (usize, Nanos),
+    /// A storage blade has ended with no chance to sync.
+    pub storage_crashed: bool,
     /// A page has rotted.
     pub rotted: bool,
     /// A disk has been wiped, rolled back or rotted.
@@ -119,6 +121,8 @@ impl Rig {
         if admitted {
             let complaint = || format!("r{volume} lost writes with fewer faults than copies");
             record.expect(Promise::ExactDomain, self.witness.storage_faults.0 >= copies.into(), complaint);
+            let complaint = || format!("r{volume} is said to have lost writes, and no storage blade crashed");
+            record.expect(Promise::ExactDomain, self.witness.storage_crashed, complaint);
             self.witness.rolled_back.insert(volume);
         }
     }

@@ -125,6 +125,20 @@ pub struct Call {
     pub serial: u64,
 }
 
+impl Call {
+    /// A bit of the serial, with which an `Open` also asks for [`FromBlade::Heir`]. Older blades only echo it.
+    pub const ASKS_FOR_FOREBEARS: u64 = 1 << 63;
+}
+
+/// An earlier life of a storage blade, which left a copy with nothing lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forebear {
+    /// Which life.
+    pub epoch: Epoch,
+    /// The rows of the last `Open` that it got for the copy.
+    pub opened: Version,
+}
+
 /// Control messages to a blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -190,15 +204,19 @@ pub enum FromBlade<'a> {
     Digests { call: Call, end: u32, digests: Vec<Digest> },
     /// An `Adopt` or `Import` has been applied.
     Done { call: Call },
+    /// Comes before `Opened`, if asked for. The copy has the writes and the ledger that each of these lives left.
+    Heir { call: Call, forebears: Vec<Forebear> },
 }
 
 impl FromBlade<'_> {
     /// The call that this answers, if any.
     pub fn call(&self) -> Option<Call> {
         match self {
-            Self::Opened { call, .. } | Self::Patch { call, .. } | Self::Digests { call, .. } | Self::Done { call } => {
-                Some(*call)
-            }
+            Self::Opened { call, .. }
+            | Self::Patch { call, .. }
+            | Self::Digests { call, .. }
+            | Self::Done { call }
+            | Self::Heir { call, .. } => Some(*call),
             Self::Pong | Self::Groups(_) | Self::Failed(_) => None,
         }
     }

@@ -74,7 +74,7 @@ pub enum Cause {
     Crashed(String),
     /// It passed its tenant's quota, or the rack is full, as this text says.
     Quota(String),
-    /// Every copy of this volume lost writes that had been acknowledged but not flushed.
+    /// This volume may have lost writes that had been acknowledged but not flushed.
     LostWrites(RegionId),
     /// Its processor blade died.
     Processor(PartId),

@@ -2,15 +2,15 @@
 
 use super::roaming::Roaming;
 use anyhow::Context;
-use fatewire_blade::{Blade, Keeper, MemoryStore, Server, Store};
+use fatewire_blade::{Blade, Keeper, MemoryStore, Server, Will};
 use fatewire_config::{Config, Links, Part};
-use fatewire_disk::DiskStore;
+use fatewire_disk::{DiskStore, leave_will, take_will};
 use fatewire_net::{Listener, Options, Visitor};
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Boot, Machine, PipelineId};
+use fatewire_wire::{Boot, PipelineId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -57,38 +57,34 @@ pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
 }
 
 pub fn memory_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
-    blade(config, part, MemoryStore, |server| server)
-}
-
-/// `lane` makes each data lane's machine, on that lane's thread.
-fn blade<S: Store, M: Machine<Mail = fatewire_blade::Mail>>(
-    config: &Config,
-    part: &Part,
-    store: S,
-    lane: impl Fn(Server<S>) -> M + Send + Sync + 'static,
-) -> anyhow::Result<Exit> {
     let (listener, uplink, boot, options) = prepare(config, part)?;
-    let blade = Blade::new(store, boot);
+    let blade = Blade::new(MemoryStore, boot, Will::default());
     let keeper = Keeper::new(blade.clone(), uplink);
-    let server = move |id| lane(Server::new(blade.clone(), id));
+    let server = move |id| Server::new(blade.clone(), id);
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
 }
 
-/// A blade syncs before it stops or starts afresh, so that neither `down` nor a pause loses writes that nobody flushed.
+/// A blade syncs and leaves a will before it stops or starts afresh, so that neither `down` nor a pause loses writes
+/// that nobody flushed, or leaves the rack in doubt of them.
 pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
-    let store = DiskStore::open(&config.data_dir(part))?;
-    let (sync, mut signals) = (store.syncer(), Signals::new([SIGINT, SIGTERM])?);
-    let waiting = signals.handle();
+    let folder = config.data_dir(part);
+    let (store, mut signals) = (DiskStore::open(&folder)?, Signals::new([SIGINT, SIGTERM])?);
+    let (listener, uplink, boot, options) = prepare(config, part)?;
+    let credentials = config.authority()?.part(&part.name);
+    let blade = Blade::new(store, boot, take_will(&folder));
+    let (waiting, ending) = (signals.handle(), blade.clone());
     let last_sync = std::thread::spawn(move || {
         let stopped = signals.forever().next().is_some();
-        let synced = sync().inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
+        let synced = ending.bequeath().map(|will| leave_will(&folder, &will));
+        let synced = synced.inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
         if stopped || signals.pending().next().is_some() {
             std::process::exit(synced.is_err().into());
         }
         synced
     });
-    let allowed = rustix::thread::sched_getaffinity(None)?;
-    let exit = blade(config, part, store, move |server| Roaming::new(server, allowed))?;
+    let (keeper, allowed) = (Keeper::new(blade.clone(), uplink), rustix::thread::sched_getaffinity(None)?);
+    let server = move |id| Roaming::new(Server::new(blade.clone(), id), allowed);
+    let exit = fatewire_net::serve(listener, &credentials, keeper, server, options);
     waiting.close();
     last_sync.join().expect("a panic ends the process")?;
     Ok(exit)

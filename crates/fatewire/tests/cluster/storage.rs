@@ -1,12 +1,13 @@
 //! Volumes on disks that lose power, fill up, rot, or come back empty or old.
 
 use crate::drive::Drive;
-use crate::harness::{Cluster, output, wait_until};
+use crate::harness::{Cluster, output, signal, wait_until};
 use fatewire_client::{Attachment, Error, Options, PAGE_SIZE, Port, Task};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role, Status};
 use fatewire_wire::Page;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -258,6 +259,26 @@ fn a_pause_of_the_last_copy_loses_no_unflushed_write() {
 
     writer.flush().unwrap();
     assert_eq!(writer.read(PAGES).unwrap(), 1);
+}
+
+#[test]
+fn no_task_fails_when_every_copy_ends_in_good_order_and_the_switch_is_lost() {
+    for stopped in [false, true] {
+        let cluster = Cluster::up_with(SHAPE);
+        let volume = Volume::create(&cluster);
+        let mut writer = volume.client();
+        writer.write(PAGES, 1).unwrap();
+
+        let end =
+            |blade| if stopped { signal(cluster.pid(blade).unwrap(), Signal::TERM) } else { cluster.pause(blade) };
+        BLADES.into_iter().for_each(end);
+        BLADES.iter().for_each(|blade| _ = cluster.wait_part(blade, PartHealth::Dead));
+        cluster.kill(&cluster.with_role(Role::Active).name);
+        BLADES.iter().for_each(|blade| if stopped { cluster.start(blade) } else { cluster.resume(blade) });
+
+        assert_eq!(writer.read(PAGES).unwrap(), 1);
+        writer.flush().unwrap();
+    }
 }
 
 #[test]

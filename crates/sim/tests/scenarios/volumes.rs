@@ -3,7 +3,7 @@
 use crate::scene::{Scene, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Flush, Read, Write};
-use fatewire_sim::{Fault, SECOND, TaskWish};
+use fatewire_sim::{Fault, PartIndex, SECOND, TaskWish};
 
 /// Plays a script on a volume whose page 0 has been written and flushed since A's disk was copied.
 fn play(script: impl Fn(&mut Scene)) {
@@ -141,5 +141,94 @@ fn a_write_that_only_an_abandoned_history_has_is_not_applied_again() {
         leave_a_longer_history_on_b(it, 2);
         restart_both(it);
         [Read, Write].into_iter().for_each(|verb| it.begin(it.t1, verb, 0));
+    });
+}
+
+/// Stops these blades until they have been declared dead, and replaces the switch that knew what they had.
+fn fence_and_fail_over(it: &mut Scene, blades: &[PartIndex]) -> Vec<Fault> {
+    let pauses = blades.iter().map(|blade| it.fault(Fault::Pause(*blade))).collect();
+    blades.iter().for_each(|blade| it.await_death(*blade));
+    it.fail_over();
+    pauses
+}
+
+#[test]
+fn no_task_fails_when_every_copy_is_fenced_and_the_switch_is_lost() {
+    play(|it| {
+        it.complete(it.t0, Write, 1);
+        it.write_and_lose_the_answer();
+        fence_and_fail_over(it, &[it.a, it.b]).iter().for_each(|pause| it.lift(pause));
+        it.complete(it.t1, Read, 1);
+        it.overwrite_and_let_the_retry_in();
+        assert!(!it.has_failed(it.t0) && !it.has_failed(it.t1));
+    });
+}
+
+#[test]
+fn no_task_fails_when_the_switch_is_lost_while_it_gathers_the_heirs() {
+    for step in ["Heir", "Adopt", "Done"] {
+        play(|it| {
+            it.complete(it.t0, Write, 1);
+            fence_and_fail_over(it, &[it.a, it.b]).iter().for_each(|pause| it.lift(pause));
+            it.until(step);
+            it.fail_over();
+            it.complete(it.t1, Read, 1);
+            assert!(!it.has_failed(it.t0) && !it.has_failed(it.t1));
+        });
+    }
+}
+
+#[test]
+fn a_will_vouches_for_nothing_that_an_earlier_crash_lost() {
+    play(|it| {
+        (0..20).for_each(|_| it.complete(it.t0, Write, 0));
+        let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b, it.s0]));
+        [it.a, it.b].into_iter().for_each(|blade| it.await_death(blade));
+        // The blades return and are opened, but are fenced before any switch can have them made members.
+        it.lift(&cut);
+        it.until("Adopt");
+        let switch = it.rig.active_switch();
+        it.fault(Fault::Crash(switch));
+        [it.a, it.b].into_iter().for_each(|blade| _ = it.fault(Fault::DeclareDead(blade)));
+        it.rig.run_for(20 * SECOND);
+        assert!(it.has_failed(it.t0) && it.has_failed(it.t1));
+    });
+}
+
+/// A write reaches the disk of `only` alone. Then the switch dies, B is fenced, and the next switch serves from A.
+fn serve_from_a_alone(it: &mut Scene, only: PartIndex) -> Fault {
+    let slow = it.delay(it.s0, if only == it.a { it.b } else { it.a });
+    it.write_and_lose_the_answer();
+    it.fault(Fault::Crash(it.c));
+    let crash = it.fault(Fault::Crash(it.s0));
+    let pause = it.fault(Fault::Pause(it.b));
+    it.complete(it.t1, Read, 0);
+    [slow, crash].iter().for_each(|fault| it.lift(fault));
+    it.rig.run_for(SECOND);
+    pause
+}
+
+#[test]
+fn the_heir_that_served_last_wins_against_a_longer_history() {
+    play(|it| {
+        let away = serve_from_a_alone(it, it.b);
+        it.rig.crash_task(it.t0);
+        it.rig.run_for(SECOND);
+        it.complete(it.t1, Read, 0);
+        fence_and_fail_over(it, &[it.a]).iter().chain([&away]).for_each(|pause| it.lift(pause));
+        it.complete(it.t1, Read, 0);
+        assert!(!it.has_failed(it.t1));
+    });
+}
+
+#[test]
+fn one_heir_cannot_vouch_for_what_the_other_copy_served_and_lost() {
+    play(|it| {
+        let away = serve_from_a_alone(it, it.a);
+        let wiped = it.fault(Fault::Wipe(it.a));
+        it.fail_over();
+        [away, wiped].iter().for_each(|fault| it.lift(fault));
+        it.rig.run_for(20 * SECOND);
+        assert!(it.has_failed(it.t1));
     });
 }

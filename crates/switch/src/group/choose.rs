@@ -57,6 +57,15 @@ pub fn choose(answers: &[Position], members: usize, floor: Position, remembered:
     }
 }
 
+/// The copy to go on from with nothing lost, if all of a group's `members` have `heirs`. Each comes with the rows
+/// that its forebear was last opened with.
+///
+/// One heir is not enough, since a member may serve reads and retries alone before the others are dropped. For the
+/// same reason the one that was opened last wins, even against a longer history that it has been seen to lack.
+pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Position> {
+    heirs.iter().max().filter(|_| heirs.len() == members).map(|(_, position)| *position)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,16 +2,17 @@
 //!
 //! Members that have not restarted hold prefixes of one sequence, so the longest has every acknowledged write and the
 //! others need only its tail. If a volume has no such member, [`choose`] picks among the disks; the winners begin a
-//! new term, the controller makes them the members, and the group opens again in the ordinary way.
+//! new term, the controller makes them the members, and the group opens again in the ordinary way. If every member
+//! ended in good order, and left its ledger to an heir, that costs the volume's tasks nothing.
 
-use super::choose::{Choice, FOREIGN, Remembered, choose, is_foreign};
+use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign};
 use super::sequence::Stream;
 use super::{Group, Past, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Holder, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::ledger::Ledger;
-use fatewire_wire::{Incarnation, Io, LinkId, Position, Time};
+use fatewire_wire::{Incarnation, Io, LinkId, Position, Time, Version};
 use std::time::Duration;
 
 /// How long a volume waits for an absent copy that might spare its tasks the loss of unflushed writes.
@@ -21,6 +22,8 @@ struct Candidate {
     life: Incarnation,
     link: LinkId,
     answer: Option<(Position, Ledger)>,
+    /// It has all that the row's life of its blade had, which was last opened with these rows.
+    heir: Option<Version>,
     /// It has been sent something, or is about to be, that it has not yet confirmed.
     owes: bool,
 }
@@ -77,11 +80,15 @@ impl Group {
         let from_disks = self.intact().next().is_none() || self.assignment.row.floor == Some(Position::default());
         let holders: Vec<_> =
             if from_disks { self.assignment.members.iter().collect() } else { self.intact().collect() };
-        let call = turn.call(self.id);
+        let mut call = turn.call(self.id);
+        if from_disks {
+            call.serial |= Call::ASKS_FOR_FOREBEARS;
+        }
         let candidate = |holder: &Holder| Candidate {
             life: holder.life,
             link: self.ask_to_open(turn, holder, call),
             answer: None,
+            heir: None,
             owes: true,
         };
         let candidates = holders.into_iter().map(candidate).collect();
@@ -101,6 +108,10 @@ impl Group {
         match (answer, &opening.goal) {
             (FromBlade::Opened { position, ledger, .. }, None) => {
                 (sender.answer, sender.owes) = (Some((position, ledger)), false);
+            }
+            (FromBlade::Heir { forebears, .. }, None) => {
+                let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
+                sender.heir = forebears.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }
             (FromBlade::Patch { patch, .. }, Some(goal)) => {
                 sender.owes = false;
@@ -178,16 +189,23 @@ impl Group {
         // Writes of an earlier reign that this pipeline never saw are in no ledger, so must not be sent again.
         let unseen = |past: &Past| winner.seq > past.confirmed + past.unconfirmed.len() as u64;
         let lost_writes = lost_writes || self.past.as_ref().is_some_and(unseen);
-        // Ledgers do not outlive a blade, so the winners get this pipeline's, less what they never applied.
+        let heirs: Vec<_> = opening.candidates.iter().filter_map(|it| Some((it.heir?, it.position()))).collect();
+        let (winner, lost_writes) = match choose_heir(&heirs, row.members.len()) {
+            Some(heir) if lost_writes => (heir, false),
+            _ => (winner, lost_writes),
+        };
+        opening.candidates.retain(|candidate| candidate.position() == winner);
+        // The winners get an heir's ledger, or else this pipeline's, less what they never applied.
         let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
         for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > winner.seq) {
             self.ledger.revoke(*port, *slot, *serial);
         }
-        let position = Position { term: self.assignment.version.0.max(winner.term + 1), seq: winner.seq };
-        let adopt =
-            ToBlade::Adopt { call: opening.call, position, ledger: self.ledger.clone(), patch: Patch::default() };
+        let inherited = opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref()));
+        let ledger = inherited.map_or(&self.ledger, |(_, ledger)| ledger).clone();
+        let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
+        let position = Position { term, seq: winner.seq };
+        let adopt = ToBlade::Adopt { call: opening.call, position, ledger, patch: Patch::default() };
         opening.obstacle = None;
-        opening.candidates.retain(|candidate| candidate.position() == winner);
         for candidate in &mut opening.candidates {
             candidate.owes = true;
             turn.io.say(candidate.link, &adopt);

@@ -1,0 +1,99 @@
+//! What a storage blade that ends in good order leaves to its next life.
+//!
+//! A disk alone cannot show that it has every write that it acknowledged, and has no ledger. With a will, the next
+//! life can tell a switch that remembers nothing that a copy is exactly as an earlier life left it.
+
+use crate::replica::Replica;
+use crate::store::Pages;
+use fatewire_wire::blade::Forebear;
+use fatewire_wire::ledger::Ledger;
+use fatewire_wire::{GroupId, Position, decode, encode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The layout's version. It seeds the checksum, so a will in any other layout counts as none.
+const FORMAT_VERSION: u64 = 1;
+
+/// How many lives a copy remembers. The one that matters is the last to have been made a member.
+const FOREBEARS_MAX: usize = 16;
+
+/// One copy's part of a will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bequest {
+    position: Position,
+    ledger: Ledger,
+    forebears: Vec<Forebear>,
+}
+
+impl Bequest {
+    /// What `copy` leaves, at the end of `life`.
+    pub fn of<P: Pages>(copy: Replica<P>, life: Option<Forebear>) -> Self {
+        let position = copy.position();
+        let forebears = life.into_iter().chain(copy.forebears).take(FOREBEARS_MAX).collect();
+        Self { position, ledger: copy.ledger, forebears }
+    }
+
+    /// Gives it to a copy that has just been opened, unless the disk no longer holds what was left.
+    pub fn pass_to<P: Pages>(self, copy: &mut Replica<P>) {
+        if copy.position() == self.position {
+            (copy.ledger, copy.forebears) = (self.ledger, self.forebears);
+        }
+    }
+}
+
+/// What one life of a blade knew of its copies, beyond their pages. Having none is always safe.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Will(pub(crate) BTreeMap<GroupId, Bequest>);
+
+impl Will {
+    /// Its stored form.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = encode(self);
+        bytes.extend(xxh3_64_with_seed(&bytes, FORMAT_VERSION).to_le_bytes());
+        bytes
+    }
+
+    /// The will in `bytes`, if they are whole.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, sum) = bytes.split_last_chunk()?;
+        (xxh3_64_with_seed(body, FORMAT_VERSION).to_le_bytes() == *sum).then(|| decode(body).ok())?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::MemoryPages;
+    use crate::{MemoryStore, Store};
+    use fatewire_wire::blade::Patch;
+    use fatewire_wire::{Epoch, Version};
+
+    const LIFE: Forebear = Forebear { epoch: Epoch(4), opened: Version(9) };
+
+    fn copy_at(seq: u64) -> Replica<MemoryPages> {
+        let mut copy = Replica::new(MemoryStore.open(GroupId(1), 8).unwrap(), 8);
+        copy.import(&Patch::default(), Position { term: 2, seq }).unwrap();
+        copy
+    }
+
+    #[test]
+    fn a_disk_that_has_changed_inherits_nothing() {
+        let (bequest, mut same, mut older) = (Bequest::of(copy_at(5), Some(LIFE)), copy_at(5), copy_at(4));
+        bequest.clone().pass_to(&mut same);
+        bequest.pass_to(&mut older);
+        assert_eq!((same.forebears, older.forebears), (vec![LIFE], vec![]));
+    }
+
+    #[test]
+    fn a_torn_or_damaged_will_counts_as_none() {
+        let will = Will([(GroupId(1), Bequest::of(copy_at(5), Some(LIFE)))].into());
+        let bytes = will.to_bytes();
+        assert_eq!(Will::from_bytes(&bytes), Some(will));
+        for at in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1;
+            assert_eq!((Will::from_bytes(&flipped), Will::from_bytes(&bytes[..at])), (None, None));
+        }
+    }
+}
