@@ -258,10 +258,15 @@ impl Oracle<'_> {
         let ops = &ops[ops.partition_point(|op| op.start < attached)..];
         let ops = &ops[..ops.partition_point(|op| op.start <= now.end)];
         let fresh = &ops[ops.partition_point(|op| op.start < certainly_from)..];
+        // A task that loses its processor gives up its requests before it is declared, and they may still land.
+        let task = &self.record.tasks[task];
+        let given_up = |op: &Op| {
+            op.outcome == Outcome::TimedOut
+                || op.outcome == Outcome::Failed && (op.start..=op.end).contains(&task.noticed)
+        };
         Support::of(
             fresh.iter().any(|op| op.acknowledged() < now.start),
-            self.record.tasks[task].unrecorded
-                || ops.iter().rev().any(|op| op.end >= possibly_from || op.outcome == Outcome::TimedOut),
+            task.unrecorded || ops.iter().rev().any(|op| op.end >= possibly_from || given_up(op)),
         )
     }
 

@@ -47,7 +47,7 @@ fn declare(record: &mut Record, part: &str, tasks: &[TaskIndex], regions: &[Regi
         tasks: tasks.into(),
         regions: regions.into(),
     });
-    tasks.iter().for_each(|task| record.tasks[*task].noticed = 110);
+    tasks.iter().for_each(|task| record.tasks[*task].noticed = record.tasks[*task].noticed.min(110));
 }
 
 fn broken(record: &Record) -> Vec<Promise> {
@@ -191,6 +191,17 @@ fn a_request_that_was_given_up_may_land_after_an_untaint_and_one_that_was_refuse
         record.ops[2].outcome = outcome;
         record.regions[DOWNSTREAM].healed.push(Span::at(50));
         assert!(exact(&record, "m0", &[0], &[]));
+        assert_eq!(exact(&record, "m0", &[0], &[DOWNSTREAM]), may_land);
+    }
+}
+
+#[test]
+fn a_request_may_land_after_an_untaint_only_if_it_was_in_flight_when_its_task_heard_that_it_had_failed() {
+    let Op { start, end, task, .. } = chain().ops[2];
+    for (noticed, may_land) in [(start - 1, false), (end, true), (end + 1, false)] {
+        let mut record = chain();
+        (record.ops[2].outcome, record.tasks[task].noticed) = (Outcome::Failed, noticed);
+        record.regions[DOWNSTREAM].healed.push(Span::at(50));
         assert_eq!(exact(&record, "m0", &[0], &[DOWNSTREAM]), may_land);
     }
 }
