@@ -417,7 +417,9 @@ impl Machine for Client {
         }
         self.obey(now, io);
         let Some((core, gate)) = &mut self.port else { return Time::NEVER };
-        let runs = self.setup.wish.kind == TaskKind::Run && self.seen == State::Open;
+        // `run` closes its task only once the program's last process has gone.
+        let exited = matches!(self.asked, Some(Asked::Close));
+        let runs = self.setup.wish.kind == TaskKind::Run && self.seen == State::Open && !exited;
         self.runs_until = if runs { gate.lease() } else { Time(0) };
         let lapse = if now < self.runs_until { self.runs_until } else { Time::NEVER };
         let mut failed = Vec::new();
