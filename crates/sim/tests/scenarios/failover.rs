@@ -3,7 +3,7 @@
 use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, SECOND};
+use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND};
 
 /// `NoDedupe`
 #[test]
@@ -235,4 +235,21 @@ fn a_silent_part_costs_its_timeout_and_little_more() {
             });
         }
     }
+}
+
+#[test]
+fn a_processor_that_has_not_heard_that_it_joined_gets_the_long_grace() {
+    play(|it| {
+        let crash = it.fault(Fault::Crash(it.p0));
+        it.await_death(it.p0);
+        it.rig.run_for(SECOND);
+        it.lift(&crash);
+        let lives = |rig: &Rig| rig.view().life(rig.view().part_named("proc0").unwrap().0).is_some();
+        it.rig.require("a second life", lives);
+        it.fault(Fault::Cut(it.controllers(), vec![it.p0]));
+        it.rig.run_for(5 * SECOND);
+        assert!(lives(&it.rig));
+        it.rig.run_for(20 * SECOND);
+        assert!(!lives(&it.rig));
+    });
 }

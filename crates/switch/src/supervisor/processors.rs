@@ -112,6 +112,11 @@ impl Processors {
         gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
     }
 
+    /// Whether it joined in this reign and has yet to report, as it cannot until a leader tells it that it has joined.
+    pub fn is_joining(&self, life: Incarnation) -> bool {
+        self.processors.get(&life).is_none_or(|it| !it.inherited && !it.reported)
+    }
+
     /// Processors that know of touches which this switch does not.
     pub fn unreported(&self) -> impl Iterator<Item = Incarnation> {
         self.processors.iter().filter(|(_, it)| it.inherited && !it.reported).map(|(life, _)| *life)
