@@ -100,6 +100,9 @@ impl Place {
 }
 
 fn vacant_folder(path: &Path) -> Result<PathBuf, Error> {
+    if fs::metadata(path).is_ok_and(|found| !found.is_dir()) {
+        return Err(Error::NotAFolder(path.into()));
+    }
     let look = || {
         fs::create_dir_all(path)?;
         let folder = path.canonicalize()?;

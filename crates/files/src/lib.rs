@@ -46,6 +46,8 @@ pub enum Error {
     Path(PathBuf, io::Error),
     #[error("{0:?} is not a regular file; name a file, or a path where one can be made")]
     NotAFile(PathBuf),
+    #[error("{0:?} is not a folder; name a folder, or a path where one can be made")]
+    NotAFolder(PathBuf),
     #[error("something is already mounted on {0:?}; unmount it, or choose another folder")]
     Occupied(PathBuf),
     #[error("cannot mount through /dev/fuse: {0}; load the fuse module and let this user open that device")]

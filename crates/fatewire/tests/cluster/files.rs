@@ -197,6 +197,8 @@ fn mount_refuses_whatever_could_destroy_data() {
     cluster.ok(&["region", "create", "memory", "--size", "64MiB"]);
     mount("small", "mnt").refused("already mounted");
     mount("small", "elsewhere").refused("too small");
+    fs::write(cluster.scratch("plain"), "").unwrap();
+    mount("small", "plain").refused("is not a folder");
     mount("memory", "elsewhere").refused("it is a region");
     mount("missing", "elsewhere").refused("missing");
     assert!(cluster.status().tasks.iter().all(|task| task.state != TaskHealth::Failed));
@@ -222,7 +224,7 @@ fn a_mapped_file_has_a_fixed_size_and_is_seen_by_its_task_alone() {
 fn an_ordinary_user_can_map_a_file() {
     let cluster = Cluster::up();
     cluster.ok(&["credentials", "--tenant", "alice", "--out", "alice.key"]);
-    fs::write(cluster.scratch("file"), "").unwrap();
+    fs::write(cluster.scratch("plain"), "").unwrap();
     std::os::unix::fs::chown(cluster.scratch("alice.key"), Some(NOBODY), None).unwrap();
     let alice = |args: &[&str]| output(as_nobody(&cluster, args).env("FATEWIRE_CREDENTIALS", "alice.key")).ok();
     alice(&["region", "create", "data", "--size", "1MiB"]);
