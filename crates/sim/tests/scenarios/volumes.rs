@@ -222,6 +222,20 @@ fn the_heir_that_served_last_wins_against_a_longer_history() {
 }
 
 #[test]
+fn an_heir_with_an_abandoned_history_waits_for_the_one_that_served() {
+    play(|it| {
+        let away = serve_from_a_alone(it, it.b);
+        let last = it.fault(Fault::Pause(it.a));
+        it.await_death(it.a);
+        it.lift(&away);
+        it.rig.run_for(SECOND);
+        it.lift(&last);
+        it.complete(it.t1, Read, 0);
+        assert!(!it.has_failed(it.t1));
+    });
+}
+
+#[test]
 fn one_heir_cannot_vouch_for_what_the_other_copy_served_and_lost() {
     play(|it| {
         let away = serve_from_a_alone(it, it.a);

@@ -15,13 +15,15 @@ use fatewire_wire::{Position, Version};
 pub struct Remembered {
     pub confirmed: u64,
     pub flushed: u64,
+    /// Later writes are an earlier reign's. They are in no ledger that it has, so must not be sent again.
+    pub sequenced: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
     /// Copies at this position win.
     Trust { winner: Position, lost_writes: bool },
-    /// They could win, at the price of unflushed writes that an absent member may still have.
+    /// They could win, at the price of their tasks, which an absent member may yet spare.
     Hesitate(Position),
     /// Nothing that has answered is known to be current, for this reason.
     Wait(&'static str),
@@ -49,7 +51,8 @@ pub fn choose(answers: &[Position], members: usize, floor: Position, remembered:
     let Some(winner) = answers.iter().copied().max().filter(current) else {
         return Choice::Wait(if everyone { OUTDATED } else { ABSENT });
     };
-    let lost_writes = !never_served && remembered.is_none_or(|past| winner.seq < past.confirmed);
+    let lost_writes =
+        !never_served && remembered.is_none_or(|past| !(past.confirmed..=past.sequenced).contains(&winner.seq));
     match remembered {
         _ if everyone || !lost_writes => Choice::Trust { winner, lost_writes },
         Some(_) => Choice::Hesitate(winner),
@@ -72,7 +75,7 @@ mod tests {
 
     const FLOOR: Position = at(3, 10);
     const WIPED: Position = at(0, 0);
-    const PAST: Option<Remembered> = Some(Remembered { confirmed: 30, flushed: 20 });
+    const PAST: Option<Remembered> = Some(Remembered { confirmed: 30, flushed: 20, sequenced: 32 });
 
     const fn at(term: u64, seq: u64) -> Position {
         Position { term, seq }
@@ -94,6 +97,7 @@ mod tests {
         assert_eq!(choose(&[at(3, 19)], 2, FLOOR, PAST), Choice::Wait(ABSENT));
         assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 20)));
         assert_eq!(choose(&[at(3, 30)], 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
+        assert_eq!(choose(&[at(3, 33)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 33)));
     }
 
     #[test]

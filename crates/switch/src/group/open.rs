@@ -7,7 +7,7 @@
 
 use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign};
 use super::sequence::Stream;
-use super::{Group, Past, Phase, REOPEN_DELAY_MIN, Replica};
+use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Holder, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
@@ -170,7 +170,11 @@ impl Group {
             opening.obstacle = Some(FOREIGN);
             return None;
         }
-        let remembered = self.past.as_ref().map(|past| Remembered { confirmed: past.confirmed, flushed: past.flushed });
+        let remembered = self.past.as_ref().map(|past| Remembered {
+            confirmed: past.confirmed,
+            flushed: past.flushed,
+            sequenced: past.confirmed + past.unconfirmed.len() as u64,
+        });
         let (winner, lost_writes) = match choose(&answers, row.members.len(), row.floor.unwrap_or_default(), remembered)
         {
             Choice::Trust { winner, lost_writes } => (winner, lost_writes),
@@ -186,9 +190,6 @@ impl Group {
                 return None;
             }
         };
-        // Writes of an earlier reign that this pipeline never saw are in no ledger, so must not be sent again.
-        let unseen = |past: &Past| winner.seq > past.confirmed + past.unconfirmed.len() as u64;
-        let lost_writes = lost_writes || self.past.as_ref().is_some_and(unseen);
         let heirs: Vec<_> = opening.candidates.iter().filter_map(|it| Some((it.heir?, it.position()))).collect();
         let (winner, lost_writes) = match choose_heir(&heirs, row.members.len()) {
             Some(heir) if lost_writes => (heir, false),
