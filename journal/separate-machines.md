@@ -104,7 +104,7 @@ Fatewire had fragmented. We kept no record of stolen time or of memory, and the 
 for one that fell from 1.2 to 0.8 M just when its machine's stolen time rose from 0.1% to about 4%. In the rack whose processes we compared, processors stayed at 9 MiB each, the
 switches grew by 4 MiB, and no thread was left behind. Over 192 runs in 24 racks, the median was 1.19 M where less than 1% was stolen,
 0.95 M up to 3%, and 0.84 M above. So the hosts' other work explains a fall of a fifth. In the final run one rack fell from 1.2 to 0.33 M, with ten seconds of
-its cores' time stolen in that run and none before. We never saw 0.1 M again, so for that fall it is the likely cause and no more.
+its cores' time stolen in that run and next to none before. We never saw 0.1 M again, so for that fall it is the likely cause and no more.
 
 `status` grew because it lists the tasks that have ended, of which a rack remembers at most 18,432. After 38 failures in each rack, the fleet's
 JSON was 107 MB and took 2 to 3 s. It is bounded and documented, and `--rack` asks for less, so we left it.
