@@ -224,7 +224,7 @@ fn a_mapped_file_has_a_fixed_size_and_is_seen_by_its_task_alone() {
 fn an_ordinary_user_can_map_a_file() {
     let cluster = Cluster::up();
     cluster.ok(&["credentials", "--tenant", "alice", "--out", "alice.key"]);
-    fs::write(cluster.scratch("plain"), "").unwrap();
+    fs::write(cluster.scratch("file"), "").unwrap();
     std::os::unix::fs::chown(cluster.scratch("alice.key"), Some(NOBODY), None).unwrap();
     let alice = |args: &[&str]| output(as_nobody(&cluster, args).env("FATEWIRE_CREDENTIALS", "alice.key")).ok();
     alice(&["region", "create", "data", "--size", "1MiB"]);
