@@ -99,3 +99,16 @@ already refused the boots of past lives, but this boot had never had a life. Boo
 A process now has to ask twice before its predecessor is condemned, and a dead one has at most one request on each link. The
 change also shifted that seed's timing, so the proof is a test of the state machine. Two copies of one request, on two links
 and both delayed, could still do it. That costs a needless death and never a wrong answer.
+
+## One seed in a few hundred thousand
+
+We had stopped at 200,000 seeds. Going on to 1.2 million found four more failures.
+
+| Seed | What happened | Whose fault |
+| --- | --- | --- |
+| 528,143 | A task lost its processor and gave up its writes. They reached the switch after an untaint, and tainted the region again. | The oracle's. A write may land until its task is declared. It now allows that for a request that was in flight at its task's notice, and for no other that failed. |
+| 597,574 | A program was still running when its task was declared. | The model's. It had closed its task, which `run` does only once the last process has gone. |
+| 604,894 | A processor's join was committed, the leader died before saying so, and the election outlasted the silence timeout. | Ours. An empty processor that has yet to call the switch now gets the long grace. Answering a repeated join from any replica would have missed the case in which only the dead leader knew. |
+| 1,161,844 | Tasks failed for lost writes with no crash. | Ours: see [wills](a-blades-will.md). |
+
+Someone who had written neither checked both changes to the tests.
