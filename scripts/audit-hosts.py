@@ -6,6 +6,7 @@ Both need root and a processor blade. `keep` needs cc, and offers the rack's tes
 """
 
 import argparse
+import socket
 import sys
 from pathlib import Path
 
@@ -26,15 +27,15 @@ def main() -> int:
     keep.add_argument("others", nargs="*", help="the other hosts' addresses, without which no partition is seen")
     record = roles.add_parser("record")
     record.add_argument("--seconds", type=float, default=180, help="every fault must have been undone by then")
-    record.add_argument("--only-flushes", action="store_true", help="for power cuts of the whole rack")
+    record.add_argument("--only", choices=["flushes", "unflushed"], help="for power cuts of all of a volume's copies")
     args = parser.parse_args()
 
     args.out.mkdir(parents=True, exist_ok=True)
     rack, ledger = Rack(args.binary, args.out, args.dir), Ledger("hosts")
     if args.role == "keep":
-        keeper.keep(rack, args.dir, args.address, args.others, args.port)
+        keeper.keep(rack, args.dir, socket.gethostbyname(args.address), args.others, args.port)
     print(f"the checkers rejected all {selftest.run()} wrong records")
-    hosts.record(rack, ledger, args.port, args.seconds, args.only_flushes)
+    hosts.record(rack, ledger, args.port, args.seconds, args.only)
     print(ledger.report())
     return 1 if ledger.failures else 0
 

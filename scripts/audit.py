@@ -27,6 +27,7 @@ from auditor import (
     storm,
     surface,
     tenants,
+    unflushed,
     upgrade,
 )
 from auditor.ledger import Ledger
@@ -44,6 +45,7 @@ SCENARIOS: dict[str, Scenario] = {
     "tenants": tenants.play,
     "floods": floods.play,
     "amnesia": amnesia.play,
+    "unflushed": unflushed.play,
 }
 
 

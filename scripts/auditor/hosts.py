@@ -14,7 +14,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException
 
-from . import minorities
+from . import minorities, witnesses
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .keeper import TARGETS
 from .ledger import Ledger
@@ -31,6 +31,11 @@ now = time.monotonic_ns
 
 def address_of(part: Json) -> str:
     return str(part["address"]).rpartition(":")[0]
+
+
+def is_ours(part: Json, kind: str) -> bool:
+    """The audit's load is on rack 0, whatever others there are."""
+    return bool(part["kind"] == kind and not part["rack"])
 
 
 class Flusher:
@@ -114,13 +119,13 @@ class Recorder:
     def stand_guard(self) -> None:
         """An export here that must die with either of two blades, or with its processor, and with nothing else."""
         rack, name = self.rack, f"sentinel-{secrets.token_hex(4)}"
-        live = [part for part in rack.status()["parts"] if part["kind"] == "memory" and part["state"] == "live"]
+        live = [part for part in rack.status()["parts"] if is_ours(part, "memory") and part["state"] == "live"]
         blades = list({part["host"]: part["name"] for part in random.sample(live, len(live))}.values())[:2]
         rack.must("region", "create", name, "--size", "1MiB", "--on", ",".join(blades))
         try:
             idle = Disk(rack.export(name, [name], "--fate", "complete")[name])
             with watching({name: idle.socket}) as closed:
-                since = json.loads(rack.must("events", "--json").splitlines()[-1])["seq"]
+                since = json.loads(rack.must("events", "--json", "--rack", "0").splitlines()[-1])["seq"]
                 status = rack.status()
                 task, region = ({it["name"]: it for it in status[key]}.get(name, {}) for key in ("tasks", "regions"))
                 if status["stale"] or task.get("state") != "running" or region.get("state") != "healthy":
@@ -155,8 +160,8 @@ class Recorder:
                 self.ledger.seen["notices that could not be timed"] += len(due)
 
     def judge_minorities(self, parts: list[Json], ops: list[Op]) -> None:
-        def hosts(*kinds: str) -> list[str]:
-            return [address_of(part) for part in parts if part["kind"] in kinds or not kinds]
+        def hosts(kind: str = "") -> list[str]:
+            return [address_of(part) for part in parts if not kind or is_ours(part, kind)]
 
         account = minorities.Account(set(hosts()), hosts("controller"), set(hosts("storage")))
         self.lives.enter(account)
@@ -209,12 +214,16 @@ class Recorder:
             ledger.seen["programs refused for want of a majority"] += end["status"] == 125 and "majority" in end["said"]
 
 
-def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only_flushes: bool) -> None:
+def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only: str | None) -> None:
     rack.heal()
     recorder, parts = Recorder(rack, ledger, port), rack.status()["parts"]
     flusher = Flusher(rack, ledger, recorder.stop)
-    recorder.repeat(0.1, flusher.turn)
-    if not only_flushes:
+    # One volume's flush syncs a whole blade, which leaves the others little to lose.
+    habits = [habit for habit in witnesses.PAUSES if (only, habit) != ("unflushed", "flushing")]
+    watch = [witnesses.Witness(rack, ledger, recorder.stop, habit) for habit in habits]
+    for step in [witness.turn for witness in watch] + [flusher.turn] * (only != "unflushed"):
+        recorder.repeat(0.1, step)
+    if not only:
         for name, kind in TARGETS.items():
             rack.must(kind, "create", name, "--size", "1MiB")
         for host, address in {part["host"]: address_of(part) for part in parts}.items():
@@ -229,10 +238,15 @@ def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only_flushes: 
     try:
         rack.heal()
         flusher.turn()
+        for witness in watch:
+            witness.turn()
         scrub = rack.call("scrub")
         ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
         ledger.check("10", True, "")
     except TROUBLE as error:
         ledger.check("10", False, f"the rack did not resume: {error!r}")
-    if not only_flushes:
+    spells = [spell for witness in watch for spell in witness.spells]
+    (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
+    witnesses.judge(spells, rack.events("declared"), ledger, lambda _: bool(only))
+    if not only:
         recorder.judge(parts)

@@ -101,7 +101,7 @@ class Rack:
         return {row["name"]: row for row in self.status()[table]}
 
     def events(self, kind: str, since: float = 0) -> list[Json]:
-        events = map(json.loads, self.must("events", "--json").splitlines())
+        events = map(json.loads, self.must("events", "--json", "--rack", "0").splitlines())
         return [event for event in events if event["event"] == kind and event["unix_ns"] >= since]
 
     def deaths(self, since: float = 0) -> dict[str, int]:

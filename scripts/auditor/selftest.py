@@ -7,7 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import minorities
+from . import minorities, witnesses
 from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .ledger import Ledger
@@ -62,6 +62,13 @@ def breaks(*answers: Json, ops: tuple[Op, ...] = ()) -> set[str]:
     return set(ledger.failures)
 
 
+def misjudges(lost: int, *failed: str) -> bool:
+    """Whether it is wrong for these of a volume's two tasks to fail, when so many of its pages lost a write."""
+    spells, events = [witnesses.Spell(["a", "b"], [], lost)], [{"part": None, "tasks": failed}]
+    witnesses.judge(spells, events, ledger := Ledger("self-test"), lambda _: False)
+    return bool(ledger.failures)
+
+
 def run() -> int:
     """Returns how many wrong records were rejected, and raises if one was not."""
     page = stamp("r", 0, 1)
@@ -81,6 +88,7 @@ def run() -> int:
     made, refusal = answer("create", "c", 20), answer("create", "a", 20, status=1, said="no majority")
     fine = [made, refusal, look("a", 30, 5, True), look("b", 30, 9, False, "r"), answer("run", "c", 61)]
     right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
+    right &= not (misjudges(0) or misjudges(1, "a", "b"))
     if not right or domain(tasks, regions, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
     rejected = {
@@ -108,6 +116,9 @@ def run() -> int:
         "a forgotten region": breaks(made, look("b", 70, 9, False)) == {"9"},
         "a deleted region that is back": breaks(answer("delete", "c", 20), look("b", 70, 9, False, "r")) == {"9"},
         "a forgetful disk's answer": breaks(ops=(read(1, 41e9, 45e9),)) == {"9"},
+        "a task that outlives a lost write": misjudges(1, "a"),
+        "a task that ends though nothing was lost": misjudges(0, "a"),
+        "a read from before an unflushed write": not witnesses.Model(2, [2]).sees(0, 1),
         "a flood's wrong byte": differences(bytearray(b"abcd"), [(1, 3)], [b"bd"]),
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),

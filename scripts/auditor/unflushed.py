@@ -1,0 +1,85 @@
+"""Every storage blade goes at once, in each way and with or without the switch, under writes that nobody has flushed."""
+
+import contextlib
+import itertools
+import json
+import random
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from . import witnesses
+from .ledger import Ledger
+from .nbd import Refused
+from .rack import Rack, send, wait_for
+
+HABITS = ["busy", "idle", "clean"]
+SWITCH = ["first", "meanwhile", "afterwards", "never"]
+
+
+def strike(rack: Rack, draw: random.Random, how: str, switch: str) -> None:
+    blades = [name for name, part in rack.rows("parts").items() if part["kind"] == "storage"]
+    active = rack.having("active")
+    if switch == "first":
+        rack.pause(active)
+    if how == "paused":
+        rack.pause(*blades)
+    elif how == "killed":
+        rack.kill(*blades)
+    else:
+        for blade in blades:
+            send(rack.pids[blade], signal.SIGTERM)
+        rack.killed |= set(blades)
+    time.sleep(draw.choice([0.02, 1.5]))
+    if switch in ("first", "meanwhile"):
+        rack.kill(active)
+    time.sleep(1.5)
+    rack.resume()
+    if switch == "afterwards":
+        if how != "paused":
+            rack.start(*blades)
+        time.sleep(draw.choice([0, 0.01, 0.05, 0.3]))
+        rack.kill(active)
+    rack.heal()
+
+
+def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+    deadline, stop = time.monotonic() + seconds, threading.Event()
+    watch = [witnesses.Witness(rack, ledger, stop, habit) for habit in HABITS]
+    cases = list(itertools.product(["paused", "stopped", "killed"], SWITCH))
+    doubts: list[tuple[float, float]] = []
+
+    def keep(witness: witnesses.Witness) -> None:
+        while not stop.wait(0.1):
+            with contextlib.suppress(RuntimeError, OSError, Refused):
+                witness.turn()
+
+    def all_have_read() -> bool:
+        """Each witness has been through a round since now, so the last fault's ends are behind it."""
+        rounds = [witness.rounds for witness in watch]
+        return wait_for(lambda: all(witness.rounds > then for witness, then in zip(watch, rounds, strict=True)))
+
+    with ThreadPoolExecutor() as threads:
+        keepers = [threads.submit(keep, witness) for witness in watch]
+        try:
+            all_have_read()
+            for how, switch in itertools.cycle(draw.sample(cases, len(cases))):
+                if time.monotonic() > deadline:
+                    break
+                began = time.time_ns()
+                rack.log(f"storage {how}, switch {switch}")
+                strike(rack, draw, how, switch)
+                ledger.check("10", all_have_read(), f"storage {how}, switch {switch}: a volume did not resume")
+                if how == "killed" and switch != "never":
+                    doubts.append((began, time.time_ns()))
+                ledger.seen[f"all storage {how}"] += 1
+        finally:
+            stop.set()
+    for keeper, witness in zip(keepers, watch, strict=True):
+        keeper.result()
+        witness.turn()
+    spells = [spell for witness in watch for spell in witness.spells]
+    (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
+    events = rack.events("declared")
+    witnesses.judge(spells, events, ledger, lambda it: any(since < it["unix_ns"] < until for since, until in doubts))
