@@ -102,7 +102,7 @@ and both delayed, could still do it. That costs a needless death and never a wro
 
 ## One seed in a few hundred thousand
 
-We had stopped at 200,000 seeds. Going on to 1.2 million found four more failures.
+We had stopped at 200,000 seeds. Going on to millions found more failures.
 
 | Seed | What happened | Whose fault |
 | --- | --- | --- |
@@ -110,5 +110,6 @@ We had stopped at 200,000 seeds. Going on to 1.2 million found four more failure
 | 597,574 | A program was still running when its task was declared. | The model's. It had closed its task, which `run` does only once the last process has gone. |
 | 604,894 | A processor's join was committed, the leader died before saying so, and the election outlasted the silence timeout. | Ours. An empty processor that has yet to call the switch now gets the long grace. Answering a repeated join from any replica would have missed the case in which only the dead leader knew. |
 | 1,161,844 | Tasks failed for lost writes with no crash. | Ours: see [wills](a-blades-will.md). |
+| 1,882,703 | The switch panicked. Its supervisor had freed an ended task's copies, while a pipeline that had yet to read its mail opened them again and found them empty. | Ours. With a copy that had only moved, the same race could have served holes. A blade now ignores an `Open` that is older than its freeing of the copy. Holding each `Drop` until the pipelines confirm would have put a round of mail on every task's end. |
 
 Someone who had written neither checked both changes to the tests.

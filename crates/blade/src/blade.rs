@@ -5,9 +5,12 @@ use crate::store::{Store, StoreError};
 use crate::will::{Bequest, Will};
 use fatewire_wire::blade::{Forebear, ToBlade};
 use fatewire_wire::{Boot, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+/// How many freed copies are remembered. Each need be only until its pipeline has read its mail.
+const FREED_MAX: usize = 16_384;
 
 /// The one link that a copy listens to.
 pub(crate) type Owner = (PipelineId, LinkId);
@@ -38,7 +41,8 @@ pub struct Blade<S: Store> {
     last_flushed: AtomicU64,
     shelves: Mutex<BTreeMap<GroupId, SharedShelf<S>>>,
     /// Held to open or remove a copy, so that the store never sees the two at once. Pages never wait for it.
-    housekeeping: Mutex<()>,
+    /// It guards the copies that were freed last, each with the rows in which it had no place.
+    housekeeping: Mutex<VecDeque<(GroupId, Version)>>,
 }
 
 impl<S: Store> Blade<S> {
@@ -53,7 +57,7 @@ impl<S: Store> Blade<S> {
             reign: AtomicU32::new(0),
             last_flushed: AtomicU64::new(0),
             shelves,
-            housekeeping: Mutex::new(()),
+            housekeeping: Mutex::default(),
         })
     }
 
@@ -119,6 +123,9 @@ impl<S: Store> Blade<S> {
     }
 
     /// Hands a copy to `owner`. No frame from its earlier owner takes effect once this has returned.
+    ///
+    /// A pipeline's rows may lag its supervisor's. Its `Open` of a copy that has since been freed does nothing, or it
+    /// would take a new and empty copy for the one that it knew.
     pub(crate) fn open(
         &self,
         group: GroupId,
@@ -127,6 +134,9 @@ impl<S: Store> Blade<S> {
         at: (SwitchEpoch, Version),
     ) -> Result<(), Fault> {
         let housekeeping = lock(&self.housekeeping);
+        if self.shelf(group).is_none() && housekeeping.iter().any(|freed| freed.0 == group && at.1 < freed.1) {
+            return Ok(());
+        }
         let shelf = lock(&self.shelves).entry(group).or_insert_with(|| Self::new_shelf(None)).clone();
         let mut shelf = lock(&shelf);
         drop(housekeeping);
@@ -146,14 +156,36 @@ impl<S: Store> Blade<S> {
 
     /// Frees a copy that had no place on this blade at `version`, unless it has been given one since.
     pub(crate) fn drop_copy(&self, group: GroupId, version: Version) -> Result<(), StoreError> {
-        let _housekeeping = lock(&self.housekeeping);
+        let mut freed = lock(&self.housekeeping);
         let Some(shelf) = self.shelf(group) else { return Ok(()) };
         let mut shelf = lock(&shelf);
         if shelf.opened.1 > version {
             return Ok(());
         }
+        if freed.len() == FREED_MAX {
+            freed.pop_front();
+        }
+        freed.push_back((group, version));
         shelf.replica = None;
         lock(&self.shelves).remove(&group);
         self.store.remove(group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    #[test]
+    fn only_later_rows_bring_back_a_copy_that_has_been_freed() {
+        let (blade, group) = (Blade::new(MemoryStore, Boot(1), Will::default()), GroupId(7));
+        let open = |version| {
+            blade.open(group, 1, (PipelineId(0), LinkId(0)), (SwitchEpoch(1), Version(version))).unwrap();
+            blade.groups() == [group]
+        };
+        assert!(open(35));
+        blade.drop_copy(group, Version(44)).unwrap();
+        assert!(!open(35) && open(45));
     }
 }
