@@ -108,7 +108,7 @@ We had stopped at 200,000 seeds. Going on to millions found more failures.
 | --- | --- | --- |
 | 528,143 | A task lost its processor and gave up its writes. They reached the switch after an untaint, and tainted the region again. | The oracle's. A write may land until its task is declared. It now allows that for a request that was in flight at its task's notice, and for no other that failed. |
 | 597,574 | A program was still running when its task was declared. | The model's. It had closed its task, which `run` does only once the last process has gone. |
-| 604,894 | A processor's join was committed, the leader died before saying so, and the election outlasted the silence timeout. | Ours. An empty processor that has yet to call the switch now gets the long grace. Answering a repeated join from any replica would have missed the case in which only the dead leader knew. |
+| 604,894 | A processor's join was committed, the leader died before saying so, and the election outlasted the silence timeout. | Ours. We first gave such a processor the long grace (27d56e1), and seeds 2,047,797 and 2,052,663 outlasted that too. No timer can be right, so the switch now asks the processor whether it lives. |
 | 1,161,844 | Tasks failed for lost writes with no crash. | Ours: see [wills](a-blades-will.md). |
 | 1,882,703 | The switch panicked. Its supervisor had freed an ended task's copies, while a pipeline that had yet to read its mail opened them again and found them empty. | Ours. With a copy that had only moved, the same race could have served holes. A blade now ignores an `Open` that is older than its freeing of the copy. Holding each `Drop` until the pipelines confirm would have put a round of mail on every task's end. |
 

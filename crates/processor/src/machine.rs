@@ -15,8 +15,10 @@ use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::switch::ToProcessor;
-use fatewire_wire::view::{Change, TaskState, Update};
-use fatewire_wire::{Endpoint, Event, Identity, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode};
+use fatewire_wire::view::{Change, PartRow, TaskState, Update};
+use fatewire_wire::{
+    Boot, Endpoint, Event, Identity, Incarnation, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Why a command was proposed.
@@ -34,6 +36,7 @@ pub(crate) enum Errand {
 pub struct Processor<H> {
     pub(crate) host: H,
     pub(crate) name: String,
+    pub(crate) boot: Boot,
     pub(crate) rack: RackId,
     pub(crate) timing: Timing,
     /// The processor blades that its host has for each core, and at least one.
@@ -83,6 +86,7 @@ impl<H: Host> Processor<H> {
         Self {
             host,
             name: join.name.clone(),
+            boot: join.boot,
             rack,
             timing,
             crowd: 1,
@@ -240,18 +244,23 @@ impl<H: Host> Processor<H> {
         }
     }
 
+    /// This life and its row, once the controller has told it both.
+    pub(crate) fn own_row(&self) -> Option<(Incarnation, &PartRow)> {
+        self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?)))
+    }
+
     fn keep_switch_link(&mut self, now: Time, io: &mut impl Io<Local>) -> Time {
         if self.link.is_in_doubt(now) {
             self.uplink.prod(now);
         }
-        let Some((me, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
+        let Some((me, heartbeat)) = self.own_row().map(|(me, row)| (me, row.detect.heartbeat)) else {
             return Time::NEVER;
         };
         if self.unfrozen.is_empty() {
             self.link.confirm(io);
         }
         let touches = || self.tasks.values().filter(|task| !task.forgotten).flat_map(Task::touches).collect();
-        self.link.tick(now, me, row.detect.heartbeat, touches, io)
+        self.link.tick(now, me, heartbeat, touches, io)
     }
 }
 

@@ -31,6 +31,7 @@ impl<H: Host> Processor<H> {
                 return self.chores.push(Chore::ReadLog(link, range));
             }
             Question::LastSignal if *asker == Identity::Operator => Answer::LastSignal(self.last_signal),
+            Question::Follow { .. } if is_part(asker) && self.own_row().is_none() => Answer::Joining(self.boot),
             Question::Follow { reign, address }
                 if let Identity::Part(name) = asker
                     && self.uplink.view().part_named(name).is_some_and(|(_, row)| row.kind == PartKind::Switch) =>

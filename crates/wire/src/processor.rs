@@ -1,9 +1,9 @@
 //! What a controller replica, an operator or a tenant can ask on a processor blade's control lane.
 //!
-//! Each [`Question`] but `Follow` gets one [`Answer`]. A tenant sees only its own tasks.
+//! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks.
 
 use crate::service::{Output, Progress};
-use crate::{ServiceId, SwitchEpoch, TaskId, Time};
+use crate::{Boot, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -20,7 +20,7 @@ pub enum Question {
     Log(LogRange),
     /// For the operator: when a `run` task last confirmed the signal of its notice. Answered by `LastSignal`.
     LastSignal,
-    /// From a switch that has been promoted, and has had no report. The report is its only answer.
+    /// From an active switch that has had no report. Answered by the report, or by `Joining` if it cannot make one yet.
     Follow {
         /// Its reign.
         reign: SwitchEpoch,
@@ -55,6 +55,8 @@ pub enum Answer {
     LastSignal(Time),
     /// One line that says why not.
     Refused(String),
+    /// This process lives, and waits to hear from the controller that it has joined.
+    Joining(Boot),
 }
 
 /// What a processor knows about a task, and the controller does not.

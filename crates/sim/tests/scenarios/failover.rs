@@ -238,7 +238,7 @@ fn a_silent_part_costs_its_timeout_and_little_more() {
 }
 
 #[test]
-fn a_processor_that_has_not_heard_that_it_joined_gets_the_long_grace() {
+fn a_processor_that_has_not_heard_that_it_joined_lives_until_it_falls_silent() {
     play(|it| {
         let crash = it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
@@ -247,9 +247,10 @@ fn a_processor_that_has_not_heard_that_it_joined_gets_the_long_grace() {
         let lives = |rig: &Rig| rig.view().life(rig.view().part_named("proc0").unwrap().0).is_some();
         it.rig.require("a second life", lives);
         it.fault(Fault::Cut(it.controllers(), vec![it.p0]));
-        it.rig.run_for(5 * SECOND);
+        it.rig.run_for(25 * SECOND);
         assert!(lives(&it.rig));
-        it.rig.run_for(20 * SECOND);
+        it.fault(Fault::Pause(it.p0));
+        it.rig.run_for(2 * SECOND);
         assert!(!lives(&it.rig));
     });
 }

@@ -2,11 +2,14 @@
 //!
 //! A processor that is cut off from the controller would go on dialling the old switch, and be declared dead for its
 //! silence. This is only news of a committed promotion, which the processor would have followed from any replica.
+//!
+//! One whose join was committed just as the leader was lost cannot report at all, so it only says that it lives.
 
+use super::Base;
 use crate::Mail;
-use fatewire_wire::processor::Question;
+use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::View;
-use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Time};
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Time, decode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -24,10 +27,23 @@ impl Herald {
         Self { links: BTreeMap::new(), due: now + FIRST_DELAY }
     }
 
-    /// Takes the event if it is on one of its links, and says whether it was. A processor answers by reporting.
-    pub fn handle(&mut self, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
+    /// Notes that a processor may have joined.
+    pub fn expect(&mut self, now: Time) {
+        self.due = self.due.min(now + FIRST_DELAY);
+    }
+
+    /// Takes the event if it is on one of its links, and says whether it was.
+    pub fn handle(&mut self, base: &mut Base, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        self.links.extract_if(.., |_, open| *open == link).map(|(_, link)| io.close(link)).count() > 0
+        let Some((life, _)) = self.links.extract_if(.., |_, open| *open == link).next() else { return false };
+        io.close(link);
+        if let Event::Frame(_, frame) = event
+            && let Ok(Answer::Joining(boot)) = decode(frame)
+            && base.uplink.view().alive(life).is_some_and(|row| row.boot == boot)
+        {
+            base.watch.heard(life.part);
+        }
+        true
     }
 
     /// Dials each of the `unreported` that has no link, and hangs up on the others. Returns when to call again.

@@ -112,9 +112,11 @@ impl Processors {
         gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
     }
 
-    /// Whether it joined in this reign and has yet to report, as it cannot until a leader tells it that it has joined.
-    pub fn is_joining(&self, life: Incarnation) -> bool {
-        self.processors.get(&life).is_none_or(|it| !it.inherited && !it.reported)
+    /// Living processors that have yet to report, whether or not they have anything to tell.
+    pub fn unheard<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
+        let all = view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor);
+        all.filter_map(|(part, _)| view.life(*part))
+            .filter(|life| self.processors.get(life).is_none_or(|it| !it.reported))
     }
 
     /// Processors that know of touches which this switch does not.

@@ -76,6 +76,9 @@ impl Reign {
     pub fn update(&mut self, now: Time, base: &mut Base, update: &Update, io: &mut impl Io<Mail>) {
         let mut lost_writes = false;
         for change in &update.changes {
+            if matches!(change, Change::Part(_, Some(row)) if row.kind == PartKind::Processor) {
+                self.herald.expect(now);
+            }
             if let Change::Task(id, row) = change {
                 let cause = row.as_ref().and_then(condemnation);
                 lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));
@@ -112,7 +115,7 @@ impl Reign {
         event: &Event<'_, Mail>,
         io: &mut impl Io<Mail>,
     ) -> bool {
-        self.lease.handle(now, base, event, io) || self.herald.handle(event, io)
+        self.lease.handle(now, base, event, io) || self.herald.handle(base, event, io)
     }
 
     pub fn visitor_left(&mut self, link: LinkId) {
@@ -270,6 +273,7 @@ impl Reign {
         self.scrubs.tick(base.uplink.view(), &self.groups, io);
         let calm = self.doubted.is_empty() && self.reports.values().all(|report| report.rebuilding.is_empty());
         self.balancer.tick(now, base, calm);
-        due.min(self.herald.tick(now, base.uplink.view(), self.processors.unreported(), io))
+        let view = base.uplink.view();
+        due.min(self.herald.tick(now, view, self.processors.unheard(view), io))
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! A closed link is good evidence and silence is weak. Where a verdict would cost mirrored memory its last copy,
 //! only certainty or a long grace will do; and a blade does not count as a copy if it is in doubt itself.
-//! The same grace covers an empty processor that may not have heard that it has joined.
 
 use super::Base;
 use super::processors::Processors;
@@ -28,11 +27,6 @@ pub struct Suspects {
 fn holds_last_copy(view: &View, blade: Incarnation, doubted: &BTreeSet<Incarnation>) -> bool {
     let mut mirrored = view.groups.values().filter(|row| row.floor.is_none() && row.replicas > 1);
     mirrored.any(|row| row.members.contains(&blade) && row.members.iter().all(|member| doubted.contains(member)))
-}
-
-fn has_work(view: &View, processor: Incarnation) -> bool {
-    view.tasks.values().any(|row| row.processor == processor.part)
-        || view.services.values().any(|row| row.processor == processor)
 }
 
 impl Suspects {
@@ -71,10 +65,7 @@ impl Suspects {
             }
         }
         for (life, verdict, spent_grace) in uncertain {
-            let may_await_a_leader = view.parts[&life.part].kind == PartKind::Processor
-                && processors.is_joining(life)
-                && !has_work(view, life);
-            if spent_grace || !may_await_a_leader && !holds_last_copy(view, life, &suspects.doubted) {
+            if spent_grace || !holds_last_copy(view, life, &suspects.doubted) {
                 suspects.verdicts.insert(life, verdict);
             }
         }
