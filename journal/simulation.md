@@ -111,5 +111,6 @@ We had stopped at 200,000 seeds. Going on to millions found more failures.
 | 604,894 | A processor's join was committed, the leader died before saying so, and the election outlasted the silence timeout. | Ours. We first gave such a processor the long grace (27d56e1), and seeds 2,047,797 and 2,052,663 outlasted that too. No timer can be right, so the switch now asks the processor whether it lives. |
 | 1,161,844 | Tasks failed for lost writes with no crash. | Ours: see [wills](a-blades-will.md). |
 | 1,882,703 | The switch panicked. Its supervisor had freed an ended task's copies, while a pipeline that had yet to read its mail opened them again and found them empty. | Ours. With a copy that had only moved, the same race could have served holes. A blade now ignores an `Open` that is older than its freeing of the copy. Holding each `Drop` until the pipelines confirm would have put a round of mail on every task's end. |
+| 3,125,907 | A switch died between starting a new volume's term on one disk and on the other. The next kept only the first, and one crash then failed the tasks. | Ours. A new volume now keeps every empty copy. |
 
 Someone who had written neither checked both changes to the tests.

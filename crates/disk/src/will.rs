@@ -8,10 +8,15 @@ use std::path::Path;
 
 const FILE: &str = "will";
 
-/// Saves a will in the blade's folder.
+/// Saves a will in the blade's folder, where it outlasts a power cut.
 pub fn leave_will(data_dir: &Path, will: &Will) {
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(data_dir.join(FILE));
-    if let Err(error) = file.and_then(|mut file| file.write_all(&will.to_bytes())) {
+    let save = |mut file: File| {
+        file.write_all(&will.to_bytes())?;
+        file.sync_all()?;
+        File::open(data_dir)?.sync_all()
+    };
+    if let Err(error) = file.and_then(save) {
         tracing::warn!(%error, "cannot leave a will; if the switch is lost too, the volumes' tasks will fail");
     }
 }

@@ -60,6 +60,12 @@ pub fn choose(answers: &[Position], members: usize, floor: Position, remembered:
     }
 }
 
+/// Whether a copy holds what the winner does. A new volume's are all empty, whichever of them an earlier switch had
+/// begun a term on.
+pub fn is_level(copy: Position, winner: Position, floor: Position) -> bool {
+    copy == winner || floor == Position::default() && (copy.seq, winner.seq) == (0, 0)
+}
+
 /// The copy to go on from with nothing lost, if all of a group's `members` have `heirs`. Each comes with the rows
 /// that its forebear was last opened with.
 ///
@@ -105,6 +111,12 @@ mod tests {
         assert!(is_foreign(&[WIPED, at(3, 1)], WIPED, Version(9)));
         assert!(!is_foreign(&[WIPED, at(3, 1)], WIPED, Version(LEAP + 9)));
         assert!(!is_foreign(&[at(3, 0)], WIPED, Version(9)) && !is_foreign(&[at(3, 20)], FLOOR, Version(9)));
+    }
+
+    #[test]
+    fn a_new_volume_keeps_a_copy_that_missed_the_start_of_a_term() {
+        assert!(is_level(at(35, 0), at(36, 0), WIPED) && is_level(WIPED, at(36, 0), WIPED));
+        assert!(!is_level(at(3, 20), at(4, 20), FLOOR) && !is_level(WIPED, at(4, 1), WIPED));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! new term, the controller makes them the members, and the group opens again in the ordinary way. If every member
 //! ended in good order, and left its ledger to an heir, that costs the volume's tasks nothing.
 
-use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign};
+use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Holder, Mail};
@@ -165,8 +165,9 @@ impl Group {
 
     fn recover(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let row = &self.assignment.row;
+        let floor = row.floor.unwrap_or_default();
         let answers: Vec<_> = opening.candidates.iter().map(Candidate::position).collect();
-        if is_foreign(&answers, row.floor.unwrap_or_default(), self.assignment.version) {
+        if is_foreign(&answers, floor, self.assignment.version) {
             opening.obstacle = Some(FOREIGN);
             return None;
         }
@@ -175,8 +176,7 @@ impl Group {
             flushed: past.flushed,
             sequenced: past.confirmed + past.unconfirmed.len() as u64,
         });
-        let (winner, lost_writes) = match choose(&answers, row.members.len(), row.floor.unwrap_or_default(), remembered)
-        {
+        let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, remembered) {
             Choice::Trust { winner, lost_writes } => (winner, lost_writes),
             Choice::Hesitate(winner) if turn.now >= opening.began + HESITATION => (winner, true),
             Choice::Hesitate(_) => {
@@ -195,7 +195,7 @@ impl Group {
             Some(heir) if lost_writes => (heir, false),
             _ => (winner, lost_writes),
         };
-        opening.candidates.retain(|candidate| candidate.position() == winner);
+        opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
         // The winners get an heir's ledger, or else this pipeline's, less what they never applied.
         let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
         for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > winner.seq) {
