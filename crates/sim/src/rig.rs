@@ -352,6 +352,16 @@ impl Rig {
         !self.task_lives(task) || self.tasks[task].client.borrow().is_idle()
     }
 
+    /// Whether every request of the task has been acknowledged.
+    pub fn task_was_served(&self, task: TaskIndex) -> bool {
+        self.diary
+            .borrow()
+            .record
+            .ops
+            .iter()
+            .all(|op| op.task != task || op.outcome == fatewire_check::record::Outcome::Done)
+    }
+
     pub(crate) fn order(&mut self, task: TaskIndex, order: Order) {
         self.tasks[task].client.borrow_mut().expect_order();
         self.world.porter().post(self.tasks[task].process, order);

@@ -105,6 +105,33 @@ fn a_flush_waits_until_the_controller_has_stopped_counting_on_a_dead_copy() {
     });
 }
 
+#[test]
+fn a_page_that_rots_in_the_longer_copy_s_tail_does_not_spoil_its_mirror() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        it.write_and_lose_the_answer();
+        it.fault(Fault::Rot(it.a));
+        it.fail_over();
+        it.lift(&slow);
+        it.complete(it.t1, Read, 0);
+        assert!(it.rig.task_was_served(it.t1));
+    });
+}
+
+#[test]
+fn a_copy_that_moves_away_first_makes_good_what_has_rotted_on_its_mirror() {
+    for swapped in [false, true] {
+        play(|it| {
+            let (rotten, leaving) = if swapped { (it.b, it.a) } else { (it.a, it.b) };
+            it.fault(Fault::Rot(rotten));
+            it.fault(Fault::Drain(leaving));
+            it.rig.run_for(5 * SECOND);
+            it.complete(it.t1, Read, 0);
+            assert!(it.rig.task_was_served(it.t1));
+        });
+    }
+}
+
 /// Some writes reach B's disk alone. Then B and the switch die, and the next switch serves from A.
 fn leave_a_longer_history_on_b(it: &mut Scene, writes: u64) {
     it.delay(it.s0, it.a);

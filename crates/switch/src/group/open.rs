@@ -105,13 +105,22 @@ impl Group {
     ) {
         let Phase::Opening(opening) = &mut self.phase else { return };
         let Some(sender) = opening.candidates.iter_mut().find(|candidate| candidate.life == from) else { return };
-        match (answer, &opening.goal) {
+        match (answer, &mut opening.goal) {
             (FromBlade::Opened { position, ledger, .. }, None) => {
                 (sender.answer, sender.owes) = (Some((position, ledger)), false);
             }
             (FromBlade::Heir { forebears, .. }, None) => {
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
                 sender.heir = forebears.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
+            }
+            // A page that has rotted in the tail would replace the others' good one. Nobody has been told of the
+            // tail, so they go on without it, and without its holder.
+            (FromBlade::Patch { patch, .. }, Some(goal)) if !patch.corrupt.is_empty() => {
+                opening.candidates.retain(|it| it.life != from);
+                opening.candidates.iter_mut().for_each(|it| it.owes = false);
+                let members = opening.candidates.iter().map(|it| it.life).collect();
+                goal.then =
+                    Some(Commit::Settle { members, floor: opening.candidates[0].position(), lost_writes: None });
             }
             (FromBlade::Patch { patch, .. }, Some(goal)) => {
                 sender.owes = false;

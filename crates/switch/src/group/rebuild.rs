@@ -135,7 +135,7 @@ impl Group {
                     pace.piece_started(turn.now);
                 }
                 rebuild.step = Step::Copying(turn.now);
-                self.transfer(turn, Job { from: source.life, to: holder.life, range, rebuilds: true });
+                self.transfer(turn, Job { from: source.life, to: holder.life, range, rebuilds: true, again: false });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
             // The newcomer's tail starts at the mark, so it could not level a member that is still short of that.

@@ -21,6 +21,14 @@ pub struct Job {
     pub range: Range<u32>,
     /// It is a chunk of a rebuild, not a repair.
     pub rebuilds: bool,
+    /// The chunk had corrupt pages, and the other members have since been asked for them.
+    pub again: bool,
+}
+
+impl Job {
+    fn repair(page: u32, good: Incarnation, bad: Incarnation) -> Self {
+        Self { from: good, to: bad, range: page..page + 1, rebuilds: false, again: false }
+    }
 }
 
 struct Running {
@@ -68,11 +76,21 @@ impl Group {
         good: Incarnation,
         bad: Incarnation,
     ) {
-        let job = Job { from: good, to: bad, range: page..page + 1, rebuilds: false };
+        let job = Job::repair(page, good, bad);
         if self.transfers.queue.len() < REPAIRS_MAX && !self.transfers.queue.contains(&job) {
             tracing::warn!(group = %self.id, page, blade = self.name_of(bad), "repairing a corrupt page from its mirror");
             self.transfer(turn, job);
         }
+    }
+
+    /// Has the other members mend the source of a chunk, and then exports it again. The member with the only good
+    /// image may be the one that the newcomer replaces.
+    fn mend_source(&mut self, chunk: Job, corrupt: &[u32]) {
+        for other in self.replicas.iter().filter(|replica| replica.whole && replica.life != chunk.from) {
+            let repair = |&page| Job::repair(page, other.life, chunk.from);
+            self.transfers.queue.extend(corrupt.iter().map(repair));
+        }
+        self.transfers.queue.push_back(Job { again: true, ..chunk });
     }
 
     pub(super) fn transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: Job) {
@@ -107,12 +125,18 @@ impl Group {
                 self.say(turn, job.from, &ToBlade::Export { call, range: job.range.clone(), have: digests });
                 self.transfers.running = Some(Running { job, call, imported });
             }
-            (FromBlade::Patch { end, next_end, patch, .. }, false) => {
+            (FromBlade::Patch { patch, .. }, false) if job.rebuilds && !job.again && !patch.corrupt.is_empty() => {
+                self.mend_source(job, &patch.corrupt);
+                self.next_transfer(turn);
+            }
+            (FromBlade::Patch { end, next_end, mut patch, .. }, false) => {
                 turn.shared.counters.copied += patch.pages.len() as u64;
                 if job.rebuilds {
                     self.pass_chunk_on(turn, patch, end..next_end);
                     return self.next_transfer(turn);
                 }
+                // A repair that finds its source corrupt too must not undo one that did not.
+                patch.corrupt.clear();
                 self.say(turn, job.to, &ToBlade::Import { call, patch });
                 self.transfers.running = Some(Running { job, call, imported: true });
             }
