@@ -23,6 +23,7 @@ from auditor import (
     floods,
     outages,
     rebuilds,
+    rot,
     selftest,
     storm,
     surface,
@@ -46,6 +47,7 @@ SCENARIOS: dict[str, Scenario] = {
     "floods": floods.play,
     "amnesia": amnesia.play,
     "unflushed": unflushed.play,
+    "rot": rot.play,
 }
 
 
