@@ -113,13 +113,16 @@ We had stopped at 200,000 seeds. Going on to millions found more failures.
 | 1,882,703 | The switch panicked. Its supervisor had freed an ended task's copies, while a pipeline that had yet to read its mail opened them again and found them empty. | Ours. With a copy that had only moved, the same race could have served holes. A blade now ignores an `Open` that is older than its freeing of the copy. Holding each `Drop` until the pipelines confirm would have put a round of mail on every task's end. |
 | 3,125,907 | A switch died between starting a new volume's term on one disk and on the other. The next kept only the first, and one crash then failed the tasks. | Ours. A new volume now keeps every empty copy. |
 | 3,194,131 and 3,341,216 | **Data was lost.** A page rotted on the copy that was one write ahead when the switch died. Levelling copied "corrupt" over the mirror's good image. | Ours. The shorter copies now go on without that one, which is rebuilt. |
-| 3,537,209 | A write was read, its region was lost and reset, and its cut-off sender then sent it again into the new contents. | We changed the checker, and stated the limit. See below. |
+| 3,537,209 | A write was read, its region was lost and reset, and its cut-off sender then sent it again into the new contents. | Ours: see below. |
 
 That last one made us read every path that copies a corrupt page, and there was a second loss: a drain copied a rotten page from the
 mirror that stayed, and then dropped the good one. A rebuild now mends its source from the other members first.
 
-After a reset no ledger may be left, and then nothing can tell a write that reached the old contents from one that was begun later and
-lost on its way. Dropping it would lose an acknowledged write, and refusing it would harm a survivor, in cases far commoner than this one.
-So it is applied. The checker already let a write that spans a volume's rollback fall on both sides, and now does the same for a reset.
+After a reset no ledger may be left, so the switch cannot tell a retry from a new write. **We first called the checker wrong, and let such
+a write fall on both sides (f808983).** The auditor would not have it: promise 3 allows an error, and does not allow twice. Carrying the ledger
+over would fail just when it had died with the blades and the switch. A new field, or a mark in the page number, would have stalled every
+retry against an older switch. So the serial, whose order alone matters to that, now holds the generation that the port knew. The switch
+turns back a write that predates a reset, and the port begins it again if it had sent it only once. The price is a needless error when a
+survivor's first write after a reset also meets a broken link.
 
-Someone who had written none of them checked the three changes to the tests.
+The auditor, who had written neither, agreed with the first two changes to the tests.

@@ -226,23 +226,9 @@ fn eras(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> impl I
             }
             earlier.extend((end != NEVER && access.kind != Kind::Read).then_some(access));
         }
-        region.emptied.iter().enumerate().for_each(|(index, reset)| split_at_reset(&mut accesses, index, *reset));
         accesses.extend(region.emptied.iter().map(|span| Access { value: 0, kind: Kind::Write, span: *span }));
         accesses
     })
-}
-
-/// A write that is unanswered throughout a reset may also have reached the contents that the reset destroyed.
-/// If it was read there, that counts as a write of another value.
-fn split_at_reset(accesses: &mut Vec<Access>, index: usize, reset: Span) {
-    let spans = |it: &&Access| it.kind != Kind::Read && it.span.start < reset.start && reset.end < it.span.end;
-    for write in accesses.iter().filter(spans).filter(|it| it.value != 0).copied().collect::<Vec<_>>() {
-        let value = write.value ^ (index as u64 + 1).reverse_bits();
-        let earlier = |it: &&mut Access| it.kind == Kind::Read && it.value == write.value && it.span.end < reset.start;
-        if accesses.iter_mut().filter(earlier).map(|read| read.value = value).count() > 0 {
-            accesses.push(Access { value, kind: Kind::Write, span: Span { end: reset.start, ..write.span } });
-        }
-    }
 }
 
 fn access(op: &Op, deadline: Nanos) -> Option<Access> {

@@ -87,21 +87,6 @@ fn an_unanswered_write_takes_effect_once_or_not_at_all() {
 }
 
 #[test]
-fn only_a_write_that_is_unanswered_throughout_a_reset_may_show_on_both_sides_and_only_once_on_each() {
-    let history = |answered, reads: [u64; 6]| {
-        let mut record = rack(&[Class::MIRRORED, Class::MIRRORED]);
-        record.regions[SHARED].emptied.push(Span::at(48));
-        let write = done(&mut record, 1, SHARED, Write(1), 10);
-        (write.pending, write.end) = (answered, answered);
-        reads.into_iter().zip(2..).for_each(|(value, step)| _ = done(&mut record, 0, SHARED, Read(value), step * 10));
-        broken(&record).contains(&Linearizable)
-    };
-    assert!(!history(90, [0, 1, 1, 0, 1, 1]) && !history(90, [0, 1, 1, 0, 0, 0]));
-    assert!(history(45, [0, 1, 1, 0, 1, 1]));
-    assert!(history(90, [1, 0, 1, 0, 1, 1]) && history(90, [0, 1, 1, 1, 0, 1]));
-}
-
-#[test]
 fn a_rollback_may_lose_only_what_was_not_flushed() {
     let history = |first, second| [Write(1), Write(2), Flush, Write(3), Read(first), Flush, Read(second)];
     assert_eq!(after(VOLUME, &history(2, 2), &[48]), []);

@@ -5,7 +5,7 @@ use crate::links::Links;
 use crate::op::{Completion, Error, Op};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Serials, Status};
 use fatewire_wire::view::Extent;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
@@ -56,6 +56,8 @@ struct Slot {
     stage: Stage,
     token: u64,
     request: Request,
+    /// How often it has been sent under its serial.
+    sendings: u8,
     /// Kept for sending again.
     body: Vec<u8>,
     cell: Cell,
@@ -77,7 +79,7 @@ pub struct Core {
     slots: Vec<Slot>,
     free: Vec<u16>,
     any_unsent: bool,
-    serial: u64,
+    serials: Serials,
     links: Links,
     next_review: Time,
     waiting: Option<String>,
@@ -87,8 +89,6 @@ pub struct Core {
 
 impl Core {
     /// A port with no mappings and no links.
-    ///
-    /// Serials start at `now` in nanoseconds, and so stay above those of any earlier port with the same index.
     pub fn new(now: Time, gate: Gate, options: Options) -> Self {
         Self {
             gate,
@@ -97,7 +97,7 @@ impl Core {
             slots: Vec::new(),
             free: Vec::new(),
             any_unsent: false,
-            serial: now.0,
+            serials: Serials::new(now),
             links: Links::default(),
             next_review: now,
             waiting: None,
@@ -175,13 +175,13 @@ impl Core {
         let owner = Extent::find(extents, page).or(extents.last()).map(|extent| extent.pipeline).unwrap_or_default();
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
-        self.serial += 1;
-        let (serial, mapping) = (self.serial.into(), mapping.0.into());
+        let (serial, mapping) = (self.serials.next(self.gate.touch(*cell).0), mapping.0.into());
         let request = Request { op, slot: number.into(), serial, mapping, page: page.into(), arg: arg.into() };
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
-        let slot = Slot { stage: Stage::Unsent, token, request, body, cell: *cell, owner, since, reason: None };
+        let slot =
+            Slot { stage: Stage::Unsent, token, request, sendings: 0, body, cell: *cell, owner, since, reason: None };
         match self.slots.get_mut(index) {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
@@ -272,7 +272,7 @@ impl Core {
         match self.links.route(now, slot.owner, &self.options, io) {
             Some(link) => {
                 io.send(link, slot.request.as_bytes(), &slot.body);
-                slot.stage = Stage::Sent(link);
+                (slot.stage, slot.sendings) = (Stage::Sent(link), slot.sendings.saturating_add(1));
             }
             None => (slot.stage, self.any_unsent) = (Stage::Unsent, true),
         }
@@ -319,6 +319,13 @@ impl Core {
                 self.send(now, index, io);
                 return Ok(None);
             }
+            Status::Outdated if slot.sendings == 1 => {
+                (slot.request.serial, slot.sendings) = (self.serials.next(Generation(reply.generation.get())), 0);
+                self.send(now, index, io);
+                return Ok(None);
+            }
+            // An earlier sending may have been applied, and seen, before the reset.
+            Status::Outdated => Err(Error::Broken("the region was reset while this write had no answer".into())),
             Status::Waiting if let Some(owner) = reply.owner(body) => {
                 self.learn_owner(index, owner, io);
                 return Ok(None);

@@ -63,7 +63,7 @@ pub enum Error {
     /// The task has ended.
     #[error("the task has ended")]
     Ended,
-    /// The region is tainted or lost.
+    /// The region is tainted or lost, or was reset under a write.
     #[error("{0}")]
     Broken(String),
     /// There is no such mapping, or the request does not fit it.

@@ -5,8 +5,9 @@
 //!
 //! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
 //! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
+//! A reset forgets those names, so a serial also says which generation of the region its port knew: see [`Serials`].
 
-use crate::{Malformed, PAGE_SIZE, PipelineId, SwitchEpoch};
+use crate::{Generation, Malformed, PAGE_SIZE, PipelineId, SwitchEpoch, Time};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -46,6 +47,37 @@ pub enum Op {
     Probe,
 }
 
+/// Makes a port's serials. From the top, each has a set bit, a count, and a digest of the region's generation.
+///
+/// Older ports set no such bit, and older switches need only the order.
+#[derive(Clone, Copy, Debug)]
+pub struct Serials(u64);
+
+impl Serials {
+    const DATED: u64 = 1 << 63;
+    const DIGEST_BITS: u32 = 11;
+
+    /// No port starts a request this often, so the count stays behind the clock. It lasts for nine years of uptime.
+    const NANOS_PER_COUNT: u64 = 64;
+
+    /// Serials above those of any port that ended before `now`.
+    pub fn new(now: Time) -> Self {
+        Self(now.0 / Self::NANOS_PER_COUNT)
+    }
+
+    /// The next serial, for a request to a region that is known to have reached `generation`.
+    #[inline]
+    pub fn next(&mut self, generation: Generation) -> U64 {
+        self.0 += 1;
+        (Self::DATED | self.0 << Self::DIGEST_BITS | Self::digest(generation)).into()
+    }
+
+    /// The modulus is a prime, since a forced recovery makes generations leap by a power of two.
+    fn digest(generation: Generation) -> u64 {
+        (generation.0 % 2039).into()
+    }
+}
+
 /// The head of a request. Only a write has a body.
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -78,6 +110,20 @@ impl Request {
         if fits && usize::from(request.slot.get()) < SLOTS_PER_PORT { Ok((request, body)) } else { Err(Malformed) }
     }
 
+    /// Whether it is a change that was begun by a port that did not know of `generation`.
+    pub fn predates(&self, generation: Generation) -> bool {
+        let serial = self.serial.get();
+        matches!(self.op, Op::Write | Op::Discard)
+            && serial & Serials::DATED != 0
+            && serial % (1 << Serials::DIGEST_BITS) != Serials::digest(generation)
+    }
+
+    /// A number that rises by one with each request of its port.
+    pub fn count(&self) -> u64 {
+        let serial = self.serial.get();
+        if serial & Serials::DATED == 0 { serial } else { serial >> Serials::DIGEST_BITS }
+    }
+
     /// How many pages it covers.
     pub fn pages(&self) -> u32 {
         match self.op {
@@ -105,6 +151,9 @@ pub enum Status {
     Invalid,
     /// No copy of the page passes its checksum.
     Corrupt,
+    /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
+    /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
+    Outdated,
 }
 
 /// The head of a reply.

@@ -1,6 +1,7 @@
 //! One switch: mirroring, the read gate, broken links and fences.
 
-use crate::scene::play;
+use crate::scene::{play, play_on};
+use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Discard, Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
 
@@ -192,4 +193,26 @@ fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_lin
             assert!(!it.is_dead(it.a) || !it.is_dead(it.b));
         });
     }
+}
+
+#[test]
+fn a_retry_is_refused_after_a_reset_and_a_survivor_s_new_write_is_not() {
+    play_on(Class::INDEPENDENT, false, |it| {
+        let survivor = TaskWish { class: Class::INDEPENDENT, ..TaskWish::on(it.p0, &[it.region]) };
+        it.t0 = it.visitor(survivor.clone(), Read, 0);
+        let idle = it.visitor(survivor.clone(), Read, 0);
+        it.write_and_lose_the_answer();
+        it.complete(it.t1, Read, 0);
+        let crashes = [it.a, it.b].map(|blade| it.fault(Fault::Crash(blade)));
+        it.rig.run_for(SECOND);
+        crashes.iter().for_each(|crash| it.lift(crash));
+        it.rig.run_for(SECOND);
+        it.rig.command(it.rig.remedy(it.region).unwrap()).unwrap();
+        let reader = it.visitor(survivor, Read, 0);
+        it.heal();
+        it.answered(it.t0);
+        it.complete(reader, Read, 0);
+        it.complete(idle, Write, 1);
+        assert!(!it.rig.task_was_served(it.t0) && it.rig.task_was_served(idle));
+    });
 }

@@ -18,7 +18,7 @@ use crate::{Map, Tables};
 use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Op, Request, Status};
+use fatewire_wire::page::{Op, Reply, Request, Status};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, Time};
 use parked::Lot;
@@ -166,6 +166,12 @@ impl Pipeline {
             Err(Stop::Unheard(reason)) => {
                 self.shared.ports.tell(origin, request, Status::Waiting, reason, io);
                 self.shared.ports.tell(origin, request, Status::Retry, "", io);
+                return None;
+            }
+            Err(Stop::Outdated(generation)) => {
+                let (slot, serial, generation) = (request.slot, request.serial, generation.0.into());
+                let reply = Reply { status: Status::Outdated, slot, serial, generation };
+                self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
                 return None;
             }
             Err(Stop::Refuse(status, reason)) => {

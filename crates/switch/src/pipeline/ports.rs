@@ -85,7 +85,7 @@ impl Ports {
 
     /// Passes a request to the pipeline that owns its group.
     pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8], io: &mut impl Io<Mail>) {
-        if request.serial.get().is_multiple_of(CROSSINGS_PER_HINT) {
+        if request.count().is_multiple_of(CROSSINGS_PER_HINT) {
             self.reply(origin, Reply::crossing(request.slot, request.serial, owner), Body::Own(&[]), io);
         }
         self.requests.push(owner, (origin, *request), Body::Own(body));

@@ -4,7 +4,7 @@ use crate::tables::{MappingEntry, Standing};
 use crate::{Map, Tables};
 use fatewire_wire::page::{Request, Status};
 use fatewire_wire::view::{Extent, RegionState};
-use fatewire_wire::{MapId, TaskId, Time};
+use fatewire_wire::{Generation, MapId, TaskId, Time};
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -19,6 +19,8 @@ pub enum Stop {
     /// It names a row that the switch has not heard of, and that a hostile port may have made up.
     Unheard(&'static str),
     Refuse(Status, String),
+    /// The region is in this generation, and has no record of writes from before its reset.
+    Outdated(Generation),
 }
 
 fn fenced() -> Stop {
@@ -77,6 +79,10 @@ impl Stages {
         }
         let (page, pages) = (request.page.get(), request.pages());
         match Extent::find(&region.extents, page) {
+            // Ids rise, so only a reset, or the growth of a private region, leaves a group younger than a mapping.
+            Some(extent) if extent.group.0 > id.0 && request.predates(region.generation) => {
+                Err(Stop::Outdated(region.generation))
+            }
             Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent)),
             Some(_) => Err(Stop::Refuse(Status::Invalid, format!("{pages} pages from page {page} leave their extent"))),
             // Ports check their bounds, so the region has grown and this switch has yet to hear of it.
