@@ -114,6 +114,7 @@ We had stopped at 200,000 seeds. Going on to millions found more failures.
 | 3,125,907 | A switch died between starting a new volume's term on one disk and on the other. The next kept only the first, and one crash then failed the tasks. | Ours. A new volume now keeps every empty copy. |
 | 3,194,131 and 3,341,216 | **Data was lost.** A page rotted on the copy that was one write ahead when the switch died. Levelling copied "corrupt" over the mirror's good image. | Ours. The shorter copies now go on without that one, which is rebuilt. |
 | 3,537,209 | A write was read, its region was lost and reset, and its cut-off sender then sent it again into the new contents. | Ours: see below. |
+| 5,228,747 | The final read-back met a processor that was rightly declared dead. | The harness's. It called the rack whole during an election, with that verdict still waiting. It now requires a leader too. |
 
 That last one made us read every path that copies a corrupt page, and there was a second loss: a drain copied a rotten page from the
 mirror that stayed, and then dropped the good one. A rebuild now mends its source from the other members first.

@@ -76,8 +76,8 @@ impl Rig {
         if let Some((id, row)) = view.tasks.iter().find(|(_, row)| row.state != TaskState::Running) {
             return Some(format!("task {id} is still {:?}", row.state));
         }
-        let idle = view.reigning().is_some() && self.consensus.is_quiet();
-        (!idle).then(|| "there is no active switch, or commands wait".to_owned())
+        let idle = view.reigning().is_some() && self.consensus.leader().is_some() && self.consensus.is_quiet();
+        (!idle).then(|| "there is no active switch or no leader, or commands wait".to_owned())
     }
 
     pub(crate) fn is_whole(&self, row: &GroupRow) -> bool {
