@@ -9,7 +9,7 @@ use crate::switch_link::SwitchLink;
 use crate::task::Task;
 use fatewire_port::gate::Switch;
 use fatewire_uplink::{Heard, Uplink};
-use fatewire_wire::command::{Command, Join, Outcome};
+use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
@@ -221,6 +221,11 @@ impl<H: Host> Processor<H> {
 
     fn fence(&mut self, now: Time) {
         self.fail_all(now);
+        let cause = format!("{} was declared dead before a controller majority answered it", self.name);
+        let newcomers: Vec<_> = self.callers.iter().copied().filter(|it| !self.clients.contains_key(it)).collect();
+        for client in newcomers {
+            self.answer(client, Err(Refusal::Fenced(cause.clone())));
+        }
         self.exit = Some(Exit::Fenced);
     }
 

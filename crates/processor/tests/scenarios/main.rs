@@ -235,6 +235,15 @@ fn a_processor_that_learns_of_its_death_tells_every_task_first() {
 }
 
 #[test]
+fn a_processor_that_learns_of_its_death_says_why_it_admits_nobody() {
+    let mut bench = Bench::new();
+    bench.ask_to_open(5, Library, "ann");
+    bench.update(vec![Change::Part(ME.part, part("proc", PartKind::Processor, PartState::Dead))]);
+    let refusal = Refusal::Fenced("proc was declared dead before a controller majority answered it".into());
+    assert_eq!(bench.heard(), [(5, FromProcessor::Answer(Err(refusal)))]);
+}
+
+#[test]
 fn a_tenant_neither_opens_nor_sees_nor_stops_another_tenants_task() {
     let mut bench = Bench::new();
     bench.ask_to_open(5, Library, "bob");
