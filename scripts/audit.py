@@ -23,6 +23,7 @@ from auditor import (
     floods,
     outages,
     rebuilds,
+    resets,
     rot,
     selftest,
     storm,
@@ -48,6 +49,7 @@ SCENARIOS: dict[str, Scenario] = {
     "amnesia": amnesia.play,
     "unflushed": unflushed.play,
     "rot": rot.play,
+    "resets": resets.play,
 }
 
 

@@ -15,6 +15,7 @@ from .moments import Reading, place
 from .oracle import Region, Task, domain
 from .racer import halves, image
 from .rack import PROGRAM, Json, wait_for
+from .resets import misplaced
 from .surface import REGION, misfits
 from .tenants import build
 from .watcher import watching
@@ -89,6 +90,7 @@ def run() -> int:
     fine = [made, refusal, look("a", 30, 5, True), look("b", 30, 9, False, "r"), answer("run", "c", 61)]
     right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
     right &= not (misjudges(0) or misjudges(1, "a", "b"))
+    right &= not misplaced([first, read(0, 7, 8), unanswered, read(2, 9, 10)], [(5, 6)])
     if not right or domain(tasks, regions, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
     rejected = {
@@ -119,6 +121,8 @@ def run() -> int:
         "a task that outlives a lost write": misjudges(1, "a"),
         "a task that ends though nothing was lost": misjudges(0, "a"),
         "a read from before an unflushed write": not witnesses.Model(2, [2]).sees(0, 1),
+        "a write on both sides of a reset": misplaced([unanswered, read(2, 4, 5), read(2, 8, 9)], [(6, 7)]),
+        "zeros long after a reset": misplaced([write(1, 3, 4), read(0, 5, 6)], [(1, 2)]),
         "a flood's wrong byte": differences(bytearray(b"abcd"), [(1, 3)], [b"bd"]),
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
