@@ -207,8 +207,75 @@ and failed the exports for "lost writes". None had been lost: the volume's histo
 allowed this under promise 2, and now says so under 7 too. It errs on the safe side, but the domain was not exact and the message
 claims more than the rack knows. The checker is unchanged.
 
+## After the wills
+
+A new auditor took over while [that was mended](a-blades-will.md). A fix that spares tasks can err the other way, and the audit had
+never held a live task to its unflushed writes. So it got witnesses: pairs of exports that never flush, and compare each read with
+the last acknowledgement. When a pair ends, the next one reads the volume to see whether anything was really lost.
+
+| New check | Shown to fail on |
+| --- | --- |
+| No task ends unless a write was lost | 7125307, in 7 of 10 pauses and stops of every storage blade |
+| No task outlives a lost write | A build that never fails a volume's tasks: 120 stale reads |
+| `rot` | 7125307, where drains lost 88 pages |
+| `resets` | Only wrong records. 7125307 passes it: a write that is read and then sent again is hard to arrange from outside. |
+
+On 7125307 the witnesses also lost a write to a mere SIGTERM of every blade, which had kept acknowledging during their last sync. With
+the first wills, a stop followed by a power cut still ended tasks, since the will was not synced. Both are mended.
+
+### On six machines
+
+Two racks shared six 4-core virtual machines. The recorder judged rack 0, and `chaos --no-faults` added library tasks and mapped
+files on both, under its own checkers. The runs with `--only unflushed` had the witnesses alone.
+
+| Build | Faults | Checks of promise 3 | Result |
+| --- | --- | --- | --- |
+| 7125307 | Partitions, pauses, power cuts | 72,011 | Spoiled, with 27 false alarms. The keepers' exports never started, and the recorder mixed the racks' `seq`. On rack 1, `chaos` excused five claims of lost writes, all after mere partitions. |
+| 7125307 | The same, and a host destroyed | 857,562 | Kept |
+| 7125307 | Five power cuts of both copies | 35,489 | Kept, with 10 real losses |
+| c8bcb8c | A: five spells without a majority, a one-way partition, and four times every copy fenced or stopped and the switch killed | 635,164 | Kept |
+| c8bcb8c | B: seven scenes of power cuts among stops, pauses and failovers | 40,442 | Kept, with 10 real losses and 16 tasks ended in doubt |
+| c8bcb8c | 21 random partitions and spells of packet loss | 636,550 | Kept |
+| c2b75b4 | A | 441,704 | Kept |
+| c2b75b4 | Seven partitions, three pauses, four power cuts, three old or empty disks, a host destroyed, a clock an hour off | 786,537 | **Promise 6 failed once**, in 83 refusals. All else was kept. The worst of 13 timed notices took 20.9 ms, and 27 could not be timed. |
+| c2b75b4 | B | 29,270 | Kept, with 10 real losses and 10 tasks ended in doubt |
+| 97e3be6 | Eight one-way partitions, five spells without a majority, every copy fenced or stopped and the switch killed, three power cuts, two old or empty disks, a pause, a clock an hour off | 522,212 | Kept, with 104 refusals. The worst of 24 timed notices took 7.9 ms, and 14 could not be timed. |
+| 97e3be6 | B | 25,212 | Kept, with 10 real losses and 8 tasks ended in doubt |
+
+The refusal that failed was prompt and made no task, but named no cause. Behind a one-way partition, a `run` was waiting for admission
+when its processor heard that it was dead, and the message was only "closed the connection". The checker is unchanged.
+97e3be6 names the cause, and did so 12 times in its run.
+
+In the run that failed, a partition of every host from every other healed, both storage blades were declared dead, and the standby took over.
+That is the scene that failed on dca4f05, and no task was ended for it. Once, on c8bcb8c, parts died with no planned fault. The hosts' knocks
+showed that one of them had been unreachable for that second.
+
+### On one machine
+
+Seeds 102 and 701 to 703 ran once each on c2b75b4, for 90 s, two on each kind of link, at a load average of about 160 on 32 cores. Two
+upgraded from 7125307. The other two upgraded from a70bf14, and had `resets` too. Every check was kept: 1,084,387 for promise 3, 100 random
+domains, 44 real losses of unflushed writes, 1,544 flipped bits and 353 resets. The worst of 297 notices took 3.6 ms.
+
+Seeds 102 and 704 then kept every check on 97e3be6, with every scenario, at a load average of 150: 418,640 for promise 3, 43 domains and
+18 real losses. The worst of 125 notices took 3.7 ms.
+
+### What is still not exact
+
+If one copy of a volume crashes, the others end too, and the switch is lost, its tasks fail even when nothing was lost. That includes
+tasks that only read a volume that has been flushed. The specification does not name them, so this is an exception to promise 7. The
+manual states it, and the audit counts those tasks as "ended in doubt" and does not fail for them: on 97e3be6, 12 on one machine and 8 on six.
+
+### Changed tests
+
+| Change | The auditor's view |
+| --- | --- |
+| The oracle lets a given-up write land after an untaint | Right. Its task had not been declared, and the allowance covers only requests in flight at the notice. |
+| A simulated program ends before its task closes | Right. `run` closes only once no process is left. A forced `stop` closes a second before it kills, which the model does not cover. |
+| A simulated rack is whole only with a leader | Right, since promise 10 assumes one. |
+| A write may show on both sides of a reset | Wrong: it hid a breach of promise 3. The checker was restored and the rack mended. |
+
 ## Not covered
 
-The audit does not cover several racks, full tables, the client library, `volume mount`, restarts of detached tasks, upgrades across
-hosts, trims that race hot writes, or clocks that drift. Its domains have 8 tasks, so it says nothing of notices to thousands. It counts
-deaths that no fault caused, and does not fail for them.
+The audit does not cover full tables, the client library, `volume mount`, restarts of detached tasks, upgrades across hosts, trims that
+race hot writes, or clocks that drift. Of several racks it judges only the first. Its domains have 8 tasks, so it says nothing of notices
+to thousands. It counts deaths that no fault caused, and does not fail for them.
