@@ -60,16 +60,39 @@ long only the leader knew of the declaration. The apply path now yields first.
 
 **Wrong guess:** that the 43 ms were TCP's delayed acknowledgement, which they resemble.
 
+## Earlier racks' rows, ahead of later racks' notices
+
+**The tail was rarer, and not gone.** The 360 runs flattered it. Later, alternating twice, the released code took 18.1 · 60 with
+8 misses in 576 runs, and the new 7.9 · 47 with none, but 19 over 30 ms. With the replicas under a profiler 1 of 309 took 53 ms, and
+in a full run at d3967ff 1 of 835 took 51.2. Its slowest runs had their first notices at 46, 34, 28 and 16 ms, and all had been ruled on late.
+
+In the profile, the slowest six all belonged to one replica, which led 13 of the 24 racks. Its Raft thread filled one core, and its
+real-time front most of the other for 50 ms, starting as the lulls ended. Applying 24 declarations takes longer than a lull. So the
+last racks' notices queued behind the 56 shares that the front cuts and sends for each of the first.
+
+Since dca4f05 a declaration in any rack puts the other racks' lulls off, up to 250 ms, and lulls end one at a time, 4 ms apart. A late
+ruling then waits for one rack's rows at most. A rack that has lost the link to either switch keeps its 20 ms.
+
+**The cost:** if the leader is lost together with a switch that goes silent without closing its links, while other racks are failing too,
+notices may wait up to 250 ms where they waited 20. No run had that combination.
+
+| Commit | Timed runs | Declaration to last notice | Over 30 ms | Over 50 ms | Slowest first notice | Kill to last notice, with no load |
+| --- | --- | --- | --- | --- | --- | --- |
+| d3967ff | 835 | 8 · 51 | 4 | 1 | 46 | 33 · 98 |
+| 97e3be6, [with the change](../docs/performance.md#a-fleet-on-separate-machines) | 834 | 7 · 37 | 1 | 0 | 15 | 40 · 94 |
+
+The two ran on different days and machines, and no miss against one proves little. The first notices are the better evidence, and even
+they may owe something to quieter hosts: page rates were 14% higher. Leaders were as uneven as before, with 11, 8, 5, 0 and 0 racks.
+
 ## What is left
 
-- **The tail is rarer, and not gone.** The 360 runs flattered it. Later, alternating twice, the released code took 18.1 · 60 with
-  8 misses in 576 runs, and the new 7.9 · 47 with none, but 19 over 30 ms. With the replicas under a profiler 1 of 309 took 53 ms, and
-  in the [final run](../docs/performance.md#a-fleet-on-separate-machines) 1 of 835 took 51. In the profile, the slowest six all belonged to one
-  replica, which led 13 of the 24 racks. Its Raft thread filled one core, and its real-time front most of the other for 50 ms, starting as the
-  lulls ended. We take that to be the 56 shares that it cuts and sends for each of 24 racks. Next: send those from a thread of ordinary
-  priority, or from one replica only, and spread the leaders again after a staggered start, which left two replicas leading nothing.
-- **Kill to declaration** did not improve. It is 21 to 23 ms at the median, where the released code took 17 on the same machines
-  with four threads. From the kill to the last notice it is 29 to 31 against 32. Applying is flat work in cold trees.
+- **The slowest run is now slow in its rack.** Its first notice came in 3.8 ms and its last in 37, with the rack's eight cores 95% busy.
+- **Kill to declaration** did not improve. It was 21 to 23 ms at the median, where the released code took 17 on the same machines
+  with four threads, and from the kill to the last notice 29 to 31 against 32. In the full runs it was 24 with no load and 26 under it at
+  d3967ff, and 32 and 27 with dca4f05, where
+  single rounds' medians ran from 22 to 44. We have not alternated the two commits, so we cannot say whether the change added to it.
+  Applying is flat work in cold trees.
+- **Leaders are not spread again** after a staggered start, which leaves two replicas leading nothing. Larger replicas have not been measured.
 - **One machine with 3,000 tasks** is no quicker: medians of six runs were 14.9 and 16.2 as released, 13.2 with the lull alone, and
   16.2 with everything, now that followers apply their rows during the notices. The target of 10 is not met. In one profile most
   tasks had heard 9 ms after the ruling. The last were queued on two cores, behind the leader's rows and a busy bystander, and the

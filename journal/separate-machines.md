@@ -103,16 +103,19 @@ Fatewire had fragmented. We kept no record of stolen time or of memory, and the 
 **Looking for a leak.** Four racks of that release each had 160 failures and 54 runs of `bench pages` in nine minutes. None slowed, but
 for one that fell from 1.2 to 0.8 M just when its machine's stolen time rose from 0.1% to about 4%. In the rack whose processes we compared, processors stayed at 9 MiB each, the
 switches grew by 4 MiB, and no thread was left behind. Over 192 runs in 24 racks, the median was 1.19 M where less than 1% was stolen,
-0.95 M up to 3%, and 0.84 M above. So the hosts' other work explains a fall of a fifth. In the final run one rack fell from 1.2 to 0.33 M, with ten seconds of
+0.95 M up to 3%, and 0.84 M above. So the hosts' other work explains a fall of a fifth. In a later run one rack fell from 1.2 to 0.33 M, with ten seconds of
 its cores' time stolen in that run and next to none before. We never saw 0.1 M again, so for that fall it is the likely cause and no more.
+
+At 97e3be6 the fleet's rate fell again across the failures, from 31.9 to 28.3 M, as stolen time rose from 0.3% to 1%. This time the median of runs with
+under 0.2% stolen fell too, from 1.39 to 1.29 M. The four racks above did not slow, but this is the third fleet to fall, so something that 36 failures leave in
+a rack or its kernel is not ruled out. No rack went without failures, as a control would have.
 
 `status` grew because it lists the tasks that have ended, of which a rack remembers at most 18,432. After 38 failures in each rack, the fleet's
 JSON was 107 MB and took 2 to 3 s. It is bounded and documented, and `--rack` asks for less, so we left it.
 
 ## A machine for every part
 
-We grew one cluster to 109, 281 and 444 machines. Three requests for more were turned down for the moment, and we stopped there, so a
-thousand has not been tried. At each size
+We grew one cluster to 109, 281 and 444 machines. Three requests for more were turned down for the moment, and we stopped there. At each size
 every processor blade ran checked load, while a memory blade and then the active switch of every rack were killed.
 
 | Machines | Racks | Slowest `up` | Survivors' longest stall | Wrong answers, or errors |
@@ -125,3 +128,32 @@ The stall is mostly the switch's lease, 110 ms with the round trip that we decla
 replica too and forgot to start it again, which `chaos` rightly reported under promise 10; at 444 we did start it.
 
 One cost was quadratic, and we saw it by reading: every host's `up` polled the status of every rack. Each now asks only about its own.
+
+### 970 machines
+
+A later cluster, at 97e3be6, had 970 of the 1,000 machines that were allowed, since 30 that had served other runs still counted. It ran
+[once](../docs/performance.md#a-machine-for-every-part). No answer was wrong and no promise broken, but two times were far worse.
+
+**A switch needs more than one core here.** One rack on 63 machines showed it first. The switch and its tunnel filled the core, an operation took
+33 ms at p50, and the clients took 21 to 25 s to write their pages, so they began to measure only around the last fault. The 22 that saw the switch
+killed stalled for at most 604 ms. So in the large run eight racks got 4-core switches, and the clients started earlier.
+
+**The start took 37 s.** One replica had its logs within a second, and the others only after 9 s or more. Until about 30 s, parts were refused with
+words such as "ctl2 hears nothing from ctl4 and ctl0 and ctl1 and ctl3". Racks got their first active switch 21 to 31 s in. Three switches were declared dead
+in that time, two by their standbys a second after their promotion and one for silence. Load began at 25 s in some racks, and waited.
+
+Above 256 machines, the tunnels delay a packet to a peer that has had none for half a minute, by seconds if many wake at once. This start woke about 4,800
+towards the replicas. But 444 machines started in 2.8 s, and the product has a storm of its own: each host's `up` opens new links to the replicas for every poll.
+We have no profile of the replicas, and cannot say which it was. Next: start the replicas first, or wake the tunnels beforehand.
+
+**Every client behind a 4-core switch stalled for 1.00 to 1.24 s**, within 50 ms of the others in its rack. Only the switch's death touches them all.
+
+| Step, in those eight racks | Time from the kill |
+| --- | --- |
+| The leader stamps the promotion | 8 to 13 ms |
+| The standby has the rows, and begins to wait out the 110 ms lease | 123 to 505 ms. It was 12 ms on 63 machines. |
+| A rack's median stall | 1,028 to 1,216 ms |
+
+The second step lies with the replicas or their tunnels. Four were left, 41 to 74% busy before any fault, and each had 17 promotions to tell 965 parts at once.
+For the rest, a processor has no link to the standby, so each first packet to it took an unused tunnel. That held at 444 machines too, where the stall
+was 146 ms, so it is a guess. The 63 machines show only that this commit does not stall for a second at every size.
