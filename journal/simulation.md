@@ -127,3 +127,16 @@ turns back a write that predates a reset, and the port begins it again if it had
 survivor's first write after a reset also meets a broken link.
 
 The auditor, who had written neither, agreed with the first two changes to the tests.
+
+The final code passed seeds 0 to 199,999, and the commit before it seeds 0 to 999,999.
+
+## Two failures at a load average of 100 to 150
+
+The run for false deaths shared its machine with everything else, on purpose, and two of those things failed. Neither was run again
+under that load.
+
+- `chaos` with seed 9102 had two late notices, of 61 and 62 ms, among the eight of one declaration. Both tasks were library clients, on
+  different processor blades, and both are ordinary threads of the checker. So we think that those threads waited for a core, as the
+  checker's own witness did ten times in that run. We cannot show it, since the moment at which a gate shuts is not recorded.
+- The scene `a_signal_restarts_a_fork_while_another_thread_discards` overran its 120 s. By hand it was slow and not stuck: most of its forks
+  took 30 ms, and one in five up to 3 s. We did not find where they wait.
