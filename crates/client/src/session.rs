@@ -4,6 +4,7 @@
 //! whatever has arrived to the inbox before it looks for what it wants.
 
 use crate::Error;
+use fatewire_port::Marks;
 use fatewire_port::gate::{Bell, Gate, State};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
@@ -132,7 +133,7 @@ impl Session {
         lock(&self.inbox).advice.pop_front()
     }
 
-    /// Moves what has arrived to the inbox. Only the mapping of the gate can fail.
+    /// Moves what has arrived to the inbox. Only the mapping of shared memory can fail.
     fn read(&self) -> io::Result<()> {
         let inbox = &mut *lock(&self.inbox);
         while !inbox.ended {
@@ -145,8 +146,12 @@ impl Session {
                 Some(FromProcessor::Ring) => {}
                 Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
-                    if let Some(file) = file {
-                        let _ = self.gate.set(Gate::open(file)?);
+                    match (&answer, self.gate(), file) {
+                        (Ok(Answer::Marks(mapping, extents)), Some(gate), Some(file)) => {
+                            gate.keep_marks(*mapping, Marks::open(file, *extents)?);
+                        }
+                        (_, None, Some(file)) => drop(self.gate.set(Gate::open(file)?)),
+                        _ => {}
                     }
                     inbox.answer = Some(answer);
                 }

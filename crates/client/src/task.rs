@@ -60,7 +60,9 @@ impl Task {
             return Err(garbled(&session));
         };
         let (session, welcome, seats) = (Arc::new(session), *welcome, Mutex::default());
-        Ok(Self(Arc::new(Shared { session, gate, welcome, kind: options.kind, seats })))
+        let task = Self(Arc::new(Shared { session, gate, welcome, kind: options.kind, seats }));
+        task.maps().iter().try_for_each(|attachment| task.fetch_marks(attachment))?;
+        Ok(task)
     }
 
     /// Its name.
@@ -105,7 +107,9 @@ impl Task {
 
     /// Ends a mapping. The task no longer depends on that region, and can no longer taint it.
     pub fn unmap(&self, attachment: &Attachment) -> Result<(), Error> {
-        self.session().call(Call::Unmap(attachment.mapping)).map(drop)
+        self.session().call(Call::Unmap(attachment.mapping))?;
+        self.gate().drop_marks(attachment.mapping);
+        Ok(())
     }
 
     /// Grows the private region to at least this many pages, and returns it as it now is.
@@ -206,9 +210,17 @@ impl Task {
 
     fn attach(&self, call: Call) -> Result<Attachment, Error> {
         match self.session().call(call)? {
-            Answer::Attached(attachment) => Ok(attachment),
+            Answer::Attached(attachment) => self.fetch_marks(&attachment).map(|()| attachment),
             _ => Err(garbled(self.session())),
         }
+    }
+
+    /// Gets a volume's marks, before any port can use it. A task that has failed meanwhile is refused, and needs none.
+    fn fetch_marks(&self, attachment: &Attachment) -> Result<(), Error> {
+        if attachment.durable && self.gate().offers_marks() {
+            let _ = self.session().ask(Call::Marks(attachment.mapping))?;
+        }
+        Ok(())
     }
 }
 

@@ -2,13 +2,15 @@
 
 use crate::gate::{Cell, Gate, Pass, State};
 use crate::links::Links;
+use crate::marks::{self, Marks};
 use crate::op::{Completion, Error, Op};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Serials, Status};
+use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Serials, Status, split_mark};
 use fatewire_wire::view::Extent;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
@@ -42,6 +44,16 @@ struct Mapping {
     attached: Vec<Extent>,
     /// The same, with the moves that the switch has told of since.
     extents: Vec<Extent>,
+    /// A volume's. Each request shares this handle, whose count no other port touches.
+    marks: Option<Arc<Marks>>,
+}
+
+/// Where a request to a volume leaves its mark.
+struct Marking {
+    marks: Arc<Marks>,
+    extent: usize,
+    /// The extent's mark when the request began. A write can only lie past it.
+    before: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,10 +73,30 @@ struct Slot {
     /// Kept for sending again.
     body: Vec<u8>,
     cell: Cell,
+    marking: Option<Marking>,
     owner: PipelineId,
     since: Time,
     /// The switch's word on why it waits.
     reason: Option<String>,
+}
+
+impl Slot {
+    /// Begins its write again in `generation`, unless an earlier sending may have been applied, and seen, at or before
+    /// the `mark` up to which the switch has no records.
+    fn outdated(&mut self, generation: Generation, mark: u64, serials: &mut Serials) -> Result<(), Error> {
+        self.marking.iter().for_each(|it| it.marks.date(it.extent, generation));
+        let cause = match &self.marking {
+            None if self.sendings > 1 => "the region was reset",
+            Some(marking) if self.sendings > 1 && marking.before < mark => {
+                "the switch and every copy of the volume were lost"
+            }
+            _ => {
+                (self.request.serial, self.sendings) = (serials.next(generation), 0);
+                return Ok(());
+            }
+        };
+        Err(Error::Broken(format!("{cause} while this write had no answer")))
+    }
 }
 
 /// The state machine of one port.
@@ -111,7 +143,8 @@ impl Core {
             self.check_open()?;
             let cell = self.gate.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
             let (attached, extents) = (attachment.extents.clone(), attachment.extents.clone());
-            self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents });
+            let marks = self.gate.marks(attachment.mapping).map(Arc::new);
+            self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents, marks });
         }
         Ok(())
     }
@@ -170,18 +203,21 @@ impl Core {
         }
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
-        let Mapping { cell, extents, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
+        let Mapping { cell, extents, marks, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
         // Whether a page beyond the known extents exists is for the switch to say.
-        let owner = Extent::find(extents, page).or(extents.last()).map(|extent| extent.pipeline).unwrap_or_default();
+        let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
+        let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
+        let (before, generation) = marks.as_ref().map_or_else(|| (0, self.gate.touch(*cell).0), |it| it.get(extent));
+        let marking = marks.clone().map(|marks| Marking { marks, extent, before });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
-        let (serial, mapping) = (self.serials.next(self.gate.touch(*cell).0), mapping.0.into());
+        let (serial, mapping) = (self.serials.next(generation), mapping.0.into());
         let request = Request { op, slot: number.into(), serial, mapping, page: page.into(), arg: arg.into() };
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
-        let slot =
-            Slot { stage: Stage::Unsent, token, request, sendings: 0, body, cell: *cell, owner, since, reason: None };
+        let (stage, cell) = (Stage::Unsent, *cell);
+        let slot = Slot { stage, token, request, sendings: 0, body, cell, marking, owner, since, reason: None };
         match self.slots.get_mut(index) {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
@@ -309,23 +345,30 @@ impl Core {
         let asked = |slot: &&mut Slot| slot.stage == Stage::Sent(link) && slot.request.serial == reply.serial;
         let Some(slot) = self.slots.get_mut(index).filter(asked) else { return Ok(None) };
         self.links.answered();
+        let (mark, body) = match reply.status {
+            Status::Marked => split_mark(body)?,
+            Status::Outdated if slot.marking.is_some() => split_mark(body)?,
+            _ => (marks::UNKNOWN, body),
+        };
         let text = || String::from_utf8_lossy(body).into_owned();
         let result = match reply.status {
-            Status::Ok if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) => {
+            Status::Ok | Status::Marked
+                if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) =>
+            {
                 return Err(Malformed);
             }
-            Status::Ok => Ok(body),
+            Status::Ok | Status::Marked => Ok(body),
             Status::Retry => {
                 self.send(now, index, io);
                 return Ok(None);
             }
-            Status::Outdated if slot.sendings == 1 => {
-                (slot.request.serial, slot.sendings) = (self.serials.next(Generation(reply.generation.get())), 0);
-                self.send(now, index, io);
-                return Ok(None);
-            }
-            // An earlier sending may have been applied, and seen, before the reset.
-            Status::Outdated => Err(Error::Broken("the region was reset while this write had no answer".into())),
+            Status::Outdated => match slot.outdated(Generation(reply.generation.get()), mark, &mut self.serials) {
+                Ok(()) => {
+                    self.send(now, index, io);
+                    return Ok(None);
+                }
+                Err(error) => Err(error),
+            },
             Status::Waiting if let Some(owner) = reply.owner(body) => {
                 self.learn_owner(index, owner, io);
                 return Ok(None);
@@ -348,6 +391,13 @@ impl Core {
             (Ok(_), page::Op::Write | page::Op::Discard) => Edge::WROTE,
             (Ok(_), page::Op::Flush) | (Err(_), _) => Edge::NONE,
         };
+        // An answer that is known to come too late will be dropped, and its mark may be of a history that was lost.
+        if let Some(Marking { marks, extent, .. }) = &slot.marking
+            && edge != Edge::NONE
+            && self.gate.reign() == reign
+        {
+            marks.raise(*extent, mark);
+        }
         if self.gate.pass(slot.cell, Generation(reply.generation.get()), edge, reign) == Pass::Deliver {
             return Ok(Some(self.complete(now, index, result)));
         }
@@ -372,7 +422,7 @@ impl Core {
     #[inline]
     fn complete<'a>(&mut self, now: Time, index: usize, result: Result<&'a [u8], Error>) -> Completion<'a> {
         let slot = &mut self.slots[index];
-        slot.stage = Stage::Free;
+        (slot.stage, slot.marking) = (Stage::Free, None);
         self.free.push(slot.request.slot.get());
         Completion { token: slot.token, at: now, result }
     }

@@ -8,14 +8,16 @@
 //! So each answer from an old switch is either in the report to the new one, or is never handed over.
 //! The task can write anything here, so the processor keeps its own copy of all that it decides by.
 
+use crate::Marks;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::domain::Edge;
 use fatewire_wire::{Generation, MapId, SwitchEpoch, Time};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fmt, io};
 
 /// The regions and volumes that one task may map at once.
@@ -28,6 +30,7 @@ const LEASE: usize = 2;
 const STOP: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
+const OFFERS_MARKS: usize = 6;
 const GAUGES: usize = 8;
 const SWITCH: Range<usize> = 16..48;
 const CAUSE: Range<usize> = 48..144;
@@ -109,25 +112,39 @@ pub trait Bell: AsFd + Send + Sync {
     fn answer(&self);
 }
 
+pub(crate) type Words = Arc<dyn AsRef<[AtomicU64]> + Send + Sync>;
+
+pub(crate) fn on_heap(words: usize) -> Words {
+    Arc::new((0..words).map(|_| AtomicU64::new(0)).collect::<Vec<_>>())
+}
+
 /// A handle to one task's gate.
 #[derive(Clone)]
-pub struct Gate(Arc<dyn AsRef<[AtomicU64]> + Send + Sync>);
+pub struct Gate {
+    words: Words,
+    /// In the task's process, the marks of its volumes.
+    marks: Arc<Mutex<BTreeMap<MapId, Marks>>>,
+}
 
 impl Gate {
+    fn of(words: Words) -> Self {
+        Self { words, marks: Arc::default() }
+    }
+
     /// An open gate for one process, as in the simulator.
     pub fn on_heap() -> Self {
-        Self(Arc::new((0..WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>()))
+        Self::of(on_heap(WORDS))
     }
 
     /// An open gate, and the descriptor to pass to its task.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let (words, file) = SharedWords::create("fatewire-gate", WORDS)?;
-        Ok((Self(Arc::new(words)), file))
+        Ok((Self::of(Arc::new(words)), file))
     }
 
     /// The gate that a processor blade has passed.
     pub fn open(file: impl AsFd) -> io::Result<Self> {
-        Ok(Self(Arc::new(SharedWords::open(file, WORDS)?)))
+        Ok(Self::of(Arc::new(SharedWords::open(file, WORDS)?)))
     }
 
     /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `reign`.
@@ -250,6 +267,35 @@ impl Gate {
         (Generation(halves(word >> GENERATION_SHIFT).1), Edge(word.to_le_bytes()[0] & Edge::TOUCHED.0))
     }
 
+    /// Whether the processor blade can be asked for [`Marks`]. An older one would hang up.
+    pub fn offers_marks(&self) -> bool {
+        self.word(OFFERS_MARKS).load(SeqCst) != 0
+    }
+
+    /// Says that it can.
+    pub fn offer_marks(&self) {
+        self.word(OFFERS_MARKS).store(1, SeqCst);
+    }
+
+    /// Has the task's ports keep these marks. None of them may have attached the mapping yet.
+    pub fn keep_marks(&self, mapping: MapId, marks: Marks) {
+        marks.keep();
+        self.kept_marks().insert(mapping, marks);
+    }
+
+    /// Lets go of the marks of a mapping that has ended.
+    pub fn drop_marks(&self, mapping: MapId) {
+        self.kept_marks().remove(&mapping);
+    }
+
+    pub(crate) fn marks(&self, mapping: MapId) -> Option<Marks> {
+        self.kept_marks().get(&mapping).cloned()
+    }
+
+    fn kept_marks(&self) -> MutexGuard<'_, BTreeMap<MapId, Marks>> {
+        self.marks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// One of the task's numbers, to set or to read.
     pub fn gauge(&self, gauge: Gauge) -> &AtomicU64 {
         self.word(GAUGES + gauge as usize)
@@ -266,7 +312,7 @@ impl Gate {
     }
 
     fn word(&self, index: usize) -> &AtomicU64 {
-        &(*self.0).as_ref()[index]
+        &(*self.words).as_ref()[index]
     }
 
     /// A text is a serial that is odd during a write, a length, and its bytes. Nobody waits for a writer, which may be

@@ -6,10 +6,12 @@
 mod core;
 pub mod gate;
 mod links;
+mod marks;
 mod op;
 mod shell;
 pub mod split;
 
 pub use self::core::{Core, Options};
+pub use marks::Marks;
 pub use op::{Completion, Error, Op};
 pub use shell::Port;

@@ -63,7 +63,7 @@ pub enum Error {
     /// The task has ended.
     #[error("the task has ended")]
     Ended,
-    /// The region is tainted or lost, or was reset under a write.
+    /// The region is tainted or lost. Or a write had no answer, and nothing is left that knows if it took effect.
     #[error("{0}")]
     Broken(String),
     /// There is no such mapping, or the request does not fit it.

@@ -89,6 +89,13 @@ impl<H: Host> Processor<H> {
                 self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
             }
             Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
+            Call::Marks(mapping) if !self.tasks[&id].cells.contains(&Some(mapping)) => {
+                return Err(Refusal::Invalid(format!("the task has no mapping {mapping}")));
+            }
+            Call::Marks(mapping) => {
+                let extents = self.volumes.mark(mapping, |extents| self.host.new_marks(client, extents));
+                self.answer(client, extents.map(|extents| Answer::Marks(mapping, extents)).map_err(Refusal::Invalid));
+            }
             Call::Close(status) => {
                 self.closers.insert(client);
                 self.close(now, id, status);
@@ -186,6 +193,8 @@ impl<H: Host> Processor<H> {
             stoppers: Vec::new(),
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
+        admission.maps.iter().for_each(|attachment| self.volumes.attach(attachment));
+        task.gate.offer_marks();
         self.link.switch().into_iter().for_each(|switch| task.gate.set_switch(switch));
         task.gate.set_lease(self.lease);
         self.tasks.insert(id, task);
@@ -208,10 +217,13 @@ impl<H: Host> Processor<H> {
         let answer = match (outcome, unmapped) {
             (Ok(Reply::Attached(attachment)), None) => {
                 task.attach(attachment.mapping);
+                self.volumes.attach(&attachment);
                 Ok(Answer::Attached(attachment))
             }
             (Ok(Reply::Done(_)), Some(mapping)) => {
-                task.detach(mapping);
+                if task.detach(mapping) {
+                    self.volumes.end(mapping);
+                }
                 Ok(Answer::Done)
             }
             (other, _) => Err(refusal_in(other)),

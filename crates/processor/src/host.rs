@@ -1,5 +1,6 @@
 //! What a processor blade needs from the machine that its tasks run on.
 
+use fatewire_port::Marks;
 use fatewire_port::gate::Gate;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::processor::{Answer, LogRange};
@@ -59,6 +60,9 @@ pub trait Host {
 
     /// Makes a gate, which goes to the client with its welcome.
     fn new_gate(&mut self, client: ClientId) -> Result<Gate, String>;
+
+    /// Makes marks for so many extents, which go to the client with its next answer.
+    fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String>;
 
     /// What the task's ports show to the switch.
     fn ticket(&self, task: TaskId) -> Vec<u8>;

@@ -15,6 +15,7 @@ mod stops;
 mod strays;
 mod switch_link;
 mod task;
+mod volumes;
 
 pub use host::{Chore, ClientId, Host, Local, Signal};
 pub use machine::Processor;

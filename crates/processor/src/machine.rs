@@ -7,6 +7,7 @@ use crate::services::{Over, Services};
 use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
+use crate::volumes::Volumes;
 use fatewire_port::gate::Switch;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal};
@@ -64,6 +65,7 @@ pub struct Processor<H> {
     pub(crate) last_signal: Time,
 
     pub(crate) tasks: BTreeMap<TaskId, Task>,
+    pub(crate) volumes: Volumes,
     /// No task's timer runs out before this.
     pub(crate) tasks_due: Time,
     pub(crate) to_ring: Vec<TaskId>,
@@ -104,6 +106,7 @@ impl<H: Host> Processor<H> {
             unfrozen: BTreeSet::new(),
             unsignalled: BTreeSet::new(),
             tasks: BTreeMap::new(),
+            volumes: Volumes::default(),
             tasks_due: Time::NEVER,
             to_ring: Vec::new(),
             clients: BTreeMap::new(),

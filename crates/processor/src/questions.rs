@@ -38,7 +38,13 @@ impl<H: Host> Processor<H> {
             {
                 return self.follow(Switch { reign, name: name.clone(), address }, io);
             }
-            Question::Log(_) | Question::LastSignal | Question::Follow { .. } => {
+            Question::Told(reign, groups) if is_part(asker) => match self.link.switch() {
+                Some(switch) if switch.reign >= reign => {
+                    Answer::Told(self.volumes.told(reign, &groups.into_iter().collect()))
+                }
+                _ => Answer::Refused("this processor blade has yet to hear of that reign".into()),
+            },
+            Question::Log(_) | Question::LastSignal | Question::Follow { .. } | Question::Told(..) => {
                 Answer::Refused("these credentials may not ask that".into())
             }
             // Another tenant's task gets the same answer as one that has gone.

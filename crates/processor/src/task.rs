@@ -69,8 +69,9 @@ impl Task {
         self.gate.assign(Cell { index, mapping });
     }
 
-    pub fn detach(&mut self, mapping: MapId) {
-        self.cells.iter_mut().filter(|cell| **cell == Some(mapping)).for_each(|cell| *cell = None);
+    /// Frees a mapping's cell, and says whether it had one.
+    pub fn detach(&mut self, mapping: MapId) -> bool {
+        self.cells.iter_mut().any(|cell| cell.take_if(|it| *it == mapping).is_some())
     }
 
     /// What its ports have recorded.

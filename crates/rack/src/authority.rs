@@ -32,6 +32,8 @@ impl Rack {
             Command::Declare { switch, .. }
             | Command::Whole { switch, .. }
             | Command::Settle { switch, .. }
+            | Command::Resume { switch, .. }
+            | Command::Flushed { switch, .. }
             | Command::Balance { switch, .. } => {
                 if view.reigning().is_none_or(|(active, _)| active.epoch != *switch) {
                     return Err(Refusal::Fenced(format!("reign {switch} of the switch is over")));

@@ -8,6 +8,7 @@
 mod authority;
 mod balance;
 mod declare;
+mod departures;
 mod history;
 mod ids;
 mod index;
@@ -26,7 +27,7 @@ mod story;
 mod tasks;
 
 use balance::Pins;
-use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
+use fatewire_wire::command::{Command, EDITION_OF_MARKS, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, LEAP, PartKind, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId, Version};
@@ -43,7 +44,7 @@ pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 pub const TICK: Duration = Duration::from_millis(500);
 
 /// The rules that this release knows, where the first release's were 0. See [`Rack::edition`].
-const EDITION: u64 = 2;
+const EDITION: u64 = 3;
 
 /// What a controller replica, which holds no pages, gives as its capacity when it joins. Every release stores that.
 pub const CAPACITY_OF_A_REPLICA: u64 = EDITION * fatewire_wire::PAGE_SIZE as u64;
@@ -165,11 +166,20 @@ impl Rack {
             Command::AddService { processor, caller, service } => {
                 return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
             }
+            Command::Condemn { tasks } if tasks.is_empty() && self.edition() >= EDITION_OF_MARKS => {
+                return Ok(Some(Reply::Edition(self.edition())));
+            }
             Command::Promote { switch, replacing, urgent: _ } => self.promote(switch, replacing)?,
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.settle(group, epoch, members, floor, lost_writes)?;
+            }
+            Command::Resume { group, epoch, members, floor, last_mapping, vouched, .. } => {
+                self.resume(group, epoch, members, floor, self.exposed(group, last_mapping, vouched))?;
+            }
+            Command::Flushed { volumes, .. } => {
+                volumes.into_iter().for_each(|(volume, version)| self.state.departures.flushed(volume, version));
             }
             Command::Unmap { task, mapping } => self.unmap(task, mapping)?,
             Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),
@@ -204,7 +214,7 @@ impl Rack {
     }
 
     /// Whether no controller replica is of the first release.
-    pub fn upgraded(&self) -> bool {
+    fn upgraded(&self) -> bool {
         self.edition() >= 1
     }
 
@@ -237,17 +247,20 @@ impl Rack {
 
 /// The stored form of a rack. A release that changes [`State`] appends a variant, and converts the older ones.
 #[derive(Serialize, Deserialize)]
-enum Stored<S, P, C> {
+enum Stored<S, P, C, D> {
     V1(S),
     V2(S, P, C),
     /// The same, with ids from an origin, for which an earlier release would make up other names.
     V3(S, P, C),
+    V4(S, P, C, D),
 }
 
 impl Serialize for Rack {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         // Replicas of the first release can take a snapshot for as long as they can take the log.
+        let departures = &self.state.departures;
         match (&self.state.pins, &self.state.claimants) {
+            (pins, claimants) if !departures.is_empty() => Stored::V4(&self.state, pins, claimants, departures),
             (pins, claimants) if self.has_origin() => Stored::V3(&self.state, pins, claimants),
             (pins, claimants) if *pins == Pins::default() && claimants.is_empty() => Stored::V1(&self.state),
             (pins, claimants) => Stored::V2(&self.state, pins, claimants),
@@ -263,6 +276,7 @@ impl<'de> Deserialize<'de> for Rack {
             Stored::V2(state, pins, claimants) | Stored::V3(state, pins, claimants) => {
                 State { pins, claimants, ..state }
             }
+            Stored::V4(state, pins, claimants, departures) => State { pins, claimants, departures, ..state },
         }))
     }
 }

@@ -90,6 +90,7 @@ impl Rack {
         self.free_groups(id);
         self.put_region(id, None);
         self.state.pins.forget(id);
+        self.state.departures.flushed(id, Version(u64::MAX));
     }
 
     pub(crate) fn untaint(&mut self, name: &RegionName) -> Step {

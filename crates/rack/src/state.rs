@@ -3,6 +3,7 @@
 use crate::Settings;
 use crate::balance::Pins;
 use crate::declare::Contested;
+use crate::departures::Departures;
 use crate::history::History;
 use crate::rebuild::Repairs;
 use crate::services::Services;
@@ -50,6 +51,9 @@ pub(crate) struct State {
     /// The last boot that asked to replace each blade's present life. Stored beside the rest, too.
     #[serde(skip)]
     pub claimants: BTreeMap<PartId, Boot>,
+    /// Likewise.
+    #[serde(skip)]
+    pub departures: Departures,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +194,7 @@ impl State {
             leaps: 0,
             pins: Pins::default(),
             claimants: BTreeMap::new(),
+            departures: Departures::default(),
         }
     }
 

@@ -171,7 +171,7 @@ impl Rack {
             return invalid("a task's private region stays mapped until the task ends");
         }
         if self.view().mappings.get(&mapping).is_some_and(|row| row.task == task) {
-            self.put_mapping(mapping, None);
+            self.end_mapping(mapping);
         }
         Ok(())
     }
@@ -245,7 +245,7 @@ impl Rack {
         let (processor, blades) = (self.view().tasks[&id].processor, self.blades_of_task(id));
         let info = self.put_task(id, row, None).expect("only a task that has not failed is retired");
         let private = info.private.map(|mapping| self.view().mappings[&mapping].region);
-        self.index.maps_of_task.list(id).into_iter().for_each(|mapping| self.put_mapping(mapping, None));
+        self.index.maps_of_task.list(id).into_iter().for_each(|mapping| self.end_mapping(mapping));
         private.into_iter().for_each(|region| self.free_region(region));
         crate::history::Ended { id, info, processor, blades }
     }

@@ -2,11 +2,11 @@
 
 use crate::diary::{Diary, HALF, place};
 use crate::world::{Clock, Porter, ProcessId, Shared};
-use crate::{RACK, log_uniform};
+use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{self, Action, Mapping, NEVER, Nanos, Outcome, RegionIndex, Span, TaskIndex};
 use fatewire_check::{Promise, stamp};
 use fatewire_port::gate::{Gate, State};
-use fatewire_port::{Completion, Core, Error, Op, Options};
+use fatewire_port::{Completion, Core, Error, Marks, Op, Options};
 use fatewire_processor::{ClientId, Host, Local, Signal};
 use fatewire_wire::command::{Attachment, NewTask, Refusal, TaskKind};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
@@ -17,6 +17,9 @@ use rand::prelude::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
+
+/// Less than the shortest takeover.
+const MAPPING_TIME: Nanos = 20 * MILLISECOND;
 
 /// What a request does to its page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,7 @@ pub enum Verb {
 #[derive(Debug)]
 pub enum Order {
     Processor(FromProcessor, Option<Gate>),
+    Marks(MapId, Marks),
     ProcessorGone,
     /// Makes this many random requests.
     Burst(u32),
@@ -54,6 +58,7 @@ pub enum Order {
 pub struct SimulatedHost {
     pub porter: Porter,
     pub gates: BTreeMap<ClientId, Gate>,
+    pub marks: Option<Marks>,
 }
 
 fn process_of(client: ClientId) -> ProcessId {
@@ -69,6 +74,10 @@ impl Host for SimulatedHost {
         Ok(self.gates.entry(client).insert_entry(Gate::on_heap()).get().clone())
     }
 
+    fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
+        Ok(self.marks.insert(Marks::on_heap(extents)).clone())
+    }
+
     fn ticket(&self, _: TaskId) -> Vec<u8> {
         Vec::new()
     }
@@ -78,7 +87,11 @@ impl Host for SimulatedHost {
     }
 
     fn send(&mut self, client: ClientId, message: FromProcessor) {
-        self.porter.post(process_of(client), Order::Processor(message, self.gates.remove(&client)));
+        let order = match (message, self.marks.take()) {
+            (FromProcessor::Answer(Ok(Answer::Marks(mapping, _))), Some(marks)) => Order::Marks(mapping, marks),
+            (message, _) => Order::Processor(message, self.gates.remove(&client)),
+        };
+        self.porter.post(process_of(client), order);
     }
 
     fn signal(&mut self, _: ClientId, _: Signal) {}
@@ -89,6 +102,7 @@ impl Host for SimulatedHost {
 enum Asked {
     Open,
     Map(usize),
+    Marks,
     Unmap(usize),
     Close,
 }
@@ -114,6 +128,8 @@ pub struct Client {
     random: SmallRng,
     port: Option<(Core, Gate)>,
     attached: BTreeMap<RegionIndex, Attachment>,
+    /// Mappings that wait for their marks, or behind one that does, each with its index in the record.
+    arriving: VecDeque<(usize, Attachment)>,
     asked: Option<Asked>,
     orders: VecDeque<Order>,
     /// Orders that have been posted and have yet to arrive.
@@ -127,6 +143,9 @@ pub struct Client {
     /// Its program is frozen from this time on, until a later turn finds the gate open and the lease renewed.
     runs_until: Time,
     over: bool,
+    /// When it last asked for a mapping, and whether getting one with its marks has ever failed or been slow.
+    mapping_since: Nanos,
+    unmarked: bool,
 }
 
 impl Client {
@@ -138,6 +157,7 @@ impl Client {
             random,
             port: None,
             attached: BTreeMap::new(),
+            arriving: VecDeque::new(),
             asked: None,
             orders: VecDeque::new(),
             expected: 0,
@@ -147,6 +167,8 @@ impl Client {
             seen: State::Open,
             runs_until: Time(0),
             over: false,
+            mapping_since: 0,
+            unmarked: false,
         };
         let task = client.setup.wish.clone();
         client.call(Asked::Open, Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task });
@@ -158,16 +180,25 @@ impl Client {
         self.asked.is_none() && self.orders.len() + self.expected == 0 && self.burst == 0 && self.in_flight.is_empty()
     }
 
-    /// Whether it has been told anything about this group through this mapping, and may be told more.
-    pub fn has_used(&self, mapping: MapId, group: GroupId) -> bool {
+    /// Whether it had this mapping while the group still answered some task, and may be told more.
+    pub fn was_attached(&self, mapping: MapId, group: GroupId) -> bool {
         let record = &self.diary.borrow().record;
         let (task, mut regions) = (&record.tasks[self.setup.task], self.attached.iter());
         let Some((&region, attachment)) = regions.find(|(_, it)| it.mapping == mapping) else { return false };
-        let since = task.mappings.iter().rfind(|it| it.region == region).map_or(0, |it| it.attached.start);
+        let since = task.mappings.iter().rfind(|it| it.region == region).map_or(0, |it| it.attached.end);
         let within = |page| Extent::find(&attachment.extents, page).is_some_and(|extent| extent.group == group);
-        let mut ops = record.ops.iter().filter(|op| (op.task, op.region) == (self.setup.task, region));
+        let mut ops = record.ops.iter().filter(|op| op.region == region);
         task.crashed.min(task.noticed).min(task.closed.start) == NEVER
             && ops.any(|op| op.start >= since && op.outcome == Outcome::Done && within(op.page / 2))
+    }
+
+    /// Whether one of its mappings may have gone without marks for as long as a takeover lasts.
+    pub fn lacks_marks(&self) -> bool {
+        self.unmarked || self.is_mapping() && self.porter.now() > self.mapping_since + MAPPING_TIME
+    }
+
+    fn is_mapping(&self) -> bool {
+        matches!(self.asked, Some(Asked::Open | Asked::Map(_) | Asked::Marks))
     }
 
     pub fn expect_order(&mut self) {
@@ -184,6 +215,9 @@ impl Client {
     }
 
     fn call(&mut self, asked: Asked, call: Call) {
+        if matches!(asked, Asked::Open | Asked::Map(_)) {
+            self.mapping_since = self.porter.now();
+        }
         self.asked = Some(asked);
         self.tell(FromTask::Call(call));
     }
@@ -198,11 +232,17 @@ impl Client {
     }
 
     fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, gate: Option<Gate>) {
+        self.unmarked = self.lacks_marks() || self.is_mapping() && answer.is_err();
         match (self.asked.take().expect("one answer to each call"), answer) {
             (Asked::Open, Ok(Answer::Welcome(welcome))) => self.welcomed(now, *welcome, gate.expect("with a gate")),
             (Asked::Map(index), Ok(Answer::Attached(attachment))) => {
                 self.note(|task, now| task.mappings[index].attached.end = now);
-                self.attach(index, attachment);
+                self.arriving.push_back((index, attachment));
+                self.attach_arrivals();
+            }
+            (Asked::Marks, _) => {
+                self.attach_first();
+                self.attach_arrivals();
             }
             (Asked::Map(index), Err(Refusal::Full(_) | Refusal::Invalid(_))) => {
                 self.note(|task, _| task.mappings[index].attached = Span::NEVER);
@@ -234,12 +274,22 @@ impl Client {
             task.admitted.end = now;
             task.mappings.iter_mut().for_each(|mapping| mapping.attached.end = now);
         });
-        for (index, attachment) in admission.private.into_iter().chain(admission.maps).enumerate() {
-            self.attach(index, attachment);
+        self.arriving.extend(admission.private.into_iter().chain(admission.maps).enumerate());
+        self.attach_arrivals();
+    }
+
+    /// Attaches mappings in order, up to a volume, whose marks it asks for.
+    fn attach_arrivals(&mut self) {
+        while let Some((_, attachment)) = self.arriving.front() {
+            if attachment.durable {
+                return self.call(Asked::Marks, Call::Marks(attachment.mapping));
+            }
+            self.attach_first();
         }
     }
 
-    fn attach(&mut self, index: usize, attachment: Attachment) {
+    fn attach_first(&mut self) {
+        let (index, attachment) = self.arriving.pop_front().expect("a mapping has arrived");
         let region = self.diary.borrow().record.tasks[self.setup.task].mappings[index].region;
         if self.port.as_mut().is_some_and(|(core, _)| core.attach(&attachment).is_ok()) {
             self.attached.insert(region, attachment);
@@ -356,7 +406,7 @@ impl Client {
     }
 
     fn obey(&mut self, now: Time, io: &mut impl Io<Order>) {
-        while self.port.is_some() && self.in_flight.len() < self.setup.depth && !self.over {
+        while self.port.is_some() && self.arriving.is_empty() && self.in_flight.len() < self.setup.depth && !self.over {
             let calls = matches!(self.orders.front(), Some(Order::Toggle(_) | Order::Close));
             let order = self.orders.pop_front_if(|_| !calls || self.asked.is_none()).or_else(|| {
                 self.burst = self.burst.checked_sub(1)?;
@@ -375,7 +425,9 @@ impl Client {
                     self.note(|task, now| task.closed.start = task.closed.start.min(now));
                     self.call(Asked::Close, Call::Close(0));
                 }
-                Some(Order::Burst(_) | Order::Rest | Order::Processor(..) | Order::ProcessorGone) => {}
+                Some(
+                    Order::Burst(_) | Order::Rest | Order::Processor(..) | Order::Marks(..) | Order::ProcessorGone,
+                ) => {}
             }
         }
     }
@@ -387,6 +439,10 @@ impl Machine for Client {
     fn handle(&mut self, now: Time, event: Event<'_, Order>, io: &mut impl Io<Order>) {
         match event {
             Event::Mail(Order::Processor(FromProcessor::Answer(answer), gate)) => self.answered(now, answer, gate),
+            Event::Mail(Order::Marks(mapping, marks)) => {
+                self.port.iter().for_each(|(_, gate)| gate.keep_marks(mapping, marks.clone()));
+                self.answered(now, Ok(Answer::Done), None);
+            }
             Event::Mail(Order::Processor(..)) => {}
             Event::Mail(Order::ProcessorGone) => match &self.port {
                 Some((_, gate)) if gate.state() != State::Ended => gate.fail("its processor blade has gone"),

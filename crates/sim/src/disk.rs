@@ -30,6 +30,8 @@ pub struct Contents {
     durable: bool,
     failing: bool,
     copies: BTreeMap<GroupId, Copy>,
+    /// How far each copy ever came in each term, whatever has become of it since.
+    reached: BTreeMap<(GroupId, u64), u64>,
 }
 
 /// A handle to one blade's contents, which outlive the blade's process.
@@ -47,6 +49,10 @@ impl Disk {
 
     pub fn copy(&self, group: GroupId) -> Option<Snapshot> {
         self.contents().copies.get(&group).map(|copy| copy.now.clone())
+    }
+
+    pub fn reached(&self, group: GroupId, term: u64) -> u64 {
+        self.contents().reached.get(&(group, term)).copied().unwrap_or(0)
     }
 
     /// What a page holds: none for a hole.
@@ -67,7 +73,8 @@ impl Disk {
     }
 
     pub fn restore(&self, backup: Contents) {
-        *self.contents() = backup;
+        let mut contents = self.contents();
+        *contents = Contents { reached: std::mem::take(&mut contents.reached), ..backup };
     }
 
     pub fn wipe(&self) {
@@ -115,11 +122,14 @@ pub struct Handle {
 
 impl Handle {
     fn change(&self, change: impl FnOnce(&mut Copy, bool)) -> Result<(), StoreError> {
-        let Contents { durable, failing, copies } = &mut *self.disk.contents();
+        let Contents { durable, failing, copies, reached } = &mut *self.disk.contents();
         if *failing {
             return Err(StoreError("the disk has failed".into()));
         }
-        change(copies.get_mut(&self.group).expect("a copy is not removed while it is open"), *durable);
+        let copy = copies.get_mut(&self.group).expect("a copy is not removed while it is open");
+        change(copy, *durable);
+        let furthest = reached.entry((self.group, copy.now.position.term)).or_default();
+        *furthest = copy.now.position.seq.max(*furthest);
         Ok(())
     }
 }

@@ -176,7 +176,7 @@ impl Rig {
                 (Box::new(share(Front::new(self.consensus.door(site, part.process), timing, []))), None)
             }
             PartKind::Processor => {
-                let host = SimulatedHost { porter: self.world.porter(), gates: Default::default() };
+                let host = SimulatedHost { porter: self.world.porter(), gates: Default::default(), marks: None };
                 let processor = part.processor.insert(share(Processor::new(RACK, controllers, timing, join, host)));
                 (Box::new(processor.clone()), None)
             }

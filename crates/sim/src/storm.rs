@@ -316,6 +316,9 @@ impl Storm {
             Incident::CrashPair => Fault::PowerLoss(vec![victim, other]),
             Incident::PowerLoss => Fault::PowerLoss(vec![victim]),
             Incident::Blackout if self.random.random() => Fault::PowerLoss(self.rig.parts(kind)),
+            Incident::Blackout if kind == PartKind::Storage && self.random.random() => {
+                Fault::PowerLoss([self.rig.parts(kind), vec![switch]].concat())
+            }
             Incident::Blackout => Fault::PowerLoss(all),
             Incident::Pause if kind == PartKind::Processor && self.random.random() => Fault::PauseHost(victim),
             Incident::Pause if self.random.random_ratio(1, 6) => {

@@ -7,6 +7,7 @@ use fatewire_wire::blade::{Apply, Fetch, Fetched, Inbound, Mark, Outbound};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::{FromController, ToController};
 use fatewire_wire::page::{Greeting, Reply, Request};
+use fatewire_wire::processor;
 use fatewire_wire::switch::{Answer, ToProcessor, ToSwitch};
 use fatewire_wire::{Lane, Malformed, decode};
 use std::cell::Cell;
@@ -107,6 +108,8 @@ fn write_frame(out: &mut Clipped, acceptor: &str, lane: Lane, dialled: bool, fra
             Ok((Reply { status, slot, .. }, body)) => write!(out, "Reply {status:?} slot {slot} value {}", value(body)),
             Err(_) => write!(out, "{:?}", decode::<Greeting>(frame)?),
         },
+        ("proc", _, true) => write!(out, "{:?}", decode::<processor::Question>(frame)?),
+        ("proc", _, false) => write!(out, "{:?}", decode::<processor::Answer>(frame)?),
         (.., true) => match Inbound::parse(frame)? {
             Inbound::Apply(Apply { tag, group, seq, page, arg, task, .. }, body) => {
                 write!(out, "{tag:?} group {group} #{seq} page {page}+{arg} task {task} value {}", value(body))

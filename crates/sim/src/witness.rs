@@ -74,6 +74,12 @@ impl Rig {
             {
                 self.witness_restart(*group, !lost_writes.is_empty());
             }
+            (Command::Resume { group, .. }, _) => {
+                let admitted = update.changes.iter().any(|change| matches!(change, Change::Task(..)));
+                self.cover(if admitted { "inquests that ended tasks" } else { "inquests that ended none" });
+                let volume = self.witness_restart(*group, admitted);
+                self.diary.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
+            }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
             (Command::Balance { shift: Shift { way: Way::Pipeline { .. }, .. }, .. }, _) => {
                 self.cover("regions moved off a busy pipeline");
@@ -104,17 +110,26 @@ impl Rig {
         }
     }
 
-    /// A volume's group has started again from its disks. It may go back in time only if no task that has used it lives on.
-    fn witness_restart(&mut self, group: GroupId, admitted: bool) {
-        let GroupRow { region: id, replicas: copies, .. } = self.view().groups[&group];
+    /// A volume's group has started again from its disks. It may go back in time only if no task that was attached lives
+    /// on. Tasks may fail only if some copy had come further, or if one of them can no longer say what it was told.
+    fn witness_restart(&mut self, group: GroupId, admitted: bool) -> RegionIndex {
+        let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
+        let (term, seq) =
+            (self.witness.before.groups[&group].floor.unwrap_or_default().term, floor.unwrap_or_default().seq);
+        let mut terms = term..floor.unwrap_or_default().term;
+        let shorter = terms.any(|term| self.parts.iter().any(|part| part.disk.reached(group, term) > seq));
         self.cover("volumes restarted from their disks");
         let (&volume, _) = self.witness.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
         let view = self.consensus.rack.view();
         let mappings = view.mappings.iter().filter(|(_, row)| row.region == id);
         let mut survivors = mappings.filter(|(_, row)| view.tasks[&row.task].state == TaskState::Running);
-        let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().has_used(*mapping, group));
+        let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().was_attached(*mapping, group));
         let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
         let record = &mut self.diary.borrow_mut().record;
+        let mut users =
+            record.tasks.iter().zip(&self.tasks).filter(|(it, _)| it.mappings.iter().any(|it| it.region == volume));
+        let unknowable =
+            users.any(|(it, task)| self.has_died(self.part(&it.processor)) || task.client.borrow().lacks_marks());
         if may_go_back {
             record.regions[volume].rollbacks.push(Span::at(self.now()));
         }
@@ -123,8 +138,11 @@ impl Rig {
             record.expect(Promise::ExactDomain, self.witness.storage_faults.0 >= copies.into(), complaint);
             let complaint = || format!("r{volume} is said to have lost writes, and no storage blade crashed");
             record.expect(Promise::ExactDomain, self.witness.storage_crashed, complaint);
-            self.witness.rolled_back.insert(volume);
+            let complaint = || format!("r{volume} is said to have lost writes, and has all that any copy ever had");
+            let again = !self.witness.rolled_back.insert(volume);
+            record.expect(Promise::ExactDomain, shorter || unknowable || again, complaint);
         }
+        volume
     }
 
     /// Records a declaration as the operator reads it in `events`, and checks that the rows agree.

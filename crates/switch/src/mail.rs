@@ -1,8 +1,10 @@
 //! What the lanes of a switch post to each other.
 
+use crate::group::Memory;
 use crate::pipeline::batch::Batch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::page::{Reply, Request};
+use fatewire_wire::processor::Told;
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{
@@ -28,9 +30,15 @@ pub(crate) enum Letter {
     Refused(GroupId, Epoch),
     /// The blade can be reached again, though the link to it may not have noticed.
     Redial(Incarnation),
+    /// A volume's group is to make all that it has sequenced durable. Answered by `Flushed`, with the same version.
+    Flush(GroupId, Version),
+    Testimony(GroupId, Testimony),
 
     // From a pipeline to the supervisor.
-    Released(GroupId),
+    Released(GroupId, Option<Box<Memory>>),
+    Flushed(GroupId, Version),
+    /// The group's copies have crashed, and this reign has never served it. Answered by `Testimony`.
+    Inquire(GroupId),
     Scrubbed(Scrubbed),
     /// What a replica remembers of who wrote the group.
     Writers(GroupId, Vec<Touch>),
@@ -69,24 +77,33 @@ pub(crate) struct Assignment {
     /// The present lives of those members that are not dead. A restarted storage blade's differs from the row's.
     pub members: Vec<Holder>,
     pub newcomer: Option<Holder>,
-    /// The last mapping that can have used the group before it came to this pipeline.
+    /// The last mapping that can have used the group before this reign.
     pub inherited: MapId,
     /// The supervisor has taken over, and waits to hear who wrote the group.
     pub wants_writers: bool,
+    /// What the pipeline that has just released a volume's group knew of it.
+    pub memory: Option<Box<Memory>>,
+}
+
+/// What the processor blades say was told of a group before this reign, through mappings that last and that have ended.
+#[derive(Debug)]
+pub(crate) struct Testimony {
+    pub present: Vec<Told>,
+    pub ended: Vec<Told>,
 }
 
 /// A change of membership that a group asks for.
 #[derive(Clone, Debug)]
 pub(crate) enum Commit {
-    Whole {
-        floor: Position,
-    },
-    /// With `lost_writes`, the tasks of this mapping and earlier ones may have been acknowledged what no copy has.
-    Settle {
-        members: Vec<Incarnation>,
-        floor: Position,
-        lost_writes: Option<MapId>,
-    },
+    Whole { floor: Position },
+    Settle { members: Vec<Incarnation>, floor: Position, exposed: Option<Exposed> },
+}
+
+/// Who may have been told of writes that no copy has: any mapping up to the last that is not vouched for.
+#[derive(Clone, Debug)]
+pub(crate) struct Exposed {
+    pub last_mapping: MapId,
+    pub vouched: Vec<MapId>,
 }
 
 /// A pipeline's state, sent a few times a second while it has work.

@@ -274,6 +274,19 @@ pub enum Command {
     Move { group: GroupId, to: Destination },
     /// Moves a region away from busy neighbours. Refused as invalid if it was placed on purpose.
     Balance { switch: SwitchEpoch, shift: Shift },
+    /// A `Settle` by a switch that does not remember how far the group had come. The `vouched` mappings were told of
+    /// nothing past `floor`. If any other up to `last_mapping` may have been, the tasks of all of those are condemned.
+    Resume {
+        switch: SwitchEpoch,
+        group: GroupId,
+        epoch: Epoch,
+        members: Vec<Incarnation>,
+        floor: Position,
+        last_mapping: MapId,
+        vouched: Vec<MapId>,
+    },
+    /// Each volume has on disk all that was told through the mappings that had ended by its version.
+    Flushed { switch: SwitchEpoch, volumes: Vec<(RegionId, Version)> },
 }
 
 /// What a command yields.
@@ -289,6 +302,8 @@ pub enum Reply {
     Attached(Attachment),
     /// The new service.
     Placed(Placed),
+    /// To [`Command::ASK_EDITION`].
+    Edition(u64),
 }
 
 /// Why a command did not take effect. Each text is one line that names the cause and what to do.
@@ -320,14 +335,21 @@ pub type Outcome = Result<Reply, Refusal>;
 /// The status with which a processor blade confirms a notice, or ends a task that never reached its client.
 pub const FAILED_STATUS: i32 = 123;
 
+/// The edition of the controller's rules that brought [`Command::Resume`] and [`Command::Flushed`].
+pub const EDITION_OF_MARKS: u64 = 3;
+
 impl Command {
-    /// Whether a controller replica of the first release could not read it.
-    pub fn needs_upgrade(&self) -> bool {
+    /// Does nothing, in any release. From [`EDITION_OF_MARKS`] on it answers [`Reply::Edition`].
+    pub const ASK_EDITION: Self = Self::Condemn { tasks: Vec::new() };
+
+    /// The first edition of the controller's rules in which every replica can read it.
+    pub fn edition(&self) -> u64 {
         match self {
-            Self::Balance { .. } => true,
-            Self::AddTask { task, .. } => task.kind == TaskKind::Mount,
-            Self::ApplySpec { spec, .. } => spec.classes.values().any(|class| class.placement == Placement::Fixed),
-            _ => false,
+            Self::Resume { .. } | Self::Flushed { .. } => EDITION_OF_MARKS,
+            Self::Balance { .. } => 1,
+            Self::AddTask { task, .. } if task.kind == TaskKind::Mount => 1,
+            Self::ApplySpec { spec, .. } if spec.classes.values().any(|it| it.placement == Placement::Fixed) => 1,
+            _ => 0,
         }
     }
 }

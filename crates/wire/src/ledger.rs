@@ -15,6 +15,20 @@ const SERIALS_MAX: usize = 4 << 20;
 /// What a port's name and count take, in serials.
 const PORT_WEIGHT: usize = 2;
 
+/// The name under which a [`Gap`] travels among the serials, where older parts carry it along and never drop it.
+const GAP: PortId = PortId { task: TaskId(u64::MAX), index: 0 };
+
+/// Writes that a volume's copies have, and whose records were lost with the switch and every copy's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// They end at this point of the sequence.
+    pub mark: u64,
+    /// They came through this mapping or earlier ones.
+    pub last_mapping: MapId,
+    /// The reign that found the gap. A write that carries it was begun afterwards, so cannot lie in it.
+    pub generation: Generation,
+}
+
 /// A group's retry records and writer set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Sent")]
@@ -42,6 +56,17 @@ fn weigh(serials: &BTreeMap<PortId, Vec<u64>>) -> usize {
 }
 
 impl Ledger {
+    /// A ledger that starts after `gap`.
+    pub fn after(Gap { mark, last_mapping, generation }: Gap) -> Self {
+        Sent([(GAP, vec![mark, last_mapping.0, generation.0.into()])].into(), BTreeMap::new()).into()
+    }
+
+    /// What it has no record of.
+    pub fn gap(&self) -> Option<Gap> {
+        let [mark, last_mapping, generation] = self.serials.get(&GAP)?[..] else { return None };
+        Some(Gap { mark, last_mapping: MapId(last_mapping), generation: Generation(generation.try_into().ok()?) })
+    }
+
     /// Whether a write from this slot can be recorded. A full ledger still takes those that it has a place for.
     pub fn has_room(&self, port: PortId, slot: u16) -> bool {
         self.weight < SERIALS_MAX || self.serials.get(&port).is_some_and(|slots| usize::from(slot) < slots.len())
@@ -73,7 +98,7 @@ impl Ledger {
 
     /// The tasks that have retry records, once for each of their ports.
     pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
-        self.serials.keys().map(|port| port.task)
+        self.serials.keys().filter(|port| **port != GAP).map(|port| port.task)
     }
 
     /// The mappings that have written.

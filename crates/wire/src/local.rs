@@ -49,6 +49,8 @@ pub enum Call {
     Grow { pages: u64, lanes: u16 },
     /// Ends the task cleanly, with this exit status. Answered by `Done` once that is committed.
     Close(i32),
+    /// Asks for the marks of a volume's mapping, once, if the gate says that they are offered. Answered by `Marks`.
+    Marks(MapId),
 }
 
 /// To a task.
@@ -75,6 +77,8 @@ pub enum Answer {
     Placed(Placed),
     /// It took effect.
     Done,
+    /// The packet carries the descriptor of this mapping's marks, for so many extents.
+    Marks(MapId, usize),
 }
 
 /// All that a new task needs to reach its memory.

@@ -5,7 +5,8 @@
 //!
 //! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
 //! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
-//! A reset forgets those names, so a serial also says which generation of the region its port knew: see [`Serials`].
+//! A reset forgets those names, and so does a volume's [gap](crate::ledger::Gap). So a serial also says which generation
+//! its port knew: see [`Serials`].
 
 use crate::{Generation, Malformed, PAGE_SIZE, PipelineId, SwitchEpoch, Time};
 use serde::{Deserialize, Serialize};
@@ -47,17 +48,18 @@ pub enum Op {
     Probe,
 }
 
-/// Makes a port's serials. From the top, each has a set bit, a count, and a digest of the region's generation.
+/// Makes a port's serials. From the top, each has two set bits, a count, and a digest of the region's generation.
 ///
-/// Older ports set no such bit, and older switches need only the order.
+/// Older ports set the first bit or neither, and older switches need only the order.
 #[derive(Clone, Copy, Debug)]
 pub struct Serials(u64);
 
 impl Serials {
     const DATED: u64 = 1 << 63;
+    const TAKES_MARKS: u64 = 1 << 62;
     const DIGEST_BITS: u32 = 11;
 
-    /// No port starts a request this often, so the count stays behind the clock. It lasts for nine years of uptime.
+    /// No port starts a request this often, so the count stays behind the clock. It lasts for four years of uptime.
     const NANOS_PER_COUNT: u64 = 64;
 
     /// Serials above those of any port that ended before `now`.
@@ -69,7 +71,13 @@ impl Serials {
     #[inline]
     pub fn next(&mut self, generation: Generation) -> U64 {
         self.0 += 1;
-        (Self::DATED | self.0 << Self::DIGEST_BITS | Self::digest(generation)).into()
+        (Self::DATED | Self::TAKES_MARKS | self.0 << Self::DIGEST_BITS | Self::digest(generation)).into()
+    }
+
+    /// Whether the port that made `serial` understands [`Status::Marked`].
+    #[inline]
+    pub fn takes_marks(serial: U64) -> bool {
+        serial.get() & Self::TAKES_MARKS != 0
     }
 
     /// The modulus is a prime, since a forced recovery makes generations leap by a power of two.
@@ -133,7 +141,7 @@ impl Request {
     }
 }
 
-/// How a request ended. From `Waiting` on, the body is a line of text that names the cause.
+/// How a request ended. From `Waiting` to `Corrupt`, the body is a line of text that names the cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Status {
@@ -153,7 +161,10 @@ pub enum Status {
     Corrupt,
     /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
     /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
+    /// From a volume it tells of a [gap](crate::ledger::Gap), and the body is that gap's mark.
     Outdated,
+    /// Done, by a volume. The body starts with a mark: the point of the extent's sequence that the answer rests on.
+    Marked,
 }
 
 /// The head of a reply.
@@ -171,6 +182,11 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// A reply to `request`.
+    pub fn to(request: &Request, status: Status, generation: Generation) -> Self {
+        Self { status, slot: request.slot, serial: request.serial, generation: generation.0.into() }
+    }
+
     /// Says that a request is crossing to the pipeline that owns its extent, in case its port has not heard of a move.
     /// It has the form of a wait with no reason, which does no harm to a port of the first release.
     pub fn crossing(slot: U16, serial: U64, owner: PipelineId) -> Self {
@@ -188,6 +204,12 @@ impl Reply {
     pub fn parse(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         Self::try_read_from_prefix(frame).map_err(|_| Malformed)
     }
+}
+
+/// Splits a body that starts with a mark.
+#[inline]
+pub fn split_mark(body: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    body.split_first_chunk().map(|(mark, rest)| (u64::from_le_bytes(*mark), rest)).ok_or(Malformed)
 }
 
 const _: () = assert!(size_of::<Request>() == 31 && size_of::<Reply>() == 15);

@@ -3,7 +3,7 @@
 //! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks.
 
 use crate::service::{Output, Progress};
-use crate::{Boot, ServiceId, SwitchEpoch, TaskId, Time};
+use crate::{Boot, GroupId, MapId, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -27,6 +27,20 @@ pub enum Question {
         /// Where it listens.
         address: SocketAddr,
     },
+    /// From the switch of this reign: how far did earlier ones say that these groups had come? Answered by `Told`, or
+    /// refused until no task can get another answer from them. Later writes to them carry the reign as their generation.
+    Told(SwitchEpoch, Vec<GroupId>),
+}
+
+/// What a task has been told of one extent of a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Told {
+    /// The extent.
+    pub group: GroupId,
+    /// Through which mapping.
+    pub mapping: MapId,
+    /// No answer that it has had rests on a later point of the sequence.
+    pub mark: u64,
 }
 
 /// Some of a detached task's output.
@@ -57,6 +71,8 @@ pub enum Answer {
     Refused(String),
     /// This process lives, and waits to hear from the controller that it has joined.
     Joining(Boot),
+    /// For each mapping, present or lately ended, that it can speak for.
+    Told(Vec<Told>),
 }
 
 /// What a processor knows about a task, and the controller does not.

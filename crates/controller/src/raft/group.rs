@@ -226,7 +226,7 @@ impl Group {
         if let Some(refusal) = refusal {
             return Ok(Err(refusal));
         }
-        if command.needs_upgrade() && !self.reader.wishes().upgraded {
+        if command.edition() > self.reader.wishes().edition {
             let text = "a controller replica has yet to join with this release; `fatewire restart` it";
             return Ok(Err(Refusal::Busy(text.into())));
         }

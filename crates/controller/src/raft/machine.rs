@@ -55,8 +55,8 @@ pub struct Wishes {
     pub tick: bool,
     /// Replicas that should not lead.
     pub drained: Vec<String>,
-    /// Every replica can read this release's commands.
-    pub upgraded: bool,
+    /// See [`Rack::edition`].
+    pub edition: u64,
     /// See [`Rack::ready_for_origin`].
     pub ready_for_origin: usize,
 }
@@ -65,7 +65,7 @@ impl Wishes {
     fn of(rack: &Rack) -> Self {
         let drained = rack.view().parts.values().filter(|row| row.drained && row.kind == PartKind::Controller);
         let drained = drained.map(|row| row.name.clone()).collect();
-        Self { tick: rack.wants_tick(), drained, upgraded: rack.upgraded(), ready_for_origin: rack.ready_for_origin() }
+        Self { tick: rack.wants_tick(), drained, edition: rack.edition(), ready_for_origin: rack.ready_for_origin() }
     }
 }
 

@@ -188,6 +188,12 @@ impl Follower {
                     self.rolled_back.insert(volume);
                 }
             }
+            EventKind::Changed if event.cause.contains("restarted from its disks") => {
+                for volume in event.regions.iter().filter_map(|name| self.region(name)) {
+                    self.scene.count("volumes that restarted from their disks with nothing lost");
+                    self.scene.record().regions[volume].gaps.push(seen);
+                }
+            }
             // A reset places a region anew, and a drain moves whatever it likes.
             EventKind::Changed => {
                 let moved = |name: &String| event.regions.is_empty() || event.regions.contains(name);

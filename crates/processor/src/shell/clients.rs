@@ -2,6 +2,7 @@
 
 use crate::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
+use fatewire_port::Marks;
 use fatewire_port::gate::Gate;
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
@@ -33,8 +34,8 @@ struct Client {
     /// Signals go through this, so that they never reach a later process with the same pid. Before Linux 6.5
     /// there is none, and no `run` either, whose pagers are what needs chasing.
     process: Option<OwnedFd>,
-    /// Its gate, until that has been sent.
-    gate: Option<OwnedFd>,
+    /// Its gate or its latest marks, until that has been sent.
+    shared: Option<OwnedFd>,
     has_task: bool,
 }
 
@@ -97,7 +98,7 @@ impl Clients {
         let process = peer_process(&socket).ok();
         self.last.0 += 1;
         driver.watch(&socket, self.last.0, Interest::Read)?;
-        self.clients.insert(self.last, Client { socket, peer, process, gate: None, has_task: false });
+        self.clients.insert(self.last, Client { socket, peer, process, shared: None, has_task: false });
         self.strangers.insert(self.last);
         Ok(())
     }
@@ -127,6 +128,15 @@ impl Clients {
         if self.unsent.is_empty() { Time::NEVER } else { now + RESEND_INTERVAL }
     }
 
+    /// Keeps the descriptor of new shared memory for the client's next answer.
+    fn share<T>(&mut self, client: ClientId, made: io::Result<(T, OwnedFd)>) -> Result<T, String> {
+        let (memory, file) = made.map_err(|error| format!("{} has no room for a task: {error}", self.name))?;
+        if let Some(client) = self.clients.get_mut(&client) {
+            client.shared = Some(file);
+        }
+        Ok(memory)
+    }
+
     fn remove(&mut self, id: ClientId, heard: &mut Vec<Local>) {
         self.clients.remove(&id);
         self.strangers.remove(&id);
@@ -146,11 +156,11 @@ impl Host for Clients {
     }
 
     fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
-        let (gate, file) = Gate::create().map_err(|error| format!("{} has no room for a task: {error}", self.name))?;
-        if let Some(client) = self.clients.get_mut(&client) {
-            client.gate = Some(file);
-        }
-        Ok(gate)
+        self.share(client, Gate::create())
+    }
+
+    fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String> {
+        self.share(client, Marks::create(extents))
     }
 
     fn ticket(&self, task: TaskId) -> Vec<u8> {
@@ -169,13 +179,14 @@ impl Host for Clients {
             let text = "those regions have too many extents for one answer; map them one at a time";
             packet = encode(&FromProcessor::Answer(Err(Refusal::Full(text.into()))));
         }
-        let sent = client.socket.send(&packet, client.gate.as_ref().filter(|_| welcomes).map(AsFd::as_fd));
+        let shares = welcomes || matches!(message, FromProcessor::Answer(Ok(Answer::Marks(..))));
+        let sent = client.socket.send(&packet, client.shared.as_ref().filter(|_| shares).map(AsFd::as_fd));
         match (sent, &message) {
             (Err(error), FromProcessor::Answer(_)) if error.kind() != io::ErrorKind::BrokenPipe => {
                 self.unsent.insert(id, message);
             }
             (_, FromProcessor::Answer(_)) => {
-                (client.gate, client.has_task) = (None, client.has_task || welcomes);
+                (client.shared, client.has_task) = (None, client.has_task || welcomes);
                 // No quota counts a connection without a task, so a credential alone must not keep its place.
                 self.strangers.extend((!client.has_task).then_some(id));
             }

@@ -1,5 +1,6 @@
 //! One processor between a scripted controller, a scripted switch and scripted clients.
 
+use fatewire_port::Marks;
 use fatewire_port::gate::Gate;
 use fatewire_processor::{ClientId, Host, Local, Processor, Signal};
 use fatewire_wire::command::*;
@@ -30,6 +31,10 @@ impl Host for Machinery {
 
     fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
         Ok(self.gates.entry(client).or_insert_with(Gate::on_heap).clone())
+    }
+
+    fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
+        Ok(Marks::on_heap(extents))
     }
 
     fn ticket(&self, _: TaskId) -> Vec<u8> {

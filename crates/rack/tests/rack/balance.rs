@@ -132,6 +132,6 @@ fn volumes_and_fixed_or_spread_regions_stay() {
 fn a_specification_with_a_fixed_class_waits_for_every_replica_to_be_upgraded() {
     for (placement, waits) in [("spread", false), ("fixed", true)] {
         let spec = fatewire_spec::parse(&format!("[class.still]\nplacement = \"{placement}\"")).unwrap();
-        assert_eq!(Command::ApplySpec { spec, dry_run: false }.needs_upgrade(), waits);
+        assert_eq!(Command::ApplySpec { spec, dry_run: false }.edition() > 0, waits);
     }
 }

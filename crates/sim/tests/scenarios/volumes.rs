@@ -167,7 +167,7 @@ fn a_write_that_only_an_abandoned_history_has_is_not_applied_again() {
     play(|it| {
         leave_a_longer_history_on_b(it, 2);
         restart_both(it);
-        [Read, Write].into_iter().for_each(|verb| it.begin(it.t1, verb, 0));
+        [Read, Write].into_iter().for_each(|verb| it.complete(it.t1, verb, 0));
     });
 }
 
@@ -245,6 +245,20 @@ fn the_heir_that_served_last_wins_against_a_longer_history() {
         fence_and_fail_over(it, &[it.a]).iter().chain([&away]).for_each(|pause| it.lift(pause));
         it.complete(it.t1, Read, 0);
         assert!(!it.has_failed(it.t1));
+    });
+}
+
+#[test]
+fn a_dead_task_s_write_does_not_come_back_from_a_crashed_copy_to_a_task_that_saw_it_missing() {
+    play(|it| {
+        let away = serve_from_a_alone(it, it.b);
+        it.rig.crash_task(it.t0);
+        it.rig.run_for(SECOND);
+        it.complete(it.t1, Read, 0);
+        let crashes = [it.a, it.b].map(|blade| it.fault(Fault::Crash(blade)));
+        it.fail_over();
+        crashes.iter().chain([&away]).for_each(|fault| it.lift(fault));
+        it.begin(it.t1, Read, 0);
     });
 }
 

@@ -7,8 +7,9 @@
 //! 2. it has every flush that this switch remembers acknowledging;
 //! 3. if the switch remembers nothing, every member has answered, since any of them may be the only honest one.
 
+use crate::mail::Testimony;
 use fatewire_wire::view::LEAP;
-use fatewire_wire::{Position, Version};
+use fatewire_wire::{MapId, Position, Version};
 
 /// What a switch remembers of a volume that it has served.
 #[derive(Clone, Copy, Debug)]
@@ -21,7 +22,7 @@ pub struct Remembered {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
-    /// Copies at this position win.
+    /// Copies at this position win. With `lost_writes`, the switch cannot rule out that they lack some.
     Trust { winner: Position, lost_writes: bool },
     /// They could win, at the price of their tasks, which an absent member may yet spare.
     Hesitate(Position),
@@ -48,11 +49,12 @@ pub fn choose(answers: &[Position], members: usize, floor: Position, remembered:
     let everyone = answers.len() == members;
     let never_served = floor == Position::default();
     let current = |best: &Position| *best >= floor && remembered.is_none_or(|past| best.seq >= past.flushed);
-    let Some(winner) = answers.iter().copied().max().filter(current) else {
+    // A copy that is just what this switch served beats one with an earlier reign's writes, which it never confirmed.
+    let served = |it: &Position| remembered.is_some_and(|past| (past.confirmed..=past.sequenced).contains(&it.seq));
+    let Some(winner) = answers.iter().copied().filter(current).max_by_key(|it| (served(it), *it)) else {
         return Choice::Wait(if everyone { OUTDATED } else { ABSENT });
     };
-    let lost_writes =
-        !never_served && remembered.is_none_or(|past| !(past.confirmed..=past.sequenced).contains(&winner.seq));
+    let lost_writes = !never_served && !served(&winner);
     match remembered {
         _ if everyone || !lost_writes => Choice::Trust { winner, lost_writes },
         Some(_) => Choice::Hesitate(winner),
@@ -73,6 +75,17 @@ pub fn is_level(copy: Position, winner: Position, floor: Position) -> bool {
 /// same reason the one that was opened last wins, even against a longer history that it has been seen to lack.
 pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Position> {
     heirs.iter().max().filter(|_| heirs.len() == members).map(|(_, position)| *position)
+}
+
+/// The mappings that were told of nothing that the `winner` among `answers` lacks.
+///
+/// If it alone has writes that nobody was told of, one may be from a task that has since been declared dead, and another
+/// copy may have served reads without it. So nobody then vouches for a mapping that has ended.
+pub fn vouch(Testimony { present, ended }: &Testimony, answers: &[Position], winner: Position) -> Vec<MapId> {
+    let confirmed = present.iter().chain(ended).any(|it| it.mark >= winner.seq);
+    let agreed = confirmed || answers.iter().all(|copy| copy.seq == winner.seq);
+    let witnesses = present.iter().chain(ended.iter().filter(|_| agreed));
+    witnesses.filter(|it| it.mark <= winner.seq).map(|it| it.mapping).collect()
 }
 
 #[cfg(test)]
@@ -104,6 +117,8 @@ mod tests {
         assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 20)));
         assert_eq!(choose(&[at(3, 30)], 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
         assert_eq!(choose(&[at(3, 33)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 33)));
+        let both = [at(3, 33), at(3, 30)];
+        assert_eq!(choose(&both, 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
     }
 
     #[test]

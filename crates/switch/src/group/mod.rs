@@ -6,9 +6,11 @@
 //!
 //! - [`sequence`] is the page path of a group that serves.
 //! - [`open`] gets it there, and [`choose`] picks the copy to trust.
+//! - [`flush`] makes a volume's writes durable.
 //! - [`transfer`] copies pages between replicas, to [`rebuild`] one or to repair a page; [`scrub`] compares them.
 
 mod choose;
+mod flush;
 mod open;
 mod rebuild;
 mod scrub;
@@ -20,7 +22,7 @@ use crate::pipeline::{Parked, ROUNDS_PER_EXCUSE, Turn};
 use fatewire_wire::blade::{Call, FromBlade, ToBlade};
 use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::Status;
-use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, Time};
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, Time, Version};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -51,7 +53,8 @@ struct Replica {
     operations: u64,
 }
 
-/// What this pipeline knows from having served the group, which a volume needs once every copy has restarted.
+/// What this switch knows from having served the group, which a volume needs once every copy has restarted.
+#[derive(Clone, Debug)]
 struct Past {
     /// Every replica had applied this much, so it may have been acknowledged.
     confirmed: u64,
@@ -63,6 +66,10 @@ struct Past {
     last_mapping: MapId,
 }
 
+/// All that a volume's group takes along to another pipeline.
+#[derive(Clone, Debug)]
+pub struct Memory(Past, Ledger);
+
 pub struct Group {
     id: GroupId,
     assignment: Assignment,
@@ -73,7 +80,10 @@ pub struct Group {
     stream: sequence::Stream,
     ledger: Ledger,
     sweep_at: usize,
+    /// With none, a group that is not serving has not served in this reign.
     past: Option<Past>,
+    /// The supervisor waits to hear this version, once this much is on every member's disk.
+    departed: Option<(Version, u64)>,
     /// The row's epoch from which a commit has been asked for. Any change to the row settles it.
     committing: Option<Epoch>,
     reopen_delay: Duration,
@@ -89,7 +99,8 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(id: GroupId, assignment: Assignment) -> Self {
+    pub fn new(id: GroupId, assignment: Assignment, memory: Option<Box<Memory>>) -> Self {
+        let (past, ledger) = memory.map(|memory| (Some(memory.0), memory.1)).unwrap_or_default();
         Self {
             id,
             assignment,
@@ -97,9 +108,10 @@ impl Group {
             replicas: Vec::new(),
             term: 0,
             stream: sequence::Stream::default(),
-            ledger: Ledger::default(),
+            ledger,
             sweep_at: LEDGER_SWEEP_MIN,
-            past: None,
+            past,
+            departed: None,
             committing: None,
             reopen_delay: REOPEN_DELAY_MIN,
             transfers: transfer::Transfers::default(),
@@ -139,9 +151,8 @@ impl Group {
 
     /// Takes a new row, or news of a member's death or return.
     pub fn assign(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, assignment: Assignment) {
-        let (wants_writers, inherited) = (self.assignment.wants_writers, self.assignment.inherited);
         let members = self.intact().count();
-        self.assignment = Assignment { wants_writers, inherited, ..assignment };
+        self.assignment = Assignment { wants_writers: self.assignment.wants_writers, ..assignment };
         if self.intact().count() < members {
             turn.shared.pace.member_lost(turn.now);
         }
@@ -181,17 +192,20 @@ impl Group {
             self.past = Some(self.stream.past(MapId(turn.shared.tables.index().complete_through)));
         }
         self.phase = Phase::Stopped(until);
+        // Opening syncs every copy.
+        self.departed = self.departed.map(|(version, _)| (version, 0));
         std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
         self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.life, replica.operations));
         (self.transfers, self.rebuild) = Default::default();
         self.restart_scrub();
     }
 
-    /// Gives the group up, and returns the requests that were waiting for it.
-    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> VecDeque<Parked> {
+    /// Gives the group up, and returns the requests that were waiting for it, and what its next owner must know.
+    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> (VecDeque<Parked>, Option<Box<Memory>>) {
         self.stop(turn, Time::NEVER);
         self.abandon_scrub(turn);
-        self.backlog
+        let past = self.past.take().filter(|_| self.durable());
+        (self.backlog, past.map(|past| Box::new(Memory(past, self.ledger))))
     }
 
     pub fn wake(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {

@@ -3,20 +3,24 @@
 //! Members that have not restarted hold prefixes of one sequence, so the longest has every acknowledged write and the
 //! others need only its tail. If a volume has no such member, [`choose`] picks among the disks; the winners begin a
 //! new term, the controller makes them the members, and the group opens again in the ordinary way. If every member
-//! ended in good order, and left its ledger to an heir, that costs the volume's tasks nothing.
+//! ended in good order, and left its ledger to an heir, that costs the volume's tasks nothing. Otherwise they fail if
+//! the winner lacks what any was told: the switch remembers that, or else the processor blades are asked.
 
-use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level};
+use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level, vouch};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
-use crate::mail::{Commit, Holder, Mail};
+use crate::mail::{Commit, Exposed, Holder, Letter, Mail, Testimony};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
-use fatewire_wire::ledger::Ledger;
-use fatewire_wire::{Incarnation, Io, LinkId, Position, Time, Version};
+use fatewire_wire::ledger::{Gap, Ledger};
+use fatewire_wire::{Generation, Incarnation, Io, LinkId, Position, Time, Version};
 use std::time::Duration;
 
 /// How long a volume waits for an absent copy that might spare its tasks the loss of unflushed writes.
 const HESITATION: Duration = Duration::from_secs(5);
+
+const INQUIRING: &str = "the volume waits for each processor blade to say how far its tasks saw it come, \
+    or to be declared dead by the controller";
 
 struct Candidate {
     life: Incarnation,
@@ -42,6 +46,8 @@ pub struct Opening {
     from_disks: bool,
     candidates: Vec<Candidate>,
     goal: Option<Goal>,
+    /// The processor blades' word, once it has been asked for and has come.
+    testimony: Option<Testimony>,
     /// Why the answers are not enough.
     pub obstacle: Option<&'static str>,
 }
@@ -65,8 +71,7 @@ impl Candidate {
 impl Group {
     /// Claims a blade's copy for this pipeline's link.
     pub(super) fn ask_to_open(&self, turn: &mut Turn<'_, impl Io<Mail>>, holder: &Holder, call: Call) -> LinkId {
-        let reign = turn.shared.tables.reign().expect("only an active switch assigns groups");
-        let link = turn.shared.blades.link(holder, reign, turn.io);
+        let link = turn.shared.blades.link(holder, turn.reign(), turn.io);
         turn.io.say(link, &ToBlade::Open { call, pages: self.assignment.row.pages, version: self.assignment.version });
         link
     }
@@ -92,7 +97,8 @@ impl Group {
             owes: true,
         };
         let candidates = holders.into_iter().map(candidate).collect();
-        let opening = Opening { call, began: turn.now, from_disks, candidates, goal: None, obstacle: None };
+        let opening =
+            Opening { call, began: turn.now, from_disks, candidates, goal: None, testimony: None, obstacle: None };
         self.phase = Phase::Opening(Box::new(opening));
         self.decide(turn);
     }
@@ -119,8 +125,7 @@ impl Group {
                 opening.candidates.retain(|it| it.life != from);
                 opening.candidates.iter_mut().for_each(|it| it.owes = false);
                 let members = opening.candidates.iter().map(|it| it.life).collect();
-                goal.then =
-                    Some(Commit::Settle { members, floor: opening.candidates[0].position(), lost_writes: None });
+                goal.then = Some(Commit::Settle { members, floor: opening.candidates[0].position(), exposed: None });
             }
             (FromBlade::Patch { patch, .. }, Some(goal)) => {
                 sender.owes = false;
@@ -132,6 +137,13 @@ impl Group {
             _ => {}
         }
         self.decide(turn);
+    }
+
+    pub fn hear(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, testimony: Testimony) {
+        if let Phase::Opening(opening) = &mut self.phase {
+            opening.testimony = Some(testimony);
+            self.decide(turn);
+        }
     }
 
     /// Takes the next step, once no candidate owes an answer.
@@ -204,14 +216,21 @@ impl Group {
             Some(heir) if lost_writes => (heir, false),
             _ => (winner, lost_writes),
         };
-        opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
-        // The winners get an heir's ledger, or else this pipeline's, less what they never applied.
-        let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
-        for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > winner.seq) {
-            self.ledger.revoke(*port, *slot, *serial);
+        let last_mapping = self.past.as_ref().map_or(self.assignment.inherited, |past| past.last_mapping);
+        let in_doubt = lost_writes && self.past.is_none();
+        if in_doubt && opening.testimony.is_none() {
+            turn.tell(Letter::Inquire(self.id));
+            opening.obstacle = Some(INQUIRING);
+            return None;
         }
-        let inherited = opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref()));
-        let ledger = inherited.map_or(&self.ledger, |(_, ledger)| ledger).clone();
+        opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
+        let (ledger, vouched) = match opening.testimony.as_ref().filter(|_| in_doubt) {
+            Some(testimony) => {
+                let gap = Gap { mark: winner.seq, last_mapping, generation: Generation(turn.reign().0) };
+                (Ledger::after(gap), vouch(testimony, &answers, winner))
+            }
+            None => (self.surviving_ledger(&opening.candidates, winner), Vec::new()),
+        };
         let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
         let position = Position { term, seq: winner.seq };
         let adopt = ToBlade::Adopt { call: opening.call, position, ledger, patch: Patch::default() };
@@ -220,10 +239,19 @@ impl Group {
             candidate.owes = true;
             turn.io.say(candidate.link, &adopt);
         }
-        let last_mapping = self.past.as_ref().map_or(self.assignment.inherited, |past| past.last_mapping);
         let members = opening.candidates.iter().map(|candidate| candidate.life).collect();
-        let settle = Commit::Settle { members, floor: position, lost_writes: lost_writes.then_some(last_mapping) };
-        Some(Goal { position, then: Some(settle) })
+        let exposed = lost_writes.then_some(Exposed { last_mapping, vouched });
+        Some(Goal { position, then: Some(Commit::Settle { members, floor: position, exposed }) })
+    }
+
+    /// An heir's ledger, or else this pipeline's, less what the `winners` never applied.
+    fn surviving_ledger(&mut self, winners: &[Candidate], position: Position) -> Ledger {
+        let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
+        for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > position.seq) {
+            self.ledger.revoke(*port, *slot, *serial);
+        }
+        let inherited = winners.iter().find_map(|it| it.heir.and(it.answer.as_ref()));
+        inherited.map_or(&self.ledger, |(_, ledger)| ledger).clone()
     }
 
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
@@ -238,6 +266,7 @@ impl Group {
         self.replicas = members.iter().map(replica).collect();
         (self.phase, self.term, self.stream, self.past) = (Phase::Serving, term, Stream::at(seq), None);
         (self.reopen_delay, self.stalled_rounds, self.assignment.wants_writers) = (REOPEN_DELAY_MIN, 0, false);
+        self.advance(turn);
         self.drive_rebuild(turn);
         self.drive_scrub(turn);
     }

@@ -5,7 +5,7 @@
 //! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
 //! never pass for a copy. Any stop starts it again.
 
-use super::transfer::Job;
+use super::transfer::{Job, Purpose};
 use super::{Group, Replica};
 use crate::mail::{Commit, Mail};
 use crate::pipeline::Turn;
@@ -135,7 +135,7 @@ impl Group {
                     pace.piece_started(turn.now);
                 }
                 rebuild.step = Step::Copying(turn.now);
-                self.transfer(turn, Job { from: source.life, to: holder.life, range, rebuilds: true, again: false });
+                self.transfer(turn, Job { from: source.life, to: holder.life, range, purpose: Purpose::Chunk });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
             // The newcomer's tail starts at the mark, so it could not level a member that is still short of that.

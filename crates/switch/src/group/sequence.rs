@@ -14,14 +14,15 @@
 
 use super::{Group, Past};
 use crate::Map;
-use crate::mail::{Commit, Mail};
+use crate::mail::Mail;
 use crate::pipeline::batch::Body;
 use crate::pipeline::share::{self, Share};
 use crate::pipeline::{Caller, Turn};
 use crate::tables::{Standing, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
+use fatewire_wire::ledger::Gap;
 use fatewire_wire::page::{Op, Request, Status};
-use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, Position};
+use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
@@ -50,13 +51,18 @@ impl Audience {
         std::iter::once(&self.first).chain(&self.others)
     }
 
-    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, body: &[u8]) {
-        if self.others.is_empty() {
-            return turn.acknowledge(&self.first, body);
+    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, body: Body<'_>) {
+        match body {
+            _ if self.others.is_empty() => turn.acknowledge(&self.first, body),
+            Body::Own(bytes) => self.acknowledge(turn, Body::Common(&bytes.into())),
+            Body::Common(_) | Body::Marked(..) => self.iter().for_each(|caller| turn.acknowledge(caller, body)),
         }
-        let common = body.into();
-        self.iter().for_each(|caller| turn.acknowledge_with(caller, Body::Common(&common)));
     }
+}
+
+/// An answer that rests on nothing past `confirmed`. A volume says so.
+fn marked(durable: bool, confirmed: u64, bytes: &[u8]) -> Body<'_> {
+    if durable { Body::Marked(confirmed, bytes) } else { Body::Own(bytes) }
 }
 
 struct Read {
@@ -80,7 +86,7 @@ pub struct Stream {
     /// Every replica has this much on disk.
     pub flushed: u64,
     /// The replicas have been asked to sync this much.
-    syncing: u64,
+    pub syncing: u64,
     writes: VecDeque<Write>,
     /// How many of those are absorbed.
     absorbed: usize,
@@ -92,7 +98,7 @@ pub struct Stream {
     fetching: Map<u32, u64>,
     /// Answers, each with the sequence number that must be confirmed first.
     gated: Vec<(u64, Audience, Vec<u8>)>,
-    flushes: VecDeque<(u64, Caller)>,
+    pub flushes: VecDeque<(u64, Caller)>,
 }
 
 impl Stream {
@@ -144,6 +150,12 @@ impl Group {
         let writes = matches!(request.op, Op::Write | Op::Discard);
         let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
         self.serving() && !(writes && (blocked() || self.durable() && !self.settled(turn)))
+    }
+
+    /// The ledger's gap, if this is a write that may have been begun before it.
+    pub fn gap_around(&self, request: &Request) -> Option<Gap> {
+        let gap = self.durable().then(|| self.ledger.gap())??;
+        (MapId(request.mapping.get()) <= gap.last_mapping && request.predates(gap.generation)).then_some(gap)
     }
 
     /// Whether the request must wait so that other regions get their turn. A volume waits for its disks, not for the
@@ -285,24 +297,9 @@ impl Group {
         stream.reads.insert(fetch.ticket.get(), read);
     }
 
-    fn flush(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller) {
-        turn.shared.counters.flushes += 1;
-        if !self.durable() {
-            return turn.acknowledge(&caller, &[]);
-        }
-        let stream = &mut self.stream;
-        if stream.syncing < stream.confirmed {
-            stream.syncing = stream.sequenced;
-            let sync = Mark { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
-            self.replicas.iter().for_each(|replica| turn.io.send(replica.link, sync.as_bytes(), &[]));
-        }
-        stream.flushes.push_back((stream.confirmed, caller));
-        self.advance(turn);
-    }
-
     fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {
         if gate <= self.stream.confirmed {
-            audience.acknowledge(turn, body);
+            audience.acknowledge(turn, marked(self.durable(), self.stream.confirmed, body));
         } else {
             self.stream.gated.push((gate, audience, body.to_vec()));
         }
@@ -349,7 +346,7 @@ impl Group {
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let reached = |mark: fn(&super::Replica) -> u64| self.replicas.iter().map(mark).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
-        let stream = &mut self.stream;
+        let (durable, stream) = (self.durable(), &mut self.stream);
         if applied > stream.confirmed {
             (stream.confirmed, self.stalled_rounds) = (applied, 0);
             while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
@@ -357,35 +354,13 @@ impl Group {
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }
-                turn.acknowledge(&write.caller, &[]);
+                turn.acknowledge(&write.caller, marked(durable, applied, &[]));
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
-                audience.acknowledge(turn, &body);
+                audience.acknowledge(turn, marked(durable, applied, &body));
             }
         }
-        stream.flushed = stream.flushed.max(synced);
-        if stream.flushes.front().is_some_and(|(seq, _)| *seq <= stream.flushed) && self.settled(turn) {
-            self.stalled_rounds = 0;
-            while let Some((_, caller)) = self.stream.flushes.pop_front_if(|(seq, _)| *seq <= self.stream.flushed) {
-                turn.acknowledge(&caller, &[]);
-            }
-        }
-    }
-
-    /// Whether every member of the row is a replica. If not, this asks for the absent ones to be dropped: until then
-    /// the controller counts on their disks to hold every acknowledged flush.
-    pub(super) fn settled(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
-        let settled = self.assignment.row.members.iter().all(|member| self.replica(*member).is_some());
-        if !settled {
-            let members = self.intact().map(|holder| holder.life).collect();
-            self.commit(turn, Commit::Settle { members, floor: self.floor(), lost_writes: None });
-        }
-        settled
-    }
-
-    /// What every replica has on disk.
-    pub(super) fn floor(&self) -> Position {
-        Position { term: self.term, seq: self.stream.flushed }
+        self.synced(turn, synced);
     }
 
     /// The replicas that owe an answer.

@@ -19,15 +19,25 @@ pub struct Job {
     pub from: Incarnation,
     pub to: Incarnation,
     pub range: Range<u32>,
-    /// It is a chunk of a rebuild, not a repair.
-    pub rebuilds: bool,
-    /// The chunk had corrupt pages, and the other members have since been asked for them.
-    pub again: bool,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Repair,
+    /// A chunk of a rebuild.
+    Chunk,
+    /// A chunk that had corrupt pages, for which the other members have since been asked.
+    MendedChunk,
 }
 
 impl Job {
     fn repair(page: u32, good: Incarnation, bad: Incarnation) -> Self {
-        Self { from: good, to: bad, range: page..page + 1, rebuilds: false, again: false }
+        Self { from: good, to: bad, range: page..page + 1, purpose: Purpose::Repair }
+    }
+
+    fn rebuilds(&self) -> bool {
+        self.purpose != Purpose::Repair
     }
 }
 
@@ -62,8 +72,8 @@ impl Transfers {
 
     /// Drops the jobs of a rebuild.
     pub fn cancel_rebuild(&mut self) {
-        self.running.take_if(|running| running.job.rebuilds);
-        self.queue.retain(|job| !job.rebuilds);
+        self.running.take_if(|running| running.job.rebuilds());
+        self.queue.retain(|job| !job.rebuilds());
     }
 }
 
@@ -90,7 +100,7 @@ impl Group {
             let repair = |&page| Job::repair(page, other.life, chunk.from);
             self.transfers.queue.extend(corrupt.iter().map(repair));
         }
-        self.transfers.queue.push_back(Job { again: true, ..chunk });
+        self.transfers.queue.push_back(Job { purpose: Purpose::MendedChunk, ..chunk });
     }
 
     pub(super) fn transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: Job) {
@@ -105,7 +115,7 @@ impl Group {
         let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
         let (call, range) = (turn.call(self.id), job.range.clone());
         // A disk may have most of the pages already, so it says what it has and gets only what differs.
-        if job.rebuilds && self.durable() {
+        if job.rebuilds() && self.durable() {
             self.say(turn, job.to, &ToBlade::Digest { call, range });
         } else {
             self.say(turn, job.from, &ToBlade::Export { call, range, have: Vec::new() });
@@ -125,13 +135,13 @@ impl Group {
                 self.say(turn, job.from, &ToBlade::Export { call, range: job.range.clone(), have: digests });
                 self.transfers.running = Some(Running { job, call, imported });
             }
-            (FromBlade::Patch { patch, .. }, false) if job.rebuilds && !job.again && !patch.corrupt.is_empty() => {
+            (FromBlade::Patch { patch, .. }, false) if job.purpose == Purpose::Chunk && !patch.corrupt.is_empty() => {
                 self.mend_source(job, &patch.corrupt);
                 self.next_transfer(turn);
             }
             (FromBlade::Patch { end, next_end, mut patch, .. }, false) => {
                 turn.shared.counters.copied += patch.pages.len() as u64;
-                if job.rebuilds {
+                if job.rebuilds() {
                     self.pass_chunk_on(turn, patch, end..next_end);
                     return self.next_transfer(turn);
                 }

@@ -19,15 +19,8 @@ pub enum Body<'a> {
     Own(&'a [u8]),
     /// An answer that many get. The pipeline of a hot page so copies it once, and not once for each reader.
     Common(&'a Arc<[u8]>),
-}
-
-impl<'a> Body<'a> {
-    pub fn bytes(self) -> &'a [u8] {
-        match self {
-            Self::Own(bytes) => bytes,
-            Self::Common(bytes) => bytes,
-        }
-    }
+    /// A volume's answer, behind its mark.
+    Marked(u64, &'a [u8]),
 }
 
 #[derive(Debug)]
@@ -82,6 +75,10 @@ impl<Head> Batches<Head> {
             Body::Own(bytes) => {
                 batch.heads.push((head, Stored::Within(bytes.len())));
                 batch.bodies.extend_from_slice(bytes);
+            }
+            Body::Marked(mark, bytes) => {
+                batch.heads.push((head, Stored::Within(size_of_val(&mark) + bytes.len())));
+                [&mark.to_le_bytes(), bytes].into_iter().for_each(|part| batch.bodies.extend_from_slice(part));
             }
             Body::Common(bytes) => batch.heads.push((head, Stored::Common(bytes.clone()))),
         }

@@ -18,9 +18,11 @@ use crate::{Map, Tables};
 use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Op, Reply, Request, Status};
+use fatewire_wire::page::{Op, Reply, Request, Serials, Status};
 use fatewire_wire::switch::{Counters, Scrubbed};
-use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, Time};
+use fatewire_wire::{
+    Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, Time,
+};
 use parked::Lot;
 use stages::{Stages, Stop};
 use std::collections::{BTreeSet, VecDeque};
@@ -70,6 +72,10 @@ impl<I: Io<Mail>> Turn<'_, I> {
         self.shared.serial
     }
 
+    pub fn reign(&self) -> SwitchEpoch {
+        self.shared.tables.reign().expect("only an active switch assigns groups")
+    }
+
     pub fn call(&mut self, group: GroupId) -> Call {
         Call { group, serial: self.serial() }
     }
@@ -83,14 +89,15 @@ impl<I: Io<Mail>> Turn<'_, I> {
     }
 
     /// Acknowledges, if the lease and the task still allow it. Otherwise the port asks again, and admission decides.
-    pub fn acknowledge(&mut self, caller: &Caller, body: &[u8]) {
-        self.acknowledge_with(caller, Body::Own(body));
-    }
-
-    pub fn acknowledge_with(&mut self, caller: &Caller, body: Body<'_>) {
+    pub fn acknowledge(&mut self, caller: &Caller, body: Body<'_>) {
         let tables = &self.shared.tables;
         if tables.leased(self.now) && tables.standing(caller.task) == crate::tables::Standing::Admitted {
-            self.shared.ports.reply(caller.origin, caller.reply(Status::Ok), body, self.io);
+            let (status, body) = match body {
+                Body::Marked(..) if Serials::takes_marks(caller.serial) => (Status::Marked, body),
+                Body::Marked(_, bytes) => (Status::Ok, Body::Own(bytes)),
+                Body::Own(_) | Body::Common(_) => (Status::Ok, body),
+            };
+            self.shared.ports.reply(caller.origin, caller.reply(status), body, self.io);
         } else {
             self.answer(caller, Status::Retry, &[]);
         }
@@ -169,9 +176,7 @@ impl Pipeline {
                 return None;
             }
             Err(Stop::Outdated(generation)) => {
-                let (slot, serial, generation) = (request.slot, request.serial, generation.0.into());
-                let reply = Reply { status: Status::Outdated, slot, serial, generation };
-                self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
+                self.shared.ports.reply(origin, Reply::to(request, Status::Outdated, generation), Body::Own(&[]), io);
                 return None;
             }
             Err(Stop::Refuse(status, reason)) => {
@@ -195,6 +200,11 @@ impl Pipeline {
             || !group.has_room(turn, request, page)
         {
             return Some(Wait::Group(extent.group));
+        }
+        if let Some(gap) = group.gap_around(request) {
+            let reply = Reply::to(request, Status::Outdated, gap.generation);
+            self.shared.ports.reply(origin, reply, Body::Marked(gap.mark, &[]), io);
+            return None;
         }
         let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;
         let edge = match request.op {
@@ -314,23 +324,29 @@ impl Pipeline {
                 batch.iter().for_each(|((origin, request), body)| self.arrive(now, origin, request, body, io));
             }
             Letter::Replies(batch) => {
-                batch.iter().for_each(|((link, reply), body)| self.shared.ports.deliver(link, reply, body, io));
+                for ((link, reply), body) in batch.iter() {
+                    self.shared.ports.deliver(link, reply, Body::Own(body), io);
+                }
             }
             Letter::HungUp(pipeline, link) => self.forget_link(pipeline, link),
             Letter::Assign(assignments) => {
-                for (id, assignment) in assignments {
-                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone()));
+                for (id, mut assignment) in assignments {
+                    let memory = assignment.memory.take();
+                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone(), memory));
                     self.visit(now, id, io, |group, turn| group.assign(turn, assignment));
                 }
                 self.tried_at = None;
             }
             Letter::Release(id) => {
                 let turn = &mut Turn { now, io, shared: &mut self.shared };
-                self.parked.extend(self.groups.remove(&id).into_iter().flat_map(|group| group.release(turn)));
-                turn.tell(Letter::Released(id));
+                let (backlog, memory) = self.groups.remove(&id).map(|group| group.release(turn)).unwrap_or_default();
+                self.parked.extend(backlog);
+                turn.tell(Letter::Released(id, memory));
                 self.tried_at = None;
             }
             Letter::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
+            Letter::Flush(id, version) => self.visit(now, id, io, |group, turn| group.flush_departed(turn, version)),
+            Letter::Testimony(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
             Letter::Redial(life) => {
                 if let Some(link) = self.shared.blades.owing(life) {
                     io.close(link);
@@ -341,7 +357,9 @@ impl Pipeline {
             Letter::Scrub(group) => {
                 io.post(Lane::Control, Mail(Letter::Scrubbed(Scrubbed { group, ..Scrubbed::default() })));
             }
-            Letter::Released(_)
+            Letter::Released(..)
+            | Letter::Flushed(..)
+            | Letter::Inquire(_)
             | Letter::Scrubbed(_)
             | Letter::Writers(..)
             | Letter::Commit(..)

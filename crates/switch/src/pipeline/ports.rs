@@ -9,8 +9,8 @@ use fatewire_wire::{
     Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch,
 };
 use std::collections::BTreeSet;
-use zerocopy::IntoBytes;
 use zerocopy::little_endian::{U16, U64};
+use zerocopy::{Immutable, IntoBytes};
 
 /// A port is told the owner of about one in this many requests that cross. A prime keeps out of step with its loops.
 const CROSSINGS_PER_HINT: u64 = 61;
@@ -30,6 +30,10 @@ impl Caller {
         Reply { status, slot: self.slot, serial: self.serial, generation: self.generation.0.into() }
     }
 }
+
+#[derive(IntoBytes, Immutable)]
+#[repr(C)]
+struct MarkedReply(Reply, U64);
 
 struct Link {
     port: PortId,
@@ -93,7 +97,7 @@ impl Ports {
 
     pub fn reply(&mut self, origin: Origin, reply: Reply, body: Body<'_>, io: &mut impl Io<Mail>) {
         if origin.pipeline == self.pipeline {
-            self.deliver(origin.link, reply, body.bytes(), io);
+            self.deliver(origin.link, reply, body, io);
         } else {
             self.replies.push(origin.pipeline, (origin.link, reply), body);
         }
@@ -101,17 +105,21 @@ impl Ports {
 
     /// Answers a request that has not been admitted, with a reason.
     pub fn tell(&mut self, origin: Origin, request: &Request, status: Status, reason: &str, io: &mut impl Io<Mail>) {
-        let reply = Reply { status, slot: request.slot, serial: request.serial, generation: 0.into() };
-        self.reply(origin, reply, Body::Own(&reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)]), io);
+        let body = Body::Own(&reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)]);
+        self.reply(origin, Reply::to(request, status, Generation(0)), body, io);
     }
 
     /// Sends a reply on one of this pipeline's own links, and returns its credit.
-    pub fn deliver(&mut self, link: LinkId, reply: Reply, body: &[u8], io: &mut impl Io<Mail>) {
+    pub fn deliver(&mut self, link: LinkId, reply: Reply, body: Body<'_>, io: &mut impl Io<Mail>) {
         let Some(to) = self.links.get_mut(&link) else { return };
         if reply.status != Status::Waiting {
             to.unanswered = to.unanswered.checked_sub(1).expect("a request has one final reply");
         }
-        io.send(link, reply.as_bytes(), body);
+        match body {
+            Body::Own(bytes) => io.send(link, reply.as_bytes(), bytes),
+            Body::Common(bytes) => io.send(link, reply.as_bytes(), bytes),
+            Body::Marked(mark, bytes) => io.send(link, MarkedReply(reply, mark.into()).as_bytes(), bytes),
+        }
     }
 
     /// Posts what this turn has for other pipelines.

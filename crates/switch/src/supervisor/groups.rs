@@ -1,7 +1,9 @@
 //! Handing mirror groups to pipelines, and carrying their requests to the controller.
 
 use super::Base;
-use crate::mail::{Assignment, Commit, Holder, Letter, Mail};
+use super::edition::Edition;
+use crate::group::Memory;
+use crate::mail::{Assignment, Commit, Exposed, Holder, Letter, Mail};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, GroupRow, PartKind, Update, View};
@@ -11,11 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 struct Asked {
     group: GroupId,
     epoch: Epoch,
-    command: Command,
+    commit: Commit,
 }
 
 pub struct Groups {
     reign: SwitchEpoch,
+    inherited: MapId,
     owners: BTreeMap<GroupId, PipelineId>,
     /// Groups that their old pipeline has yet to give up. Two pipelines never serve one group at once.
     moving: BTreeSet<GroupId>,
@@ -26,21 +29,6 @@ pub struct Groups {
     again: Vec<Asked>,
 }
 
-fn assignment(view: &View, row: &GroupRow, wants_writers: bool) -> Assignment {
-    let holder = |part: PartId| {
-        let (life, row_of_part) = (view.life(part)?, &view.parts[&part]);
-        Some(Holder { life, boot: row_of_part.boot, endpoint: row_of_part.endpoint(Lane::Data(row.pipeline)) })
-    };
-    Assignment {
-        row: row.clone(),
-        version: view.version,
-        members: row.members.iter().filter_map(|member| holder(member.part)).collect(),
-        newcomer: row.newcomer.and_then(|newcomer| holder(newcomer.part).filter(|holder| holder.life == newcomer)),
-        inherited: MapId(view.last_id),
-        wants_writers,
-    }
-}
-
 impl Groups {
     /// Assigns every group of the rack.
     pub fn inherit(view: &View, reign: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
@@ -49,19 +37,47 @@ impl Groups {
         let unheard = view.groups.iter().filter(|(_, row)| taintable.contains(&row.region));
         let unheard = unheard.map(|(id, row)| (*id, row.region)).collect();
         let (owners, moving, asked, again) = Default::default();
-        let mut groups = Self { reign, owners, moving, unheard, asked, again };
-        groups.assign(view, view.groups.keys().copied(), io);
+        let mut groups = Self { reign, inherited: MapId(view.last_id), owners, moving, unheard, asked, again };
+        groups.assign(view, view.groups.keys().map(|id| (*id, None)), io);
         groups
+    }
+
+    fn assignment(&self, view: &View, id: GroupId, row: &GroupRow) -> Assignment {
+        let holder = |part: PartId| {
+            let (life, row_of_part) = (view.life(part)?, &view.parts[&part]);
+            Some(Holder { life, boot: row_of_part.boot, endpoint: row_of_part.endpoint(Lane::Data(row.pipeline)) })
+        };
+        Assignment {
+            row: row.clone(),
+            version: view.version,
+            members: row.members.iter().filter_map(|member| holder(member.part)).collect(),
+            newcomer: row.newcomer.and_then(|newcomer| holder(newcomer.part).filter(|holder| holder.life == newcomer)),
+            inherited: self.inherited,
+            wants_writers: self.unheard.contains_key(&id),
+            memory: None,
+        }
     }
 
     pub fn owner(&self, group: GroupId) -> Option<PipelineId> {
         self.owners.get(&group).copied()
     }
 
+    /// Posts a letter to a group's pipeline, unless it is between two.
+    pub fn tell(&self, group: GroupId, letter: Letter, io: &mut impl Io<Mail>) {
+        if let Some(owner) = self.owner(group) {
+            io.post(Lane::Data(owner), Mail(letter));
+        }
+    }
+
     /// Brings the pipelines in line with these groups' rows. Returns how many groups are new.
-    fn assign(&mut self, view: &View, groups: impl Iterator<Item = GroupId>, io: &mut impl Io<Mail>) -> usize {
+    fn assign(
+        &mut self,
+        view: &View,
+        groups: impl Iterator<Item = (GroupId, Option<Box<Memory>>)>,
+        io: &mut impl Io<Mail>,
+    ) -> usize {
         let (mut batches, mut new) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for id in groups {
+        for (id, memory) in groups {
             let row = view.groups.get(&id);
             if let Some(old) = self.owner(id).filter(|old| Some(*old) != row.map(|row| row.pipeline)) {
                 self.owners.remove(&id);
@@ -71,10 +87,8 @@ impl Groups {
             match row {
                 Some(row) if !self.moving.contains(&id) => {
                     new += usize::from(self.owners.insert(id, row.pipeline).is_none());
-                    batches
-                        .entry(row.pipeline)
-                        .or_default()
-                        .push((id, assignment(view, row, self.unheard.contains_key(&id))));
+                    let assignment = Assignment { memory, ..self.assignment(view, id, row) };
+                    batches.entry(row.pipeline).or_default().push((id, assignment));
                 }
                 Some(_) => {}
                 None => _ = self.unheard.remove(&id),
@@ -105,7 +119,7 @@ impl Groups {
         let groups = view.groups.iter().take_while(|_| !disks.is_empty());
         changed
             .extend(groups.filter(|(_, row)| row.copies().any(|copy| disks.contains(&copy.part))).map(|(id, _)| *id));
-        let new = self.assign(view, changed.into_iter(), io);
+        let new = self.assign(view, changed.into_iter().map(|id| (id, None)), io);
         base.loader.charge(now, new);
     }
 
@@ -119,44 +133,59 @@ impl Groups {
             let members: Vec<_> = row.members.iter().copied().filter(|member| !dead.contains(member)).collect();
             if let Some(owner) = self.owner(*id).filter(|_| !members.is_empty()) {
                 let row = GroupRow { members, newcomer: row.newcomer.filter(|it| !dead.contains(it)), ..row.clone() };
-                batches.entry(owner).or_default().push((*id, assignment(view, &row, self.unheard.contains_key(id))));
+                batches.entry(owner).or_default().push((*id, self.assignment(view, *id, &row)));
             }
         }
         batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Letter::Assign(batch))));
     }
 
-    pub fn released(&mut self, view: &View, group: GroupId, io: &mut impl Io<Mail>) {
+    pub fn released(&mut self, view: &View, group: GroupId, memory: Option<Box<Memory>>, io: &mut impl Io<Mail>) {
         self.moving.remove(&group);
-        self.assign(view, [group].into_iter(), io);
+        self.assign(view, [(group, memory)].into_iter(), io);
     }
 
-    pub fn commit(&mut self, view: &View, group: GroupId, epoch: Epoch, commit: Commit) {
-        let (switch, Some(row)) = (self.reign, view.groups.get(&group)) else { return };
-        let command = match commit {
-            Commit::Whole { floor } => Command::Whole { switch, group, epoch, floor },
-            Commit::Settle { members, floor, lost_writes } => {
-                let exposed = lost_writes.into_iter().flat_map(|last| view.mappings.range(..=last));
-                let lost_writes = exposed.filter(|(_, it)| it.region == row.region).map(|(_, it)| it.task).collect();
-                Command::Settle { switch, group, epoch, members, floor, lost_writes }
-            }
-        };
-        self.again.push(Asked { group, epoch, command });
+    pub fn commit(&mut self, group: GroupId, epoch: Epoch, commit: Commit) {
+        self.again.push(Asked { group, epoch, commit });
     }
 
     pub fn answered(&mut self, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
         let Some(asked) = self.asked.remove(&id) else { return };
-        match (outcome, self.owner(asked.group)) {
-            (Err(Refusal::NoMajority(_) | Refusal::Busy(_)), _) => self.again.push(asked),
-            (Err(_), Some(owner)) => io.post(Lane::Data(owner), Mail(Letter::Refused(asked.group, asked.epoch))),
-            _ => {}
+        match outcome {
+            Err(Refusal::NoMajority(_) | Refusal::Busy(_)) => self.again.push(asked),
+            Err(_) => self.tell(asked.group, Letter::Refused(asked.group, asked.epoch), io),
+            Ok(_) => {}
         }
     }
 
     /// Proposes what groups have asked for, where their rows have not changed since.
-    pub fn propose(&mut self, now: Time, base: &mut Base) {
+    pub fn propose(&mut self, now: Time, base: &mut Base, edition: &mut Edition) {
         for asked in std::mem::take(&mut self.again) {
-            if base.uplink.view().groups.get(&asked.group).is_some_and(|row| row.epoch == asked.epoch) {
-                self.asked.insert(base.uplink.propose(now, asked.command.clone()), asked);
+            if base.uplink.view().groups.get(&asked.group).is_none_or(|row| row.epoch != asked.epoch) {
+                continue;
+            }
+            let vouches = matches!(&asked.commit, Commit::Settle { exposed: Some(it), .. } if !it.vouched.is_empty());
+            let Some(resumes) = (if vouches { edition.has_marks(now, base) } else { Some(false) }) else {
+                self.again.push(asked);
+                continue;
+            };
+            let command = self.command(base.uplink.view(), &asked, resumes);
+            self.asked.insert(base.uplink.propose(now, command), asked);
+        }
+    }
+
+    /// Unless it `resumes`, every task that is exposed fails.
+    fn command(&self, view: &View, asked: &Asked, resumes: bool) -> Command {
+        let (switch, &Asked { group, epoch, .. }) = (self.reign, asked);
+        match asked.commit.clone() {
+            Commit::Whole { floor } => Command::Whole { switch, group, epoch, floor },
+            Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, vouched }) } if resumes => {
+                Command::Resume { switch, group, epoch, members, floor, last_mapping, vouched }
+            }
+            Commit::Settle { members, floor, exposed } => {
+                let mappings = exposed.into_iter().flat_map(|it| view.mappings.range(..=it.last_mapping));
+                let volume = view.groups[&group].region;
+                let lost_writes = mappings.filter(|(_, it)| it.region == volume).map(|(_, it)| it.task).collect();
+                Command::Settle { switch, group, epoch, members, floor, lost_writes }
             }
         }
     }

@@ -3,8 +3,11 @@
 mod attention;
 mod balance;
 mod case;
+mod departures;
+mod edition;
 mod groups;
 mod herald;
+mod inquest;
 mod lease;
 mod lifeline;
 mod loader;

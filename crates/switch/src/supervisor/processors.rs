@@ -13,6 +13,11 @@ fn lease_length(detect: Detect, slack: Duration) -> Duration {
     detect.silence / 2 + slack
 }
 
+/// The processor blades that have not been declared dead.
+pub fn living(view: &View) -> impl Iterator<Item = Incarnation> {
+    view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor).filter_map(|(part, _)| view.life(*part))
+}
+
 #[derive(Default)]
 struct Processor {
     link: Option<LinkId>,
@@ -42,9 +47,8 @@ pub struct Processors {
 impl Processors {
     pub fn inherit(view: &View, slack: Duration) -> Self {
         let mut all = Self { inherited_lease: lease_length(Detect::default(), slack), ..Self::default() };
-        for (part, row) in view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor) {
-            all.processors
-                .extend(view.life(*part).map(|life| (life, Processor { inherited: true, ..Processor::default() })));
+        all.processors.extend(living(view).map(|life| (life, Processor { inherited: true, ..Processor::default() })));
+        for row in view.parts.values().filter(|row| row.kind == PartKind::Processor) {
             all.inherited_lease = all.inherited_lease.max(lease_length(row.detect, slack));
         }
         all
@@ -57,6 +61,10 @@ impl Processors {
 
     pub fn on_link(&self, link: LinkId) -> Option<Incarnation> {
         self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(life, _)| *life)
+    }
+
+    pub fn is_linked(&self, life: Incarnation) -> bool {
+        self.processors.get(&life).is_some_and(|processor| processor.link.is_some())
     }
 
     /// Takes a processor's new link. Notices go first, then what is held, and only then any lease.
@@ -113,14 +121,12 @@ impl Processors {
     }
 
     /// Living processors that have yet to report, whether or not they have anything to tell.
-    pub fn unheard<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
-        let all = view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor);
-        all.filter_map(|(part, _)| view.life(*part))
-            .filter(|life| self.processors.get(life).is_none_or(|it| !it.reported))
+    pub fn unreported<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
+        living(view).filter(|life| self.processors.get(life).is_none_or(|it| !it.reported))
     }
 
-    /// Processors that know of touches which this switch does not.
-    pub fn unreported(&self) -> impl Iterator<Item = Incarnation> {
+    /// Those of them that know of touches which this switch does not.
+    pub fn owing_touches(&self) -> impl Iterator<Item = Incarnation> {
         self.processors.iter().filter(|(_, it)| it.inherited && !it.reported).map(|(life, _)| *life)
     }
 

@@ -7,8 +7,11 @@
 use super::Base;
 use super::balance::Balancer;
 use super::case::Case;
+use super::departures::Departures;
+use super::edition::Edition;
 use super::groups::Groups;
 use super::herald::Herald;
+use super::inquest::Inquest;
 use super::lease::Lease;
 use super::processors::Processors;
 use super::scrub::Scrubs;
@@ -32,6 +35,9 @@ pub struct Reign {
     case: Case,
     scrubs: Scrubs,
     herald: Herald,
+    inquest: Inquest,
+    departures: Departures,
+    edition: Edition,
     balancer: Balancer,
     /// Tasks that the controller wants declared.
     condemned: BTreeMap<TaskId, Cause>,
@@ -61,6 +67,9 @@ impl Reign {
             case: Case::default(),
             scrubs: Scrubs::default(),
             herald: Herald::new(now),
+            inquest: Inquest::default(),
+            departures: Departures::inherit(view),
+            edition: Edition::default(),
             balancer: Balancer::new(now, epoch, base.balancing),
             condemned: view.tasks.iter().filter_map(|(id, row)| Some((*id, condemnation(row)?))).collect(),
             doubted: BTreeSet::new(),
@@ -76,16 +85,20 @@ impl Reign {
     pub fn update(&mut self, now: Time, base: &mut Base, update: &Update, io: &mut impl Io<Mail>) {
         let mut lost_writes = false;
         for change in &update.changes {
-            if matches!(change, Change::Part(_, Some(row)) if row.kind == PartKind::Processor) {
-                self.herald.expect(now);
-            }
-            if let Change::Task(id, row) = change {
-                let cause = row.as_ref().and_then(condemnation);
-                lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));
-                match cause {
-                    Some(cause) => self.condemned.insert(*id, cause),
-                    None => self.condemned.remove(id),
-                };
+            match change {
+                Change::Part(_, Some(row)) if row.kind == PartKind::Processor => self.herald.expect(now),
+                Change::Part(_, row) if row.as_ref().is_none_or(|row| row.kind == PartKind::Controller) => {
+                    self.edition.replicas_changed();
+                }
+                Change::Task(id, row) => {
+                    let cause = row.as_ref().and_then(condemnation);
+                    lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));
+                    match cause {
+                        Some(cause) => self.condemned.insert(*id, cause),
+                        None => self.condemned.remove(id),
+                    };
+                }
+                _ => {}
             }
         }
         // Tasks that lost writes must be held before their volume serves again. Others wait for the tick, so that
@@ -94,6 +107,7 @@ impl Reign {
             self.hold(now, base, io);
         }
         self.groups.update(now, base, update, io);
+        self.departures.update(base.uplink.view(), update);
     }
 
     pub fn answered(&mut self, now: Time, view: &View, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
@@ -101,6 +115,8 @@ impl Reign {
             self.groups.go_on_without(view, &self.case.proposed_parts().collect(), io);
         }
         self.groups.answered(id, outcome, io);
+        self.departures.answered(id, outcome);
+        self.edition.answered(id, outcome);
     }
 
     pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
@@ -115,7 +131,9 @@ impl Reign {
         event: &Event<'_, Mail>,
         io: &mut impl Io<Mail>,
     ) -> bool {
-        self.lease.handle(now, base, event, io) || self.herald.handle(base, event, io)
+        self.lease.handle(now, base, event, io)
+            || self.herald.handle(base, event, io)
+            || self.inquest.handle(now, &self.processors, event, io)
     }
 
     pub fn visitor_left(&mut self, link: LinkId) {
@@ -159,9 +177,14 @@ impl Reign {
     pub fn mail(&mut self, base: &mut Base, letter: Letter, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
         match letter {
-            Letter::Released(group) => self.groups.released(view, group, io),
+            Letter::Released(group, memory) => {
+                self.groups.released(view, group, memory, io);
+                self.departures.ask(view, group, &self.groups, io);
+            }
+            Letter::Flushed(group, version) => self.departures.flushed(view, group, version),
+            Letter::Inquire(group) => self.inquest.inquire(group),
             Letter::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
-            Letter::Commit(group, epoch, commit) => self.groups.commit(view, group, epoch, commit),
+            Letter::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
             Letter::Report(pipeline, report) => {
                 self.balancer.count(&report.requests);
                 self.reports.insert(pipeline, report);
@@ -229,7 +252,7 @@ impl Reign {
         }
 
         let view = base.uplink.view();
-        let unreported: BTreeSet<_> = self.processors.unreported().map(|life| life.part).collect();
+        let unreported: BTreeSet<_> = self.processors.owing_touches().map(|life| life.part).collect();
         let unheard: BTreeSet<_> = self.groups.unheard.values().take_while(|_| !unreported.is_empty()).collect();
         let unknowable =
             |row: &MappingRow| unheard.contains(&row.region) && unreported.contains(&view.tasks[&row.task].processor);
@@ -244,7 +267,7 @@ impl Reign {
         let has_tasks = |life: &Incarnation| view.tasks.values().any(|task| task.processor == life.part);
         let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
         let patience = self.began + Detect::default().silence + base.timing.slack();
-        self.processors.unreported().all(|life| dead.contains_key(&life) || !has_tasks(&life))
+        self.processors.owing_touches().all(|life| dead.contains_key(&life) || !has_tasks(&life))
             && (patience <= now || !self.groups.unheard.keys().any(may_speak))
     }
 
@@ -264,8 +287,11 @@ impl Reign {
         let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), io);
         if let Some(at) = self.lease.started(now) {
             self.processors.reign_started(at);
-            self.groups.propose(now, base);
+            self.groups.propose(now, base, &mut self.edition);
             due = due.min(self.declare(now, base));
+            self.departures.propose(now, base, self.epoch, &mut self.edition);
+            // By now a task that was admitted just before this reign has its marks.
+            due = due.min(self.inquest.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
         }
         if base.tables.leased(now) {
             self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);
@@ -274,6 +300,7 @@ impl Reign {
         let calm = self.doubted.is_empty() && self.reports.values().all(|report| report.rebuilding.is_empty());
         self.balancer.tick(now, base, calm);
         let view = base.uplink.view();
-        due.min(self.herald.tick(now, view, self.processors.unheard(view), io))
+        self.departures.start(view, &self.groups, io);
+        due.min(self.herald.tick(now, view, self.processors.unreported(view), io))
     }
 }

@@ -1,0 +1,194 @@
+//! A volume whose copies all crash along with the switch, so that only its tasks know how far it had come.
+
+use crate::scene::{Scene, play_on};
+use fatewire_check::oracle::Class;
+use fatewire_sim::Verb::{Flush, Read, Write};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskWish};
+
+/// Plays a script on a volume whose page 0 `t0` has written and flushed.
+fn play(script: impl Fn(&mut Scene)) {
+    play_on(Class::MIRRORED, true, |it| {
+        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        script(it);
+    });
+}
+
+/// Cuts the power of both copies, the active switch and `others`.
+fn cut(it: &mut Scene, others: &[PartIndex]) -> Fault {
+    let switch = it.rig.active_switch();
+    it.fault(Fault::PowerLoss([&[it.a, it.b, switch], others].concat()))
+}
+
+fn restore(it: &mut Scene, cut: &Fault) {
+    it.lift(cut);
+    it.rig.run_for(5 * SECOND);
+}
+
+fn black_out(it: &mut Scene, others: &[PartIndex]) {
+    let cut = cut(it, others);
+    restore(it, &cut);
+}
+
+/// So many that no disk keeps them all by luck.
+fn write_without_a_flush(it: &mut Scene) {
+    (0..200).for_each(|_| it.complete(it.t0, Write, 0));
+}
+
+#[test]
+fn no_task_fails_if_all_was_flushed_however_often_it_happens() {
+    play(|it| {
+        for _ in 0..3 {
+            black_out(it, &[]);
+            [it.t0, it.t1].into_iter().for_each(|task| it.complete(task, Read, 0));
+            [Write, Flush].into_iter().for_each(|verb| it.complete(it.t1, verb, 0));
+            assert!(it.rig.task_was_served(it.t1));
+        }
+    });
+}
+
+#[test]
+fn no_task_fails_if_one_disk_happens_to_have_the_unflushed_writes() {
+    play(|it| {
+        write_without_a_flush(it);
+        it.fault(Fault::Crash(it.a));
+        let others = it.fault(Fault::PowerLoss(vec![it.b, it.s0]));
+        it.lift(&Fault::Crash(it.a));
+        restore(it, &others);
+        [it.t0, it.t1].into_iter().for_each(|task| it.complete(task, Read, 0));
+    });
+}
+
+#[test]
+fn a_paused_task_is_spoken_for_and_a_paused_processor_is_waited_for() {
+    play(|it| {
+        it.fault(Fault::PauseTask(it.t0));
+        let cut = cut(it, &[]);
+        it.lift(&cut);
+        it.until("Told");
+        let pause = it.fault(Fault::Pause(it.p0));
+        it.rig.run_for(300 * MILLISECOND);
+        restore(it, &pause);
+        it.complete(it.t1, Read, 0);
+    });
+}
+
+#[test]
+fn a_task_s_writes_are_flushed_when_it_leaves() {
+    let ways: [fn(&mut Scene); 3] =
+        [|it| it.rig.close_task(it.t0), |it| it.rig.crash_task(it.t0), |it| _ = it.fault(Fault::Crash(it.p0))];
+    for leave in ways {
+        play(|it| {
+            write_without_a_flush(it);
+            leave(it);
+            it.rig.run_for(SECOND);
+            black_out(it, &[it.p0]);
+            it.complete(it.t1, Read, 0);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_leaves_during_the_outage_is_still_spoken_for() {
+    for flushed in [true, false] {
+        play(|it| {
+            if !flushed {
+                write_without_a_flush(it);
+            }
+            let cut = cut(it, &[]);
+            it.rig.close_task(it.t0);
+            it.rig.run_for(SECOND);
+            restore(it, &cut);
+            assert_eq!(it.has_failed(it.t1), !flushed);
+        });
+    }
+}
+
+#[test]
+fn writes_that_died_with_their_writer_s_processor_are_not_forgotten_by_a_later_switch() {
+    play(|it| {
+        write_without_a_flush(it);
+        let disks = it.fault(Fault::PowerLoss(vec![it.a, it.b]));
+        it.fault(Fault::Crash(it.p0));
+        it.await_death(it.p0);
+        (0..2).for_each(|_| it.fail_over());
+        restore(it, &disks);
+        assert!(it.has_failed(it.t1));
+    });
+}
+
+#[test]
+fn a_processor_that_has_no_task_on_the_volume_may_die_with_it() {
+    play(|it| {
+        it.rig.close_task(it.t1);
+        it.rig.run_for(SECOND);
+        black_out(it, &[it.p1]);
+        it.complete(it.t0, Read, 0);
+    });
+}
+
+#[test]
+fn a_read_of_a_write_that_had_no_answer_is_not_taken_back() {
+    play(|it| {
+        it.rig.back_up(it.a);
+        it.write_and_lose_the_answer();
+        it.complete(it.t1, Read, 0);
+        let damage = [Fault::OldDisk(it.a), Fault::Wipe(it.b)].map(|fault| it.fault(fault));
+        it.fail_over();
+        damage.iter().for_each(|fault| restore(it, fault));
+        assert!(it.has_failed(it.t1));
+    });
+}
+
+#[test]
+fn an_unanswered_write_that_is_on_disk_is_not_applied_again() {
+    for failovers in 0..2 {
+        play(|it| {
+            it.write_and_lose_the_answer();
+            it.complete(it.t1, Flush, 0);
+            black_out(it, &[]);
+            (0..failovers).for_each(|_| it.fail_over());
+            it.overwrite_and_let_the_retry_in();
+            assert!(!it.rig.task_was_served(it.t0));
+        });
+    }
+}
+
+#[test]
+fn an_unanswered_write_that_cannot_be_on_disk_succeeds() {
+    play(|it| {
+        let cut = cut(it, &[]);
+        it.stuck(it.t0, Write, 0);
+        restore(it, &cut);
+        it.answered(it.t0);
+        assert!(it.rig.task_was_served(it.t0));
+    });
+}
+
+#[test]
+fn a_write_that_begins_afterwards_may_be_sent_again() {
+    play(|it| {
+        black_out(it, &[]);
+        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 1));
+        black_out(it, &[]);
+        let switch = it.rig.active_switch();
+        it.delay(it.p1, switch);
+        it.stuck(it.t1, Write, 0);
+        it.fail_over();
+        it.heal();
+        it.answered(it.t1);
+        assert!(it.rig.task_was_served(it.t1));
+    });
+}
+
+#[test]
+fn a_task_that_arrives_during_the_outage_is_not_blamed() {
+    play(|it| {
+        write_without_a_flush(it);
+        let cut = cut(it, &[]);
+        it.await_takeover(it.s0);
+        let late = it.rig.start_task(TaskWish::on(it.p1, &[it.region]));
+        restore(it, &cut);
+        assert!(it.has_failed(it.t0));
+        it.complete(late, Read, 0);
+    });
+}

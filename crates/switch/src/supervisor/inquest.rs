@@ -1,0 +1,91 @@
+//! Asking the processor blades how far volumes had come, when the switch and the copies have all forgotten.
+//!
+//! Each one that lives is asked, since the rows do not show where tasks were that have left. What is not heard can only
+//! end more tasks, never spare one.
+
+use super::groups::Groups;
+use super::processors::{Processors, living};
+use crate::mail::{Letter, Mail, Testimony};
+use fatewire_wire::processor::{Answer, Question, Told};
+use fatewire_wire::view::View;
+use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+
+/// A processor blade that hangs up this often, while its own link stands, is of a release that has no marks.
+const HANGUPS_MAX: u32 = 20;
+
+#[derive(Default)]
+struct Witness {
+    link: Option<LinkId>,
+    dial_at: Time,
+    hangups: u32,
+}
+
+#[derive(Default)]
+pub struct Inquest {
+    /// The groups that are being asked about, with what has been heard, and those that wait for the next round.
+    heard: BTreeMap<GroupId, Vec<Told>>,
+    next: BTreeSet<GroupId>,
+    awaited: BTreeMap<Incarnation, Witness>,
+}
+
+impl Inquest {
+    pub fn inquire(&mut self, group: GroupId) {
+        self.next.extend((!self.heard.contains_key(&group)).then_some(group));
+    }
+
+    /// Takes the event if it is on one of its links, and says whether it was.
+    pub fn handle(
+        &mut self,
+        now: Time,
+        processors: &Processors,
+        event: &Event<'_, Mail>,
+        io: &mut impl Io<Mail>,
+    ) -> bool {
+        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        let Some((&life, witness)) = self.awaited.iter_mut().find(|(_, it)| it.link == Some(link)) else {
+            return false;
+        };
+        io.close(link);
+        (witness.link, witness.dial_at) = (None, now + REDIAL_DELAY);
+        match event {
+            Event::Frame(_, frame) if let Ok(Answer::Told(all)) = decode(frame) => {
+                self.awaited.remove(&life);
+                all.into_iter().for_each(|told| _ = self.heard.entry(told.group).and_modify(|heard| heard.push(told)));
+            }
+            Event::Closed { .. } if processors.is_linked(life) => witness.hangups += 1,
+            _ => {}
+        }
+        true
+    }
+
+    /// Asks those who have yet to answer, and tells the groups once none is left. Returns when to call again.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        view: &View,
+        reign: SwitchEpoch,
+        groups: &Groups,
+        io: &mut impl Io<Mail>,
+    ) -> Time {
+        let lost = self.awaited.extract_if(.., |life, it| view.alive(*life).is_none() || it.hangups >= HANGUPS_MAX);
+        lost.filter_map(|(_, witness)| witness.link).for_each(|link| io.close(link));
+        while self.awaited.is_empty() && !(self.heard.is_empty() && self.next.is_empty()) {
+            for (group, told) in std::mem::take(&mut self.heard) {
+                let (present, ended) = told.into_iter().partition(|it| view.mappings.contains_key(&it.mapping));
+                groups.tell(group, Letter::Testimony(group, Testimony { present, ended }), io);
+            }
+            self.heard = std::mem::take(&mut self.next).into_iter().map(|group| (group, Vec::new())).collect();
+            let witnesses = living(view).take_while(|_| !self.heard.is_empty());
+            self.awaited = witnesses.map(|life| (life, Witness::default())).collect();
+        }
+        for (life, witness) in self.awaited.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now) {
+            let link = *witness.link.insert(io.dial(&view.parts[&life.part].endpoint(Lane::Control)));
+            io.say(link, &Question::Told(reign, self.heard.keys().copied().collect()));
+        }
+        self.awaited.values().filter(|it| it.link.is_none()).map(|it| it.dial_at).min().unwrap_or(Time::NEVER)
+    }
+}
