@@ -2,11 +2,11 @@
 
 use crate::gate::{Cell, Gate, Pass, State};
 use crate::links::Links;
-use crate::marks::{self, Marks};
+use crate::marks::Marks;
 use crate::op::{Completion, Error, Op};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Serials, Status, split_mark};
+use fatewire_wire::page::{self, Greeting, Mark, Reply, Request, SLOTS_PER_PORT, Serials, Status};
 use fatewire_wire::view::Extent;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
@@ -53,7 +53,7 @@ struct Marking {
     marks: Arc<Marks>,
     extent: usize,
     /// The extent's mark when the request began. A write can only lie past it.
-    before: u64,
+    before: Mark,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,7 +83,7 @@ struct Slot {
 impl Slot {
     /// Begins its write again in `generation`, unless an earlier sending may have been applied, and seen, at or before
     /// the `mark` up to which the switch has no records.
-    fn outdated(&mut self, generation: Generation, mark: u64, serials: &mut Serials) -> Result<(), Error> {
+    fn outdated(&mut self, generation: Generation, mark: Mark, serials: &mut Serials) -> Result<(), Error> {
         self.marking.iter().for_each(|it| it.marks.date(it.extent, generation));
         let cause = match &self.marking {
             None if self.sendings > 1 => "the region was reset",
@@ -207,7 +207,8 @@ impl Core {
         // Whether a page beyond the known extents exists is for the switch to say.
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
-        let (before, generation) = marks.as_ref().map_or_else(|| (0, self.gate.touch(*cell).0), |it| it.get(extent));
+        let (before, generation) =
+            marks.as_ref().map_or_else(|| (Mark(0), self.gate.touch(*cell).0), |it| it.get(extent));
         let marking = marks.clone().map(|marks| Marking { marks, extent, before });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
@@ -346,9 +347,9 @@ impl Core {
         let Some(slot) = self.slots.get_mut(index).filter(asked) else { return Ok(None) };
         self.links.answered();
         let (mark, body) = match reply.status {
-            Status::Marked => split_mark(body)?,
-            Status::Outdated if slot.marking.is_some() => split_mark(body)?,
-            _ => (marks::UNKNOWN, body),
+            Status::Marked => Mark::split(body)?,
+            Status::Outdated if slot.marking.is_some() => Mark::split(body)?,
+            _ => (Mark::UNKNOWN, body),
         };
         let text = || String::from_utf8_lossy(body).into_owned();
         let result = match reply.status {

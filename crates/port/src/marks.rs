@@ -8,6 +8,7 @@
 use crate::gate::Words;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::Generation;
+use fatewire_wire::page::Mark;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -16,9 +17,6 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 // The layout, in words. Each extent has its mark and then its generation.
 const KEPT: usize = 0;
 const EXTENTS: usize = 1;
-
-/// The mark of an answer from a switch that gives none. It is past every copy.
-pub(crate) const UNKNOWN: u64 = u64::MAX;
 
 /// A handle to the marks of one mapping.
 #[derive(Clone)]
@@ -56,14 +54,14 @@ impl Marks {
 
     /// An extent's mark, and the generation for its writes: see [`fatewire_wire::ledger::Gap`].
     #[inline]
-    pub fn get(&self, extent: usize) -> (u64, Generation) {
+    pub fn get(&self, extent: usize) -> (Mark, Generation) {
         let generation = self.word(words(extent) + 1).load(SeqCst).try_into().unwrap_or(u32::MAX);
-        (self.word(words(extent)).load(SeqCst), Generation(generation))
+        (Mark(self.word(words(extent)).load(SeqCst)), Generation(generation))
     }
 
     /// Most answers of a batch have one mark, and a load costs the task's other ports nothing.
     #[inline]
-    pub(crate) fn raise(&self, extent: usize, mark: u64) {
+    pub(crate) fn raise(&self, extent: usize, Mark(mark): Mark) {
         if self.word(words(extent)).load(SeqCst) < mark {
             self.word(words(extent)).fetch_max(mark, SeqCst);
         }

@@ -21,6 +21,8 @@ pub(crate) struct Witness {
     pub regions: BTreeMap<RegionIndex, RegionId>,
     /// Volumes that have lost unflushed writes.
     rolled_back: BTreeSet<RegionIndex>,
+    /// Groups that have answered while one of their members was dead.
+    short_handed: BTreeSet<GroupId>,
     /// Faults that storage blades have had, and when the last began or ended.
     pub storage_faults: (usize, Nanos),
     /// A storage blade has ended with no chance to sync.
@@ -111,13 +113,14 @@ impl Rig {
     }
 
     /// A volume's group has started again from its disks. It may go back in time only if no task that was attached lives
-    /// on. Tasks may fail only if some copy had come further, or if one of them can no longer say what it was told.
+    /// on. Tasks may fail only if some copy had come further, if a shorter one may have served alone, or if one of them
+    /// can no longer say what it was told.
     fn witness_restart(&mut self, group: GroupId, admitted: bool) -> RegionIndex {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
-        let (term, seq) =
-            (self.witness.before.groups[&group].floor.unwrap_or_default().term, floor.unwrap_or_default().seq);
-        let mut terms = term..floor.unwrap_or_default().term;
-        let shorter = terms.any(|term| self.parts.iter().any(|part| part.disk.reached(group, term) > seq));
+        let [old, new] = [self.witness.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
+        let reached = || self.parts.iter().map(|part| part.disk.reached(group, old.term));
+        let shorter = reached().any(|seq| seq > new.seq);
+        let forked = self.witness.short_handed.contains(&group) && reached().any(|seq| (1..new.seq).contains(&seq));
         self.cover("volumes restarted from their disks");
         let (&volume, _) = self.witness.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
         let view = self.consensus.rack.view();
@@ -140,7 +143,7 @@ impl Rig {
             record.expect(Promise::ExactDomain, self.witness.storage_crashed, complaint);
             let complaint = || format!("r{volume} is said to have lost writes, and has all that any copy ever had");
             let again = !self.witness.rolled_back.insert(volume);
-            record.expect(Promise::ExactDomain, shorter || unknowable || again, complaint);
+            record.expect(Promise::ExactDomain, shorter || forked || unknowable || again, complaint);
         }
         volume
     }
@@ -213,7 +216,11 @@ impl Rig {
             let row = self.witness.regions.get(&region).and_then(|id| view.regions.get(id));
             let Some(extent) = row.and_then(|row| Extent::find(&row.extents, half / 2)) else { continue };
             let page = u32::try_from(half / 2 - extent.first).expect("within an extent");
-            let members = view.groups[&extent.group].members.iter().filter_map(|life| self.holder(view, *life));
+            let members = &view.groups[&extent.group].members;
+            self.witness
+                .short_handed
+                .extend(members.iter().any(|it| view.alive(*it).is_none()).then_some(extent.group));
+            let members = members.iter().filter_map(|life| self.holder(view, *life));
             for part in members.filter(|part| part.kind == PartKind::Memory) {
                 let value = part.disk.peek(extent.group, page).flatten().map_or(0, |image| value_in(&*image, cell));
                 let (fresh, at) = (diary.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));

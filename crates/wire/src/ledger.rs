@@ -21,8 +21,8 @@ const GAP: PortId = PortId { task: TaskId(u64::MAX), index: 0 };
 /// Writes that a volume's copies have, and whose records were lost with the switch and every copy's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap {
-    /// They end at this point of the sequence.
-    pub mark: u64,
+    /// The last of them has this number.
+    pub seq: u64,
     /// They came through this mapping or earlier ones.
     pub last_mapping: MapId,
     /// The reign that found the gap. A write that carries it was begun afterwards, so cannot lie in it.
@@ -57,14 +57,14 @@ fn weigh(serials: &BTreeMap<PortId, Vec<u64>>) -> usize {
 
 impl Ledger {
     /// A ledger that starts after `gap`.
-    pub fn after(Gap { mark, last_mapping, generation }: Gap) -> Self {
-        Sent([(GAP, vec![mark, last_mapping.0, generation.0.into()])].into(), BTreeMap::new()).into()
+    pub fn after(Gap { seq, last_mapping, generation }: Gap) -> Self {
+        Sent([(GAP, vec![seq, last_mapping.0, generation.0.into()])].into(), BTreeMap::new()).into()
     }
 
     /// What it has no record of.
     pub fn gap(&self) -> Option<Gap> {
-        let [mark, last_mapping, generation] = self.serials.get(&GAP)?[..] else { return None };
-        Some(Gap { mark, last_mapping: MapId(last_mapping), generation: Generation(generation.try_into().ok()?) })
+        let [seq, last_mapping, generation] = self.serials.get(&GAP)?[..] else { return None };
+        Some(Gap { seq, last_mapping: MapId(last_mapping), generation: Generation(generation.try_into().ok()?) })
     }
 
     /// Whether a write from this slot can be recorded. A full ledger still takes those that it has a place for.

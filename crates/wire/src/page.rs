@@ -161,9 +161,9 @@ pub enum Status {
     Corrupt,
     /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
     /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
-    /// From a volume it tells of a [gap](crate::ledger::Gap), and the body is that gap's mark.
+    /// From a volume it tells of a [gap](crate::ledger::Gap), and the body is that gap's [`Mark`].
     Outdated,
-    /// Done, by a volume. The body starts with a mark: the point of the extent's sequence that the answer rests on.
+    /// Done, by a volume. The body starts with a [`Mark`].
     Marked,
 }
 
@@ -206,10 +206,34 @@ impl Reply {
     }
 }
 
-/// Splits a body that starts with a mark.
-#[inline]
-pub fn split_mark(body: &[u8]) -> Result<(u64, &[u8]), Malformed> {
-    body.split_first_chunk().map(|(mark, rest)| (u64::from_le_bytes(*mark), rest)).ok_or(Malformed)
+/// How far an extent of a volume had come when it answered. A later one is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark(pub u64);
+
+impl Mark {
+    /// For an answer from a switch that gives none. It is past every copy.
+    pub const UNKNOWN: Self = Self(u64::MAX);
+
+    /// The mark of a group that has confirmed `seq`, and is `short_handed` if one of its members is away.
+    pub fn new(seq: u64, short_handed: bool) -> Self {
+        Self(seq << 1 | u64::from(short_handed))
+    }
+
+    /// The answer rests on no later write.
+    pub fn seq(self) -> u64 {
+        self.0 >> 1
+    }
+
+    /// Whether an absent member may have had further writes, which the answer did not show.
+    pub fn is_short_handed(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// Splits a body that starts with one.
+    #[inline]
+    pub fn split(body: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        body.split_first_chunk().map(|(mark, rest)| (Self(u64::from_le_bytes(*mark)), rest)).ok_or(Malformed)
+    }
 }
 
 const _: () = assert!(size_of::<Request>() == 31 && size_of::<Reply>() == 15);

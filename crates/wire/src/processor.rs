@@ -2,6 +2,7 @@
 //!
 //! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks.
 
+use crate::page::Mark;
 use crate::service::{Output, Progress};
 use crate::{Boot, GroupId, MapId, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
@@ -39,8 +40,8 @@ pub struct Told {
     pub group: GroupId,
     /// Through which mapping.
     pub mapping: MapId,
-    /// No answer that it has had rests on a later point of the sequence.
-    pub mark: u64,
+    /// The greatest of any answer that it has had.
+    pub mark: Mark,
 }
 
 /// Some of a detached task's output.

@@ -79,13 +79,13 @@ pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Posi
 
 /// The mappings that were told of nothing that the `winner` among `answers` lacks.
 ///
-/// If it alone has writes that nobody was told of, one may be from a task that has since been declared dead, and another
-/// copy may have served reads without it. So nobody then vouches for a mapping that has ended.
+/// Another copy may have served reads without the winner's last writes. One of those may be from a task that had been
+/// declared dead by then, and must not appear now. So nobody then vouches for a mapping that has ended.
 pub fn vouch(Testimony { present, ended }: &Testimony, answers: &[Position], winner: Position) -> Vec<MapId> {
-    let confirmed = present.iter().chain(ended).any(|it| it.mark >= winner.seq);
-    let agreed = confirmed || answers.iter().all(|copy| copy.seq == winner.seq);
-    let witnesses = present.iter().chain(ended.iter().filter(|_| agreed));
-    witnesses.filter(|it| it.mark <= winner.seq).map(|it| it.mapping).collect()
+    let latest = present.iter().chain(ended).map(|it| it.mark).max().unwrap_or_default();
+    let forked = latest.is_short_handed() && latest.seq() < winner.seq && answers.iter().any(|it| it.seq < winner.seq);
+    let witnesses = present.iter().chain(ended.iter().filter(|_| !forked));
+    witnesses.filter(|it| it.mark.seq() <= winner.seq).map(|it| it.mapping).collect()
 }
 
 #[cfg(test)]

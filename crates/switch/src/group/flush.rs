@@ -55,7 +55,7 @@ impl Group {
     }
 
     /// Whether every member of the row is a replica.
-    fn is_complete(&self) -> bool {
+    pub(super) fn is_complete(&self) -> bool {
         self.assignment.row.members.iter().all(|member| self.replica(*member).is_some())
     }
 

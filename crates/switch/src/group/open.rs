@@ -226,7 +226,7 @@ impl Group {
         opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
         let (ledger, vouched) = match opening.testimony.as_ref().filter(|_| in_doubt) {
             Some(testimony) => {
-                let gap = Gap { mark: winner.seq, last_mapping, generation: Generation(turn.reign().0) };
+                let gap = Gap { seq: winner.seq, last_mapping, generation: Generation(turn.reign().0) };
                 (Ledger::after(gap), vouch(testimony, &answers, winner))
             }
             None => (self.surviving_ledger(&opening.candidates, winner), Vec::new()),

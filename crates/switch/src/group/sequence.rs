@@ -21,7 +21,7 @@ use crate::pipeline::{Caller, Turn};
 use crate::tables::{Standing, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::ledger::Gap;
-use fatewire_wire::page::{Op, Request, Status};
+use fatewire_wire::page::{self, Op, Request, Status};
 use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -58,11 +58,6 @@ impl Audience {
             Body::Common(_) | Body::Marked(..) => self.iter().for_each(|caller| turn.acknowledge(caller, body)),
         }
     }
-}
-
-/// An answer that rests on nothing past `confirmed`. A volume says so.
-fn marked(durable: bool, confirmed: u64, bytes: &[u8]) -> Body<'_> {
-    if durable { Body::Marked(confirmed, bytes) } else { Body::Own(bytes) }
 }
 
 struct Read {
@@ -297,9 +292,14 @@ impl Group {
         stream.reads.insert(fetch.ticket.get(), read);
     }
 
+    /// What a volume's answers carry, once it has `confirmed` this much.
+    fn mark(&self, confirmed: u64) -> Option<page::Mark> {
+        self.durable().then(|| page::Mark::new(confirmed, !self.is_complete()))
+    }
+
     fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {
         if gate <= self.stream.confirmed {
-            audience.acknowledge(turn, marked(self.durable(), self.stream.confirmed, body));
+            audience.acknowledge(turn, Body::answer(self.mark(self.stream.confirmed), body));
         } else {
             self.stream.gated.push((gate, audience, body.to_vec()));
         }
@@ -346,7 +346,7 @@ impl Group {
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let reached = |mark: fn(&super::Replica) -> u64| self.replicas.iter().map(mark).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
-        let (durable, stream) = (self.durable(), &mut self.stream);
+        let (mark, stream) = (self.mark(applied), &mut self.stream);
         if applied > stream.confirmed {
             (stream.confirmed, self.stalled_rounds) = (applied, 0);
             while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
@@ -354,10 +354,10 @@ impl Group {
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }
-                turn.acknowledge(&write.caller, marked(durable, applied, &[]));
+                turn.acknowledge(&write.caller, Body::answer(mark, &[]));
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
-                audience.acknowledge(turn, marked(durable, applied, &body));
+                audience.acknowledge(turn, Body::answer(mark, &body));
             }
         }
         self.synced(turn, synced);

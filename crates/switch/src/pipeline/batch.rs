@@ -1,6 +1,7 @@
 //! Frames that cross between two pipelines together.
 
 use crate::Map;
+use fatewire_wire::page::Mark;
 use fatewire_wire::{PAGE_SIZE, PipelineId};
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -20,7 +21,13 @@ pub enum Body<'a> {
     /// An answer that many get. The pipeline of a hot page so copies it once, and not once for each reader.
     Common(&'a Arc<[u8]>),
     /// A volume's answer, behind its mark.
-    Marked(u64, &'a [u8]),
+    Marked(Mark, &'a [u8]),
+}
+
+impl<'a> Body<'a> {
+    pub fn answer(mark: Option<Mark>, bytes: &'a [u8]) -> Self {
+        mark.map_or(Self::Own(bytes), |mark| Self::Marked(mark, bytes))
+    }
 }
 
 #[derive(Debug)]
@@ -76,7 +83,7 @@ impl<Head> Batches<Head> {
                 batch.heads.push((head, Stored::Within(bytes.len())));
                 batch.bodies.extend_from_slice(bytes);
             }
-            Body::Marked(mark, bytes) => {
+            Body::Marked(Mark(mark), bytes) => {
                 batch.heads.push((head, Stored::Within(size_of_val(&mark) + bytes.len())));
                 [&mark.to_le_bytes(), bytes].into_iter().for_each(|part| batch.bodies.extend_from_slice(part));
             }

@@ -18,7 +18,7 @@ use crate::{Map, Tables};
 use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Op, Reply, Request, Serials, Status};
+use fatewire_wire::page::{Mark, Op, Reply, Request, Serials, Status};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
     Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, Time,
@@ -203,7 +203,7 @@ impl Pipeline {
         }
         if let Some(gap) = group.gap_around(request) {
             let reply = Reply::to(request, Status::Outdated, gap.generation);
-            self.shared.ports.reply(origin, reply, Body::Marked(gap.mark, &[]), io);
+            self.shared.ports.reply(origin, reply, Body::Marked(Mark::new(gap.seq, false), &[]), io);
             return None;
         }
         let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;

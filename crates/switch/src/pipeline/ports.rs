@@ -118,7 +118,7 @@ impl Ports {
         match body {
             Body::Own(bytes) => io.send(link, reply.as_bytes(), bytes),
             Body::Common(bytes) => io.send(link, reply.as_bytes(), bytes),
-            Body::Marked(mark, bytes) => io.send(link, MarkedReply(reply, mark.into()).as_bytes(), bytes),
+            Body::Marked(mark, bytes) => io.send(link, MarkedReply(reply, mark.0.into()).as_bytes(), bytes),
         }
     }
 
