@@ -147,13 +147,3 @@ fn failure(status: u8) -> ExitCode {
         status
     })
 }
-
-/// Sends `tracing` events to stderr as JSON, one a line, down to the level in `FATEWIRE_LOG` or else `info`.
-pub fn start_logging() {
-    use tracing_subscriber::filter::Targets;
-    use tracing_subscriber::prelude::*;
-    let wanted = std::env::var("FATEWIRE_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
-    let usual = || Targets::new().with_default(tracing::Level::INFO).with_target("openraft", tracing::Level::ERROR);
-    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(std::io::stderr);
-    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(wanted.unwrap_or_else(usual)).init();
-}

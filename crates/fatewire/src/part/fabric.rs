@@ -78,6 +78,7 @@ pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         let synced = ending.bequeath().map(|will| leave_will(&folder, &will));
         let synced = synced.inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
         if stopped || signals.pending().next().is_some() {
+            super::log::flush();
             std::process::exit(synced.is_err().into());
         }
         synced

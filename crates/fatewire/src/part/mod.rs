@@ -2,9 +2,10 @@
 
 mod fabric;
 pub mod lock;
+mod log;
 mod roaming;
 
-use crate::cli::{self, Global};
+use crate::cli::Global;
 use anyhow::{Context, bail};
 use fatewire_config::{Config, Part};
 use fatewire_wire::machine::Exit;
@@ -38,13 +39,17 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     made.with_context(|| format!("cannot make {data_dir:?}"))?;
     fatewire_net::raise_descriptor_limit();
 
-    cli::start_logging();
+    log::start().context("cannot start the log")?;
     tracing::info!(part = part.name, pid = std::process::id(), version = env!("CARGO_PKG_VERSION"), "starting");
-    match serve(&config, part)? {
+    let exit = serve(&config, part);
+    if let Ok(Exit::Fenced) = exit {
+        tracing::warn!(part = part.name, "declared dead; starting afresh");
+    }
+    log::flush();
+    match exit? {
         Exit::Stopped => Ok(()),
         Exit::Failed(reason) => bail!(reason),
         Exit::Fenced => {
-            tracing::warn!(part = part.name, "declared dead; starting afresh");
             // A new image keeps the pid and the lock, and nothing else of the old life. Going through /proc
             // still works after an upgrade has replaced the file.
             let error = command("/proc/self/exe".as_ref(), &config, &part.name).arg("--rejoin").exec();

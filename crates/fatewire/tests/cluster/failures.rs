@@ -8,6 +8,7 @@ use fatewire_port::gate::{Gate, State};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role};
 use fatewire_wire::view::PartKind;
 use serde_json::Value;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Command;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -34,6 +35,26 @@ fn a_core_that_is_taken_away_for_two_seconds_kills_none_of_the_parts_that_slept_
         let deaths: Vec<_> = cluster.events().into_iter().filter(|event| event["event"] == "declared").collect();
         assert!(deaths.is_empty(), "{deaths:?}");
     });
+}
+
+#[test]
+fn a_switch_whose_log_is_stuck_takes_over_and_declares_a_death_and_logs_both_later() {
+    let cluster = Cluster::up();
+    let [active, standby] = [Role::Active, Role::Standby].map(|role| cluster.with_role(role).name);
+    cluster.kill(&standby);
+    cluster.wait_part(&standby, PartHealth::Dead);
+    let (log, mut stuck) = std::io::pipe().unwrap();
+    stuck.write_all(&vec![b'\n'; rustix::pipe::fcntl_getpipe_size(&stuck).unwrap()]).unwrap();
+    let mut switch = cluster.command(&["part", &standby]).stderr(stuck).spawn().unwrap();
+    cluster.wait_part(&standby, PartHealth::Live);
+
+    cluster.kill_all(&[&active, "r0-mem0"]);
+    cluster.wait_part("r0-mem0", PartHealth::Dead);
+    assert_eq!(cluster.with_role(Role::Active).name, standby);
+    let mut lines = BufReader::new(log).lines().map(Result::unwrap);
+    assert!(["promoted", "proposing a declaration"].iter().all(|text| lines.any(|line| line.contains(text))));
+    cluster.kill(&standby);
+    switch.wait().unwrap();
 }
 
 /// What else goes wrong once a write has reached one replica and its processor has died.

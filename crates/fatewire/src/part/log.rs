@@ -1,0 +1,81 @@
+//! A part's log: `tracing` events on stderr as JSON, one a line.
+//!
+//! A thread of its own writes them. A write can wait seconds for a busy disk or a full pipe, and a part that waited
+//! with it would be taken for dead.
+
+use std::io::{self, Write};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Lines that may wait to be written. Further ones are dropped, and the log says how many.
+const BACKLOG_MAX: usize = 4096;
+
+static BACKLOG: OnceLock<SyncSender<Entry>> = OnceLock::new();
+static DROPPED: AtomicU64 = AtomicU64::new(0);
+
+enum Entry {
+    Line(Vec<u8>),
+    /// Is hung up when every earlier line has been written.
+    Mark(mpsc::Sender<()>),
+}
+
+/// Takes one whole line in each write.
+struct Lines;
+
+impl Write for Lines {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if BACKLOG.get().is_none_or(|backlog| backlog.try_send(Entry::Line(line.to_vec())).is_err()) {
+            DROPPED.fetch_add(1, Relaxed);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Starts to log, down to the level in `FATEWIRE_LOG` or else `info`. Call [`flush`] before an exit or an exec.
+pub fn start() -> io::Result<()> {
+    let (backlog, entries) = mpsc::sync_channel(BACKLOG_MAX);
+    std::thread::Builder::new().name("stderr".into()).spawn(move || write_out(&entries))?;
+    BACKLOG.get_or_init(|| backlog);
+
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        flush();
+        report(panic);
+    }));
+
+    let wanted = std::env::var("FATEWIRE_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
+    let usual = || Targets::new().with_default(Level::INFO).with_target("openraft", Level::ERROR);
+    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_writer(|| Lines);
+    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(wanted.unwrap_or_else(usual)).init();
+    Ok(())
+}
+
+/// Waits until all that has been logged is written.
+pub fn flush() {
+    let (mark, reached) = mpsc::channel();
+    if BACKLOG.get().is_some_and(|backlog| backlog.send(Entry::Mark(mark)).is_ok()) {
+        let _ = reached.recv();
+    }
+}
+
+fn write_out(entries: &Receiver<Entry>) {
+    loop {
+        for entry in entries.recv().into_iter().chain(entries.try_iter()) {
+            match entry {
+                Entry::Line(line) => drop(io::stderr().write_all(&line)),
+                Entry::Mark(mark) => drop(mark),
+            }
+        }
+        if let lines @ 1.. = DROPPED.swap(0, Relaxed) {
+            tracing::warn!(lines, "dropped lines that could not be written in time");
+        }
+    }
+}
