@@ -1,6 +1,6 @@
 //! The operator's commands, on a cluster whose tasks are clients of the library.
 
-use crate::harness::{Cluster, output, wait_until};
+use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Error, Options, PAGE_SIZE, Task};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use serde_json::{Value, json};
@@ -102,7 +102,9 @@ fn json_has_the_fields_that_scripts_rely_on() {
     let task = open(&cluster, "t", "process", &["r"]);
     let pick = |row: &Value, keys: &str| Value::from_iter(keys.split(' ').map(|key| row.get(key).expect(key).clone()));
 
-    let status = json(&cluster, "status");
+    // A new volume is unavailable for as long as a slow disk takes to make its file.
+    let is_made = |status: &Value| status["volumes"][0]["state"] != "unavailable";
+    let status = wait_for("the volume to open", || Some(json(&cluster, "status")).filter(is_made));
     let part = status["parts"].as_array().unwrap().iter().find(|part| part["name"] == "r0-mem1").unwrap();
     let (pid, dir) = (cluster.pid("r0-mem1"), cluster.dir().join("parts/r0-mem1"));
     assert_eq!(pick(part, "kind rack state epoch pid data_dir role"), json!(["memory", 0, "live", 1, pid, dir, null]));
