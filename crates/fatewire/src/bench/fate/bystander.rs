@@ -1,5 +1,6 @@
 //! Tasks that must live: they keep writing and reading back while the others die.
 
+use super::persist::persist;
 use fatewire_check::stamp;
 use fatewire_client::pipelined::now;
 use fatewire_client::{Error, PAGE_SIZE, Task};
@@ -49,6 +50,6 @@ pub fn watch(task: &Task, page: u64, done: &AtomicBool) -> Result<Witness, Error
         witness.wrong += u64::from(stamp::read(&image, page) != value);
         std::thread::sleep(PAUSE);
     }
-    task.close(0)?;
+    persist(|| task.close(0))?;
     Ok(witness)
 }

@@ -1,6 +1,7 @@
 //! One process of the scene.
 
 use super::board::{Board, Field};
+use super::persist::persist;
 use super::scene::{MEMBER_PAGES, TAINTED};
 use crate::cli::Global;
 use anyhow::{Context, bail};
@@ -45,8 +46,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut maps = args.regions.clone();
     maps.dedup();
     let (name, class, tenant) = (Some(name.clone()), Some(TAINTED.into()), global.tenant.clone());
-    let task =
-        Task::open(&global.dir, &Options { name, class, tenant, rack: global.rack, maps, ..Options::default() })?;
+    let options = Options { name, class, tenant, rack: global.rack, maps, ..Options::default() };
+    let task = persist(|| Task::open(&global.dir, &options))?;
     match work(&task, &board, &args) {
         Ok(()) => Ok(task.close(0)?),
         Err(Error::Failed(_)) => Ok(()),

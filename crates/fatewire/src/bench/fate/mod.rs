@@ -5,6 +5,7 @@ mod bystander;
 mod clocks;
 mod judge;
 pub mod member;
+mod persist;
 mod report;
 mod scene;
 

@@ -8,13 +8,14 @@
 //! Every member maps a source, but relays never touch it, so they die by taint alone.
 
 use super::board::Board;
+use super::persist::persist;
 use anyhow::{Context, bail, ensure};
 use fatewire_client::{Options, PAGE_SIZE, Task};
 use fatewire_config::Config;
 use fatewire_controller::Client;
 use fatewire_rack::status::{PartHealth, PartStatus, RegionHealth, Status, TaskHealth};
 use fatewire_wire::RackId;
-use fatewire_wire::command::{Command, NewRegion, RegionName};
+use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
 use fatewire_wire::view::PartKind;
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
@@ -135,7 +136,11 @@ impl Scene {
             let name = RegionName { tenant: tenant.into(), name };
             let region =
                 NewRegion { name: name.clone(), class: Some(class.into()), on, ..NewRegion::new("", REGION_BYTES) };
-            client.propose(self.rack, Command::Create(region)).context("cannot create the scene's regions")?;
+            let create = || match client.propose(self.rack, Command::Create(region.clone())) {
+                Err(Refusal::Invalid(_)) if exists(client, self.rack, &name) == Some(true) => Ok(()),
+                outcome => Ok(outcome.map(drop)?),
+            };
+            persist(create).context("cannot create the scene's regions")?;
             self.regions.push(name);
         }
         Ok(())
@@ -144,7 +149,9 @@ impl Scene {
     /// Deletes what it can of the regions, and says whether all have gone.
     pub fn delete_regions(&mut self, client: &mut Client) -> bool {
         let delete = |name: &RegionName| Command::Delete { name: name.clone(), durable: false };
-        self.regions.retain(|name| client.propose(self.rack, delete(name)).is_err());
+        self.regions.retain(|name| {
+            client.propose(self.rack, delete(name)).is_err() && exists(client, self.rack, name) != Some(false)
+        });
         self.regions.is_empty()
     }
 
@@ -160,7 +167,8 @@ impl Scene {
         ];
         let open = |(tenant, class, maps): (&str, &str, _)| {
             let (tenant, class, rack) = (Some(tenant.into()), Some(class.into()), Some(self.rack));
-            Task::open_in(&self.config, &Options { tenant, class, rack, maps, ..Options::default() })
+            let options = Options { tenant, class, rack, maps, ..Options::default() };
+            persist(|| Task::open_in(&self.config, &options))
         };
         Ok(cast.into_iter().map(open).collect::<Result<_, _>>()?)
     }
@@ -185,6 +193,12 @@ impl Scene {
         }
         command.spawn().with_context(|| format!("cannot start process {row}; use fewer --tasks, or raise the limits"))
     }
+}
+
+/// Whether the region is there, if a majority says. A command that was not answered in time may have taken effect.
+fn exists(client: &mut Client, rack: RackId, name: &RegionName) -> Option<bool> {
+    let status = client.status(&[rack], false).ok().filter(|status| !status.stale)?;
+    Some(status.regions.iter().any(|region| region.tenant == name.tenant && region.name == name.name))
 }
 
 /// Ends the members that are left when a run ends, however it does.
