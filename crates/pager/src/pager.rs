@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
 use fatewire_sys::uffd::Uffd;
@@ -68,6 +68,8 @@ pub struct Pager {
     pub clock: AtomicU64,
     pub streams: Mutex<Streams>,
     pub last_fork: Mutex<Option<std::time::Instant>>,
+    /// Whether some space has starved since the tracer last looked.
+    pub has_starved: AtomicBool,
 
     failure: OnceLock<Failure>,
     /// Wakes the tracer.
@@ -108,6 +110,7 @@ impl Pager {
             clock: 0.into(),
             streams: Mutex::default(),
             last_fork: Mutex::default(),
+            has_starved: false.into(),
             failure: OnceLock::new(),
             alarm: bell()?,
         }))

@@ -33,6 +33,11 @@ pub fn may_wait_for_pager(id: Tracee) -> bool {
     }
 }
 
+/// Whether a thread runs, or waits as it does for its change to the mappings to be read.
+pub fn is_busy(id: Tracee) -> bool {
+    stat_field(id, 3).is_ok_and(|state: char| matches!(state, 'R' | 'D'))
+}
+
 pub fn heap_start(id: Tracee) -> io::Result<u64> {
     stat_field(id, 47)
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use fatewire_sys::uffd::FillStyle;
+use fatewire_sys::uffd::{FillError, FillStyle};
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
@@ -247,6 +247,7 @@ impl Server<'_> {
                 let result =
                     space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
                 space.table().set(page, state);
+                space.set_waiting(matches!(result, Err(FillError::Later)));
                 self.note_filled(page..page + 1);
                 if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Instant;
 
@@ -19,9 +19,12 @@ use crate::clock::Observation;
 use crate::company::Company;
 use crate::crew::{self, lock};
 use crate::evictor::Evictor;
-use crate::pager::Pager;
+use crate::pager::{Pager, ring};
 use crate::table::{Census, Table};
 use crate::{Failure, proc};
+
+/// The count in [`Space::overtaken`] at which a space has starved.
+const STARVED: u32 = 16;
 
 /// What the stub set up at an exec, and every fork of that address space inherits.
 pub struct Origin {
@@ -39,6 +42,8 @@ pub struct Space {
     /// Reading an event lets the tenant go on with the change that it reports. So events are read and applied under
     /// this lock, and a page is looked up and filled under a share of it.
     events: RwLock<Events>,
+    /// Zero unless the pager waits for a moment when no change is under way. Each change that it reads then adds one.
+    overtaken: AtomicU32,
     table: Mutex<Table>,
     /// A copy of the table's count, for those who only glance.
     pub local_pages: AtomicI64,
@@ -86,6 +91,7 @@ impl Space {
             uffd,
             origin,
             events: RwLock::default(),
+            overtaken: 0.into(),
             table: Mutex::new(table),
             local_pages: (census.charged + census.pinned).into(),
             is_paused: false.into(),
@@ -118,7 +124,27 @@ impl Space {
 
     /// The same, once the table has seen every change made so far. `None` until then.
     pub fn caught_up(&self) -> Option<RwLockWriteGuard<'_, Events>> {
-        (!self.uffd.is_changing(self.sentinel())).then(|| self.exclusive())
+        let is_changing = self.uffd.is_changing(self.sentinel());
+        self.set_waiting(is_changing);
+        (!is_changing).then(|| self.exclusive())
+    }
+
+    /// Notes whether a change to the mappings has just put off a step of the pager's.
+    pub fn set_waiting(&self, waits: bool) {
+        let _ = self.overtaken.fetch_update(SeqCst, SeqCst, |count| (waits == (count == 0)).then_some(waits.into()));
+    }
+
+    /// Whether so many changes have overtaken that step that their threads must be held back.
+    pub fn is_starved(&self) -> bool {
+        self.overtaken.load(SeqCst) == STARVED
+    }
+
+    fn count_change(&self) {
+        let next = |count| (1..STARVED).contains(&count).then_some(count + 1);
+        if self.overtaken.fetch_update(SeqCst, SeqCst, next) == Ok(STARVED - 1) {
+            self.pager.has_starved.store(true, SeqCst);
+            ring(&self.pager.alarm);
+        }
     }
 
     /// What the kernel says of these pages. For a process that forbids inspection, none seems present.
@@ -146,6 +172,9 @@ impl Space {
         // The child was copied before any discard that is read with it, and keeps nothing reachable of an unmapping.
         messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
         for message in messages {
+            if let Message::Remove(_) | Message::Unmap(_) = message {
+                self.count_change();
+            }
             match message {
                 Message::Fault { address, write, thread } => {
                     if !lock(&self.company).record_fault(thread, address, write) {

@@ -1,6 +1,6 @@
 //! A program under `fatewire run` cannot tell that its memory is elsewhere.
 
-use crate::harness::{Cluster, output, wait_until};
+use crate::harness::{Cluster, FATEWIRE, output, wait_until};
 use crate::tenant::{SMALL, assert_fate, await_pass, build, start_churn};
 
 #[test]
@@ -15,6 +15,15 @@ fn every_scene_plays_as_it_would_natively() {
     }
     let unpaged = output(cluster.program(&scenes).arg("every_kind_of_anonymous_memory_is_capped"));
     assert!(unpaged.stderr.contains("KiB are local"), "the check of the cap cannot fail: {unpaged:?}");
+}
+
+#[test]
+fn a_thread_that_discards_without_a_pause_does_not_starve_a_pager_on_its_core() {
+    let cluster = Cluster::up_with(SMALL);
+    let (scenes, core) = (build(&cluster, "scenes", &[]), fatewire_config::allowed_cores()[0].to_string());
+    let mut run = cluster.program("taskset");
+    run.args(["-c", &core, FATEWIRE, "run", "--local", "4MiB", "--", &scenes]);
+    assert_eq!(output(run.arg("a_signal_restarts_a_fork_while_another_thread_discards")).ok(), "right\n");
 }
 
 #[test]

@@ -8,6 +8,7 @@ pub mod debug;
 pub mod filter;
 mod inject;
 mod signals;
+mod starvation;
 
 use std::collections::VecDeque;
 use std::io;
@@ -45,6 +46,8 @@ pub struct Tracer {
     unevictable: u64,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
+    /// The spaces whose busy threads are held back for the pager's sake, and since when.
+    starved: HashMap<u32, Instant>,
     /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
     first_to_go: HashSet<Tracee>,
     /// Where debuggers call, unless someone else has taken its name.
@@ -152,6 +155,7 @@ impl Tracer {
             waiting: VecDeque::new(),
             unevictable: 0,
             bereaved: Vec::new(),
+            starved: HashMap::default(),
             first_to_go: HashSet::default(),
             door: debug::listen().ok(),
             strangers: 0,
@@ -176,13 +180,14 @@ impl Tracer {
             let Some((id, stop)) = self.waiting.pop_front() else { break };
             self.attempt(id, stop);
         }
+        self.relieve_starvation();
         for (place, _) in self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT) {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
             if users.any(|(id, _)| !proc::is_dying(*id)) {
                 self.pager.fail(Failure::LostEvictor);
             }
         }
-        (!self.frozen && !self.waiting.is_empty()) || !self.bereaved.is_empty()
+        (!self.frozen && !self.waiting.is_empty()) || !self.bereaved.is_empty() || !self.starved.is_empty()
     }
 
     /// Makes sure that no thread runs any more of its own code until [`Tracer::thaw`].
@@ -256,6 +261,7 @@ impl Tracer {
             return if waits { Err(Hitch::Wait) } else { Ok(id.resume(Resume::Run(0))?) };
         }
         let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
+        let is_held_back = self.is_held_back(id);
         let alone = self.threads.len() <= 1;
         let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(Instant::now())));
         if self.dying {
@@ -270,6 +276,7 @@ impl Tracer {
             (Phase::Unclaimed(_), _) => Err(Hitch::Wait),
             (_, Stop::Exec) => self.begin_image(id),
             _ if is_witness => Err(Hitch::Wait),
+            (Phase::Running, Stop::Paused) if is_held_back => Err(Hitch::Wait),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
