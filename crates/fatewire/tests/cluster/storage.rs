@@ -282,6 +282,35 @@ fn no_task_fails_when_every_copy_ends_in_good_order_and_the_switch_is_lost() {
 }
 
 #[test]
+fn when_every_copy_and_the_switch_lose_power_tasks_fail_only_if_a_write_is_gone() {
+    let cluster = Cluster::up_with(SHAPE);
+    let drives = BLADES.map(|blade| move_to_own_drive(&cluster, blade, 256));
+    let volume = Volume::create(&cluster);
+    let black_out = || {
+        let switch = cluster.with_role(Role::Active).name;
+        cluster.with_role(Role::Standby);
+        drives.iter().for_each(Drive::cut_power);
+        cluster.kill_all(&[&switch, BLADES[0], BLADES[1]]);
+        drives.iter().for_each(Drive::restore_power);
+        [&switch, BLADES[0], BLADES[1]].iter().for_each(|part| cluster.start(part));
+    };
+    let (mut writer, mut reader) = (volume.client(), volume.client());
+    for version in 1..3 {
+        writer.write(PAGES, version).unwrap();
+        writer.flush().unwrap();
+        black_out();
+        assert_eq!([writer.read(PAGES).unwrap(), reader.read(PAGES).unwrap()], [version; 2]);
+        volume.await_mirrored();
+    }
+
+    writer.write(PAGES, 3).unwrap();
+    black_out();
+    for outcome in [reader.read(PAGES), writer.read(PAGES)] {
+        assert!(matches!(&outcome, Err(Error::Failed(cause)) if cause.contains("not flushed")), "{outcome:?}");
+    }
+}
+
+#[test]
 fn a_wiped_or_earlier_folder_catches_up_in_a_running_rack() {
     let cluster = Cluster::up_with(SHAPE);
     let volume = Volume::create(&cluster);

@@ -2,6 +2,7 @@
 
 mod balance;
 mod deaths;
+mod departures;
 mod ids;
 mod lives;
 mod placement;

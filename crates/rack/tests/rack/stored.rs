@@ -1,5 +1,6 @@
 //! What an earlier release wrote to its Raft log and its snapshots must open in this one.
 
+use crate::departures::{spares, visited};
 use crate::rig::*;
 use fatewire_rack::Rack;
 use fatewire_rack::status::RegionHealth;
@@ -132,4 +133,20 @@ fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_claimants() {
     rig.refused(shift(region, Way::Blade { from, to: vec![to] }), "placed");
     claim(&mut rig);
     assert_ne!(rig.rack.view().part_named("m3").unwrap().1.state, view::PartState::Live);
+}
+
+#[test]
+fn a_log_and_a_snapshot_of_format_4_open_with_their_departures() {
+    let (switch, members) = (SwitchEpoch(1), vec![Incarnation { part: PartId(2), epoch: Epoch(3) }]);
+    let (group, epoch, floor) = (GroupId(4), Epoch(5), Position { term: 6, seq: 7 });
+    let commands = vec![
+        Command::Resume { switch, group, epoch, members, floor, last_mapping: MapId(8), vouched: vec![MapId(9)] },
+        Command::Flushed { switch, volumes: vec![(RegionId(10), Version(11))] },
+    ];
+    let (rig, mappings) = visited();
+    let (log, rack) = fixture(4, || (commands.clone(), rig.rack));
+    assert_eq!(log, commands);
+
+    let rig = Rig::around(rack);
+    assert!(spares(&rig, &mappings) && !spares(&rig, &mappings[..1]));
 }

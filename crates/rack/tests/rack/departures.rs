@@ -1,0 +1,72 @@
+//! Who fails when a volume starts again from its disks, and the switch does not know how far it had come.
+
+use crate::rig::*;
+use fatewire_rack::CAPACITY_OF_A_REPLICA;
+use fatewire_wire::command::{Admission, Command, Join, NewRegion, Reply};
+use fatewire_wire::view::{PartKind, TaskState};
+use fatewire_wire::*;
+
+fn join_replica(rig: &mut Rig, name: &str, capacity: u64) {
+    rig.ok(Command::Join(Join { name: name.into(), kind: PartKind::Controller, capacity, ..rig.joining("s0") }));
+}
+
+/// Has a task map the volume and end, and returns its mapping.
+fn visit(rig: &mut Rig) -> MapId {
+    let Admission { task, maps, .. } = rig.add(task("visitor", "mirrored", &["v"]));
+    rig.ok(Command::EndTasks { tasks: vec![(task, 0)] });
+    maps[0].mapping
+}
+
+/// A volume that one task maps and another has left, and their two mappings.
+pub fn visited() -> (Rig, [MapId; 2]) {
+    let mut rig = Rig::new();
+    join_replica(&mut rig, "c0", CAPACITY_OF_A_REPLICA);
+    rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
+    let mappings = [rig.add(task("stayer", "mirrored", &["v"])).maps[0].mapping, visit(&mut rig)];
+    (rig, mappings)
+}
+
+/// Whether every task would live, if these mappings were vouched for.
+pub fn spares(rig: &Rig, vouched: &[MapId]) -> bool {
+    let mut rig = Rig::around(rig.rack.clone());
+    let (switch, view) = (rig.reign(), rig.rack.view());
+    let (&group, row) = view.groups.first_key_value().unwrap();
+    let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 99, seq: 5 });
+    let (last_mapping, vouched) = (MapId(view.last_id), vouched.to_vec());
+    rig.ok(Command::Resume { switch, group, epoch, members, floor, last_mapping, vouched });
+    rig.rack.view().tasks.values().all(|row| row.state == TaskState::Running)
+}
+
+fn flush(rig: &mut Rig, through: Version) {
+    let volumes = rig.rack.view().regions.keys().map(|volume| (*volume, through)).collect();
+    rig.ok(Command::Flushed { switch: rig.reign(), volumes });
+}
+
+#[test]
+fn a_task_that_has_left_counts_until_a_later_flush() {
+    let (mut rig, [stayer, visitor]) = visited();
+    assert!(spares(&rig, &[stayer, visitor]) && !spares(&rig, &[stayer]) && !spares(&rig, &[visitor]));
+    let now = rig.rack.view().version;
+    flush(&mut rig, Version(now.0 - 1));
+    assert!(!spares(&rig, &[stayer]));
+    flush(&mut rig, now);
+    assert!(spares(&rig, &[stayer]));
+}
+
+#[test]
+fn departures_that_are_too_many_to_name_cannot_be_vouched_for() {
+    let (mut rig, first) = visited();
+    let all: Vec<_> = (0..300).map(|_| visit(&mut rig)).chain(first).collect();
+    assert!(!spares(&rig, &all));
+    let now = rig.rack.view().version;
+    flush(&mut rig, now);
+    assert!(spares(&rig, &first[..1]));
+}
+
+#[test]
+fn the_edition_is_told_only_when_every_replica_has_it() {
+    let (mut rig, _) = visited();
+    assert_eq!(rig.ok(Command::ASK_EDITION), Reply::Edition(3));
+    join_replica(&mut rig, "c1", 2 * PAGE_SIZE as u64);
+    assert!(matches!(rig.ok(Command::ASK_EDITION), Reply::Done(_)));
+}
