@@ -20,9 +20,8 @@ on storage blades, pauses included. It now also asks for a crash. With the fix k
 | Keep the blade's process, and only change its life | Lanes never end, and starting afresh by `exec` is what makes fencing easy to trust. It would not cover a stop. |
 | **A will: the ending life writes down its position, ledger and epochs** | Chosen. It costs nothing while the blade serves, and a missing or torn one only brings back the old caution. |
 
-So one inexact case is left, and the manual states it: a copy crashes, the others end too, and the switch is lost. The auditor
-holds that it breaks promise 7. Ports that remember would need a position for each extent in the task's gate, a way for a new switch
-to collect them, and an end for each task whose write was unanswered, since no ledger is left. That is not built.
+That left one inexact case: a copy crashes, the others end too, and the switch is lost. The auditor held that it broke promise 7,
+so we later built the ports that remember as well: see [marks](marks.md). Wills stay, since they also keep the ledger.
 
 ## What we got wrong on the way
 
