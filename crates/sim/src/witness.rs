@@ -10,7 +10,7 @@ use fatewire_rack::query::EventKind;
 use fatewire_wire::command::{Command, Refusal, Reply, Shift, Way};
 use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
-use fatewire_wire::{GroupId, Identity, Incarnation, MapId, RegionId};
+use fatewire_wire::{GroupId, Identity, Incarnation, MapId, Position, RegionId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -75,6 +75,12 @@ impl Rig {
                 if self.witness.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
             {
                 self.witness_restart(*group, !lost_writes.is_empty());
+            }
+            // Its answers from just before may still be on their way.
+            (Command::Settle { group, .. }, _)
+                if self.witness.before.groups[group].floor != Some(Position::default()) =>
+            {
+                self.witness.short_handed.insert(*group);
             }
             (Command::Resume { group, .. }, _) => {
                 let admitted = update.changes.iter().any(|change| matches!(change, Change::Task(..)));

@@ -154,6 +154,19 @@ fn an_unanswered_write_that_is_on_disk_is_not_applied_again() {
 }
 
 #[test]
+fn one_will_is_enough_to_answer_a_write_that_is_on_disk() {
+    play(|it| {
+        it.write_and_lose_the_answer();
+        let ends = [Fault::Pause(it.a), Fault::Crash(it.b)].map(|fault| it.fault(fault));
+        it.await_death(it.a);
+        it.fail_over();
+        ends.iter().for_each(|fault| restore(it, fault));
+        it.overwrite_and_let_the_retry_in();
+        assert!(it.rig.task_was_served(it.t0));
+    });
+}
+
+#[test]
 fn an_unanswered_write_that_cannot_be_on_disk_succeeds() {
     play(|it| {
         let cut = cut(it, &[]);

@@ -224,12 +224,14 @@ impl Group {
             return None;
         }
         opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
-        let (ledger, vouched) = match opening.testimony.as_ref().filter(|_| in_doubt) {
-            Some(testimony) => {
-                let gap = Gap { seq: winner.seq, last_mapping, generation: Generation(turn.reign().0) };
-                (Ledger::after(gap), vouch(testimony, &answers, winner))
+        let testimony = opening.testimony.as_ref().filter(|_| in_doubt);
+        let vouched = testimony.map(|it| vouch(it, &answers, winner)).unwrap_or_default();
+        let ledger = match opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref())) {
+            Some((_, inherited)) => inherited.clone(),
+            None if in_doubt => {
+                Ledger::after(Gap { seq: winner.seq, last_mapping, generation: Generation(turn.reign().0) })
             }
-            None => (self.surviving_ledger(&opening.candidates, winner), Vec::new()),
+            None => self.own_ledger(winner),
         };
         let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
         let position = Position { term, seq: winner.seq };
@@ -244,14 +246,14 @@ impl Group {
         Some(Goal { position, then: Some(Commit::Settle { members, floor: position, exposed }) })
     }
 
-    /// An heir's ledger, or else this pipeline's, less what the `winners` never applied.
-    fn surviving_ledger(&mut self, winners: &[Candidate], position: Position) -> Ledger {
+    /// This pipeline's ledger, less what the copies at `position` never applied.
+    fn own_ledger(&self, position: Position) -> Ledger {
+        let mut ledger = self.ledger.clone();
         let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
         for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > position.seq) {
-            self.ledger.revoke(*port, *slot, *serial);
+            ledger.revoke(*port, *slot, *serial);
         }
-        let inherited = winners.iter().find_map(|it| it.heir.and(it.answer.as_ref()));
-        inherited.map_or(&self.ledger, |(_, ledger)| ledger).clone()
+        ledger
     }
 
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
