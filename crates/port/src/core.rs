@@ -87,7 +87,7 @@ impl Slot {
         self.marking.iter().for_each(|it| it.marks.date(it.extent, generation));
         let cause = match &self.marking {
             None if self.sendings > 1 => "the region was reset",
-            Some(marking) if self.sendings > 1 && marking.before < mark => {
+            Some(marking) if self.sendings > 1 && !(mark..Mark::UNKNOWN).contains(&marking.before) => {
                 "the switch and every copy of the volume were lost"
             }
             _ => {

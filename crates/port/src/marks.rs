@@ -59,12 +59,11 @@ impl Marks {
         (Mark(self.word(words(extent)).load(SeqCst)), Generation(generation))
     }
 
-    /// Most answers of a batch have one mark, and a load costs the task's other ports nothing.
+    /// Most answers of a batch have one mark, and so write nothing. A known mark covers all earlier answers.
     #[inline]
     pub(crate) fn raise(&self, extent: usize, Mark(mark): Mark) {
-        if self.word(words(extent)).load(SeqCst) < mark {
-            self.word(words(extent)).fetch_max(mark, SeqCst);
-        }
+        let later = |old| (old < mark || Mark(old) == Mark::UNKNOWN).then_some(mark);
+        let _ = self.word(words(extent)).fetch_update(SeqCst, SeqCst, later);
     }
 
     /// Has writes to the extent that begin from now on carry `generation`.

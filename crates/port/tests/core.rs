@@ -1,10 +1,10 @@
 //! The port's state machine against a scripted switch.
 
 use fatewire_port::gate::{Cell, Gate, State, Switch};
-use fatewire_port::{Core, Error, Op, Options, split};
+use fatewire_port::{Core, Error, Marks, Op, Options, split};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Greeting, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::page::{Greeting, Mark, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::view::Extent;
 use fatewire_wire::*;
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
@@ -113,6 +113,28 @@ impl Scene {
             links.iter().map(|link| (LinkId(*link), self.io.sent[0].1.clone())).collect::<Vec<_>>()
         );
     }
+}
+
+#[test]
+fn an_older_switch_s_answer_leaves_a_mark_that_shows_nothing_until_a_newer_one_answers() {
+    let (mut scene, marks) = (Scene::new(Options::default()), Marks::on_heap(3));
+    scene.gate.keep_marks(CELL.mapping, marks.clone());
+    scene.port.detach(CELL.mapping);
+    let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
+    scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: true, extents }).unwrap();
+    let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::new(7, false));
+
+    scene.submit(1, WRITE).unwrap();
+    scene.greet(1);
+    scene.answer(0, Status::Ok, b"");
+    assert_eq!(all(), Mark::UNKNOWN);
+    [2, 3].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());
+    scene.answer(1, Status::Marked, &mark.0.to_le_bytes());
+    assert_eq!(all(), mark);
+
+    scene.answer(2, Status::Retry, b"");
+    scene.answer(3, Status::Outdated, &mark.0.to_le_bytes());
+    assert!(matches!(scene.done[..], [(1, Ok(_)), (2, Ok(_)), (3, Err(Error::Broken(_)))]), "{:?}", scene.done);
 }
 
 #[test]

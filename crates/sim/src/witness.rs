@@ -5,12 +5,12 @@ use crate::diary::value_in;
 use crate::parts::Part;
 use crate::{Rig, trace};
 use fatewire_check::Promise;
-use fatewire_check::record::{Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
+use fatewire_check::record::{self, Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
 use fatewire_rack::query::EventKind;
 use fatewire_wire::command::{Command, Refusal, Reply, Shift, Way};
 use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
-use fatewire_wire::{GroupId, Identity, Incarnation, MapId, Position, RegionId};
+use fatewire_wire::{GroupId, Identity, Incarnation, MapId, Position, RegionId, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub(crate) struct Witness {
     rolled_back: BTreeSet<RegionIndex>,
     /// Groups that have answered while one of their members was dead.
     short_handed: BTreeSet<GroupId>,
+    /// Volumes that have yet to be flushed at this version, when a task of theirs died with its processor or for a loss.
+    unaccounted: BTreeMap<RegionId, Version>,
     /// Faults that storage blades have had, and when the last began or ended.
     pub storage_faults: (usize, Nanos),
     /// A storage blade has ended with no chance to sync.
@@ -33,6 +35,13 @@ pub(crate) struct Witness {
     pub disk_damaged: bool,
     /// How often things that a run should reach have happened.
     pub coverage: BTreeMap<&'static str, u64>,
+}
+
+/// Stands for the version of a declaration that is still to come.
+const UNDECLARED: Version = Version(u64::MAX);
+
+fn maps(task: &record::Task, region: RegionIndex) -> bool {
+    task.mappings.iter().any(|mapping| mapping.region == region)
 }
 
 /// The index in a name such as `t3` or `r0`.
@@ -52,6 +61,9 @@ impl Rig {
             self.cover("refusals for want of room");
         } else if matches!(outcome, Err(Refusal::Stale(_))) {
             self.cover("stale proposals");
+        }
+        if let (Command::Flushed { volumes, .. }, Ok(_)) = (command, outcome) {
+            self.witness.unaccounted.retain(|id, since| !volumes.iter().any(|(it, at)| it == id && at >= since));
         }
         if update.changes.is_empty() {
             return;
@@ -137,10 +149,9 @@ impl Rig {
         let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().was_attached(*mapping, group));
         let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
         let record = &mut self.diary.borrow_mut().record;
-        let mut users =
-            record.tasks.iter().zip(&self.tasks).filter(|(it, _)| it.mappings.iter().any(|it| it.region == volume));
+        let mut users = record.tasks.iter().zip(&self.tasks).filter(|(it, _)| maps(it, volume));
         let unknowable =
-            users.any(|(it, task)| self.has_died(self.part(&it.processor)) || task.client.borrow().lacks_marks());
+            self.witness.unaccounted.contains_key(&id) || users.any(|(_, task)| task.client.borrow().lacks_marks());
         if may_go_back {
             record.regions[volume].rollbacks.push(Span::at(self.now()));
         }
@@ -150,8 +161,9 @@ impl Rig {
             let complaint = || format!("r{volume} is said to have lost writes, and no storage blade crashed");
             record.expect(Promise::ExactDomain, self.witness.storage_crashed, complaint);
             let complaint = || format!("r{volume} is said to have lost writes, and has all that any copy ever had");
-            let again = !self.witness.rolled_back.insert(volume);
-            record.expect(Promise::ExactDomain, shorter || forked || unknowable || again, complaint);
+            record.expect(Promise::ExactDomain, shorter || forked || unknowable, complaint);
+            self.witness.rolled_back.insert(volume);
+            self.witness.unaccounted.insert(id, UNDECLARED);
         }
         volume
     }
@@ -184,6 +196,14 @@ impl Rig {
             regions: first.regions.iter().map(|name| index_in(name)).collect(),
         };
         self.cover("declarations");
+        for (volume, id) in &self.witness.regions {
+            let bereaves = |task: &record::Task| maps(task, *volume) && death.parts.contains(&task.processor);
+            if self.witness.unaccounted.get(id) == Some(&UNDECLARED)
+                || self.diary.borrow().record.tasks.iter().any(bereaves)
+            {
+                self.witness.unaccounted.insert(*id, commit.update.version);
+            }
+        }
         let tainted = |change: &&Change| matches!(change, Change::Region(_, Some(row)) if matches!(row.state, RegionState::Tainted(_)));
         commit.update.changes.iter().filter(tainted).for_each(|_| self.cover("regions tainted"));
         for task in tasks {

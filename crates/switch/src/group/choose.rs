@@ -82,8 +82,11 @@ pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Posi
 /// Another copy may have served reads without the winner's last writes. One of those may be from a task that had been
 /// declared dead by then, and must not appear now. So nobody then vouches for a mapping that has ended.
 pub fn vouch(Testimony { present, ended }: &Testimony, answers: &[Position], winner: Position) -> Vec<MapId> {
-    let latest = present.iter().chain(ended).map(|it| it.mark).max().unwrap_or_default();
-    let forked = latest.is_short_handed() && latest.seq() < winner.seq && answers.iter().any(|it| it.seq < winner.seq);
+    // An ended mapping's mark may be of a history that was lost long ago, so it supersedes nothing.
+    let latest = present.iter().map(|it| it.mark).max().unwrap_or_default();
+    let mut marks = ended.iter().map(|it| it.mark).filter(|mark| *mark > latest).chain([latest]);
+    let forked = marks.any(|mark| mark.is_short_handed() && mark.seq() < winner.seq)
+        && answers.iter().any(|copy| copy.seq < winner.seq);
     let witnesses = present.iter().chain(ended.iter().filter(|_| !forked));
     witnesses.filter(|it| it.mark.seq() <= winner.seq).map(|it| it.mapping).collect()
 }
@@ -91,6 +94,7 @@ pub fn vouch(Testimony { present, ended }: &Testimony, answers: &[Position], win
 #[cfg(test)]
 mod tests {
     use super::*;
+    use fatewire_wire::{GroupId, page::Mark, processor::Told};
 
     const FLOOR: Position = at(3, 10);
     const WIPED: Position = at(0, 0);
@@ -132,6 +136,17 @@ mod tests {
     fn a_new_volume_keeps_a_copy_that_missed_the_start_of_a_term() {
         assert!(is_level(at(35, 0), at(36, 0), WIPED) && is_level(WIPED, at(36, 0), WIPED));
         assert!(!is_level(at(3, 20), at(4, 20), FLOOR) && !is_level(WIPED, at(4, 1), WIPED));
+    }
+
+    #[test]
+    fn a_mark_from_a_lost_history_hides_no_fork() {
+        let told = |id, seq, alone| Told { group: GroupId(1), mapping: MapId(id), mark: Mark::new(seq, alone) };
+        let vouched = |reader, stale| {
+            let testimony = Testimony { present: vec![reader], ended: vec![told(3, 19, false), told(4, stale, false)] };
+            vouch(&testimony, &[at(3, 20), at(3, 21)], at(3, 21))
+        };
+        assert_eq!(vouched(told(2, 20, false), 99), [MapId(2), MapId(3)]);
+        assert_eq!([vouched(told(2, 20, true), 99), vouched(told(2, 20, true), 21)], [[MapId(2)]; 2]);
     }
 
     #[test]
