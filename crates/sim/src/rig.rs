@@ -12,11 +12,11 @@ use fatewire_check::oracle::{Class, DependsOn};
 use fatewire_check::record::{Mapping, NEVER, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
 use fatewire_processor::{ClientId, Local};
 use fatewire_rack::{Rack, Settings};
-use fatewire_wire::command::{Command, DEFAULT_TENANT, NewRegion, NewTask, Outcome, RegionName, TaskKind};
+use fatewire_wire::command::{Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, RegionName, TaskKind};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::{PartKind, View};
-use fatewire_wire::{Identity, PAGE_SIZE, class};
+use fatewire_wire::{Identity, PAGE_SIZE, PipelineId, class};
 use rand::prelude::*;
 use std::collections::BTreeMap;
 
@@ -350,6 +350,13 @@ impl Rig {
     /// Whether the task has done all that it was told to, or has gone.
     pub fn task_idle(&self, task: TaskIndex) -> bool {
         !self.task_lives(task) || self.tasks[task].client.borrow().is_idle()
+    }
+
+    /// Has the operator move a region's first extent to the next pipeline.
+    pub fn move_to_next_pipeline(&mut self, region: RegionIndex) {
+        let extent = self.view().regions[&self.witness.regions[&region]].extents[0];
+        let to = Destination::Pipeline(PipelineId((extent.pipeline.0 + 1) % self.shape.pipelines));
+        self.consensus.order(Command::Move { group: extent.group, to });
     }
 
     /// Whether every request of the task has been acknowledged.

@@ -137,10 +137,8 @@ impl Rig {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
         let [old, new] = [self.witness.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
         let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term) > new.seq);
-        let disk = |life: &Incarnation| &self.parts[self.part(&self.witness.before.parts[&life.part].name)].disk;
-        let lags = |life| disk(life).reached(group, old.term) < new.seq;
-        let forked =
-            self.witness.short_handed.contains(&group) && self.witness.before.groups[&group].members.iter().any(lags);
+        let differed = self.view().groups[&group].members.len() < self.witness.before.groups[&group].members.len();
+        let forked = differed && self.witness.short_handed.contains(&group);
         self.cover("volumes restarted from their disks");
         let (&volume, _) = self.witness.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
         let view = self.consensus.rack.view();

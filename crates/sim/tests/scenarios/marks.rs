@@ -88,6 +88,64 @@ fn a_task_s_writes_are_flushed_when_it_leaves() {
 }
 
 #[test]
+fn a_departure_is_flushed_while_a_copy_is_away() {
+    for flushed in [true, false] {
+        play(|it| {
+            if !flushed {
+                write_without_a_flush(it);
+            }
+            it.fault(Fault::Crash(it.c));
+            let away = it.fault(Fault::PowerLoss(vec![it.a]));
+            it.await_death(it.a);
+            it.fault(Fault::Crash(it.p0));
+            it.rig.run_for(SECOND);
+            let rest = it.fault(Fault::PowerLoss(vec![it.b, it.s0]));
+            it.lift(&away);
+            restore(it, &rest);
+            it.complete(it.t1, Read, 0);
+        });
+    }
+}
+
+#[test]
+fn a_departure_counts_until_its_flush_is_on_every_disk_that_could_win() {
+    for away in [false, true] {
+        play(|it| {
+            write_without_a_flush(it);
+            it.fault(Fault::Crash(it.c));
+            let first = it.fault(if away { Fault::PowerLoss(vec![it.a]) } else { Fault::Cut(vec![it.s0], vec![it.a]) });
+            if away {
+                it.await_death(it.a);
+                it.fail_over();
+            }
+            it.rig.close_task(it.t0);
+            it.rig.run_for(100 * MILLISECOND);
+            let switch = it.rig.active_switch();
+            let rest = [Fault::Wipe(it.b), Fault::PowerLoss(vec![it.a, switch])].map(|fault| it.fault(fault));
+            rest.iter().chain([&first]).for_each(|fault| it.lift(fault));
+            it.rig.run_for(5 * SECOND);
+            assert!(it.has_failed(it.t1));
+        });
+    }
+}
+
+#[test]
+fn a_volume_that_moves_to_another_pipeline_remembers_an_answer_that_is_on_its_way() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.p0);
+        it.stuck(it.t0, Write, 0);
+        it.fault(Fault::PauseTask(it.t0));
+        it.lift(&slow);
+        it.rig.move_to_next_pipeline(it.region);
+        it.until("Open");
+        let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b]));
+        restore(it, &cut);
+        it.heal();
+        [it.t0, it.t1].into_iter().for_each(|task| it.begin(task, Read, 0));
+    });
+}
+
+#[test]
 fn a_task_that_leaves_during_the_outage_is_still_spoken_for() {
     for flushed in [true, false] {
         play(|it| {

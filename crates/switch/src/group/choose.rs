@@ -81,11 +81,16 @@ pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Posi
 ///
 /// Another copy may have served reads without the winner's last writes. One of those may be from a task that had been
 /// declared dead by then, and must not appear now. So nobody then vouches for a mapping that has ended.
-pub fn vouch(Testimony { present, ended }: &Testimony, answers: &[Position], winner: Position) -> Vec<MapId> {
+pub fn vouch(
+    Testimony { present, ended }: &Testimony,
+    answers: &[Position],
+    floor: Position,
+    winner: Position,
+) -> Vec<MapId> {
     // An ended mapping's mark may be of a history that was lost long ago, so it supersedes nothing.
     let latest = present.iter().map(|it| it.mark).max().unwrap_or_default();
     let mut marks = ended.iter().map(|it| it.mark).filter(|mark| *mark > latest).chain([latest]);
-    let forked = marks.any(|mark| mark.is_short_handed() && mark.seq() < winner.seq)
+    let forked = marks.any(|mark| mark.is_short_handed() && (floor.seq..winner.seq).contains(&mark.seq()))
         && answers.iter().any(|copy| copy.seq < winner.seq);
     let witnesses = present.iter().chain(ended.iter().filter(|_| !forked));
     witnesses.filter(|it| it.mark.seq() <= winner.seq).map(|it| it.mapping).collect()
@@ -143,7 +148,7 @@ mod tests {
         let told = |id, seq, alone| Told { group: GroupId(1), mapping: MapId(id), mark: Mark::new(seq, alone) };
         let vouched = |reader, stale| {
             let testimony = Testimony { present: vec![reader], ended: vec![told(3, 19, false), told(4, stale, false)] };
-            vouch(&testimony, &[at(3, 20), at(3, 21)], at(3, 21))
+            vouch(&testimony, &[at(3, 20), at(3, 21)], FLOOR, at(3, 21))
         };
         assert_eq!(vouched(told(2, 20, false), 99), [MapId(2), MapId(3)]);
         assert_eq!([vouched(told(2, 20, true), 99), vouched(told(2, 20, true), 21)], [[MapId(2)]; 2]);

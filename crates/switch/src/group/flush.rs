@@ -8,7 +8,25 @@ use fatewire_wire::blade::{Mark, Tag};
 use fatewire_wire::{Io, Position, Version};
 use zerocopy::IntoBytes;
 
+/// What is known of the disks of members that are away.
+#[derive(Clone, Copy, Default)]
+pub enum Absentees {
+    /// They have been away for all of this reign, and may have more or less than the others.
+    #[default]
+    Unknown,
+    Level,
+    Behind,
+}
+
 impl Group {
+    /// Notes, as the group stops, how it would leave a member that does not come back.
+    pub(super) fn note_absentees(&mut self) {
+        if self.is_complete() {
+            let level = self.stream.flushed == self.stream.sequenced;
+            self.absentees = if level { Absentees::Level } else { Absentees::Behind };
+        }
+    }
+
     pub(super) fn flush(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller) {
         turn.shared.counters.flushes += 1;
         if !self.durable() {
@@ -47,8 +65,14 @@ impl Group {
                 turn.acknowledge(&caller, Body::Own(&[]));
             }
         }
-        // Nobody waits for this one, so it is no reason to give up on an absent member.
-        if let Some((version, _)) = self.departed.filter(|(_, seq)| *seq <= flushed && self.is_complete()) {
+        let Some((version, _)) = self.departed.filter(|(_, seq)| *seq <= flushed) else { return };
+        // Nobody waits for this one, so it gives up on no disk that may be as good as the others.
+        let done = match self.absentees {
+            Absentees::Unknown => self.is_complete(),
+            Absentees::Level => true,
+            Absentees::Behind => self.settled(turn),
+        };
+        if done {
             self.departed = None;
             turn.tell(Letter::Flushed(self.id, version));
         }

@@ -84,6 +84,7 @@ pub struct Group {
     past: Option<Past>,
     /// The supervisor waits to hear this version, once this much is on every member's disk.
     departed: Option<(Version, u64)>,
+    absentees: flush::Absentees,
     /// The row's epoch from which a commit has been asked for. Any change to the row settles it.
     committing: Option<Epoch>,
     reopen_delay: Duration,
@@ -112,6 +113,7 @@ impl Group {
             sweep_at: LEDGER_SWEEP_MIN,
             past,
             departed: None,
+            absentees: flush::Absentees::default(),
             committing: None,
             reopen_delay: REOPEN_DELAY_MIN,
             transfers: transfer::Transfers::default(),
@@ -190,6 +192,7 @@ impl Group {
     fn stop(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, until: Time) {
         if self.serving() {
             self.past = Some(self.stream.past(MapId(turn.shared.tables.index().complete_through)));
+            self.note_absentees();
         }
         self.phase = Phase::Stopped(until);
         // Opening syncs every copy.
