@@ -266,7 +266,11 @@ fn a_rolling_restart_under_load_ends_only_the_tasks_of_restarted_processors() {
             new.state == PartHealth::Live && !new.drained && (old.pid == new.pid) == (old.name == "r0-proc0");
         assert!(old.name == new.name && as_expected, "{new:?}");
     }
-    assert!(after.regions.iter().chain(&after.volumes).all(|region| region.state == RegionHealth::Healthy));
+    // Every copy is whole at once, though a volume is unavailable for as long as a slow disk keeps it waiting.
+    let copies: Vec<_> = after.regions.iter().chain(&after.volumes).map(|region| region.blades.len()).collect();
+    assert_eq!((copies, after.racks[0].degraded_groups, after.racks[0].rebuilding_groups), (vec![1, 2], 0, 0));
+    assert_eq!(after.regions[0].state, RegionHealth::Healthy);
+    cluster.wait_region("disk", RegionHealth::Healthy);
     assert_eq!(cluster.wait_task("ends", |_| true).state, TaskHealth::Exited);
     task.close(0).unwrap();
     cluster.ok(&["scrub"]);
