@@ -21,9 +21,12 @@ fn every_scene_plays_as_it_would_natively() {
 fn a_thread_that_discards_without_a_pause_does_not_starve_a_pager_on_its_core() {
     let cluster = Cluster::up_with(SMALL);
     let (scenes, core) = (build(&cluster, "scenes", &[]), fatewire_config::allowed_cores()[0].to_string());
-    let mut run = cluster.program("taskset");
-    run.args(["-c", &core, FATEWIRE, "run", "--local", "4MiB", "--", &scenes]);
-    assert_eq!(output(run.arg("a_signal_restarts_a_fork_while_another_thread_discards")).ok(), "right\n");
+    for name in
+        ["faults_are_answered_while_other_threads_discard", "a_signal_restarts_a_fork_while_another_thread_discards"]
+    {
+        let run = ["-c", &core, FATEWIRE, "run", "--local", "4MiB", "--", &scenes, name];
+        assert_eq!(output(cluster.program("taskset").args(run)).ok(), "right\n");
+    }
 }
 
 #[test]

@@ -382,6 +382,12 @@ static void a_signal_restarts_a_fork_while_another_thread_discards(void) {
     }
 }
 
+static void faults_are_answered_while_other_threads_discard(void) {
+    pthread_t thread;
+    for (int i = 0; i < 4; i++) MUST(!pthread_create(&thread, NULL, discard_for_ever, map(PAGE, 0)));
+    verify(fill(map(LARGE, 0), PAGES), PAGES);
+}
+
 static void *remap_repeatedly(void *seed) {
     size_t pages = 64;
     char *memory = map(pages * PAGE, 0);
@@ -472,7 +478,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_second_thread_execs), SCENE(threads_remap_into_each_others_holes),
     SCENE(a_thread_that_faults_keeps_its_cores), SCENE(a_signal_restarts_a_fork_while_another_thread_discards),
     SCENE(a_pinned_page_that_is_made_read_only_still_gets_its_writes),
-    SCENE(files_replace_read_only_memory_as_it_is_evicted),
+    SCENE(files_replace_read_only_memory_as_it_is_evicted), SCENE(faults_are_answered_while_other_threads_discard),
     SCENE(only_a_handled_signal_cuts_a_write_short), SCENE(a_program_starts_under_a_filter_that_refuses_unknown_calls),
     SCENE(a_wait_times_out_under_a_stream_of_ignored_signals), SCENE(the_first_process_of_a_namespace_dies_only_of_a_fault),
     SCENE(a_child_that_may_not_confine_an_evictor_stays_local),
