@@ -55,8 +55,18 @@ It now fails a run whose tasks are ended although no disk had ever come further,
 - A switch that *did* remember chose a longer, abandoned history over the copy that it had served, and ended the tasks. It now prefers its own.
 - Seed 32,170: the switch asked 0.3 ms after its takeover, before a task admitted in that moment had its marks. It now asks once its
   lease starts, which it had to wait for anyway.
+- Seed 196,570: writes were lost when no task was left to fail, and 5 ms later a second blackout blamed new tasks for the old marks. The
+  controller now notes that a restart has settled the departures before it.
 - A group that moved to another pipeline forgot its past. It now takes that along, so marks are only ever needed from earlier reigns,
   whose answers the gates already shut out.
+
+## What the auditor found
+
+- From reading: a processor keeps ended marks from histories that were lost long ago, and one high one hid the bit for "a member was away".
+  An ended mark now supersedes nothing.
+- On real processes: with one copy away and nobody writing, a departure was never reported as flushed. We had chosen that, since the usual
+  flush drops the absent member, whose disk may be the only one to come back. But a switch that saw the member leave knows whether its disk
+  was level. If so nothing need be dropped, and if not it is dropped as for any flush. Only a member that left in an earlier reign is waited for.
 
 ## Upgrades
 

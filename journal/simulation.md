@@ -139,4 +139,6 @@ under that load.
   different processor blades, and both are ordinary threads of the checker. So we think that those threads waited for a core, as the
   checker's own witness did ten times in that run. We cannot show it, since the moment at which a gate shuts is not recorded.
 - The scene `a_signal_restarts_a_fork_while_another_thread_discards` overran its 120 s. By hand it was slow and not stuck: most of its forks
-  took 30 ms, and one in five up to 3 s. We did not find where they wait.
+  took 30 ms, and one in five up to 3 s. We found the cause later, by putting the program on one core: the kernel refuses
+  every fill while a discard is under way, and a thread that begins the next at once leaves a gap that a pager on its core never sees. The tracer
+  now holds such threads back. On one core that scene went from 55 s to 2 s, and one with four such threads from over 120 s to 3 s.

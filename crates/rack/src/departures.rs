@@ -16,9 +16,17 @@ const DEPARTURES_MAX: usize = 256;
 /// Nobody can vouch for it.
 const NAMELESS: MapId = MapId(0);
 
-/// The mappings of each volume that have ended, each with a version that shows it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Departures(BTreeMap<RegionId, BTreeMap<MapId, Version>>);
+struct Unflushed {
+    /// Each with the version that showed its end.
+    ended: BTreeMap<MapId, Version>,
+    /// Groups that have started again from their disks, which settled what had ended by these versions.
+    restarted: BTreeMap<GroupId, Version>,
+}
+
+/// The mappings of each volume that have ended since it was flushed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Departures(BTreeMap<RegionId, Unflushed>);
 
 impl Departures {
     pub fn is_empty(&self) -> bool {
@@ -26,14 +34,25 @@ impl Departures {
     }
 
     fn add(&mut self, volume: RegionId, mapping: MapId, version: Version) {
-        let ended = self.0.entry(volume).or_default();
+        let ended = &mut self.0.entry(volume).or_default().ended;
         ended.insert(if ended.len() < DEPARTURES_MAX { mapping } else { NAMELESS }, version);
     }
 
     pub fn flushed(&mut self, volume: RegionId, through: Version) {
-        let mut ended = self.0.remove(&volume).unwrap_or_default();
-        ended.retain(|_, version| *version > through);
-        self.0.extend((!ended.is_empty()).then_some((volume, ended)));
+        let mut rest = self.0.remove(&volume).unwrap_or_default();
+        rest.ended.retain(|_, version| *version > through);
+        self.0.extend((!rest.ended.is_empty()).then_some((volume, rest)));
+    }
+
+    pub fn restarted(&mut self, volume: RegionId, group: GroupId, version: Version) {
+        self.0.entry(volume).and_modify(|unflushed| _ = unflushed.restarted.insert(group, version));
+    }
+
+    /// The ended mappings that may have been told of writes that a group's disks do not have.
+    fn of(&self, volume: RegionId, group: GroupId) -> impl Iterator<Item = MapId> {
+        self.0.get(&volume).into_iter().flat_map(move |Unflushed { ended, restarted }| {
+            ended.iter().filter(move |(_, version)| Some(*version) > restarted.get(&group)).map(|(id, _)| *id)
+        })
     }
 }
 
@@ -70,9 +89,9 @@ impl Rack {
     pub(crate) fn exposed(&self, group: GroupId, last: MapId, vouched: Vec<MapId>) -> Vec<TaskId> {
         let Some(volume) = self.view().groups.get(&group).map(|row| row.region) else { return Vec::new() };
         let present = || self.index.maps_of_region.of(volume).filter(|id| *id <= last);
-        let ended = self.state.departures.0.get(&volume).into_iter().flat_map(|ended| ended.range(..=last));
+        let ended = self.state.departures.of(volume, group).filter(|id| *id <= last);
         let vouched = BTreeSet::from_iter(vouched);
-        let lost = present().chain(ended.map(|(id, _)| *id)).any(|id| !vouched.contains(&id));
+        let lost = present().chain(ended).any(|id| !vouched.contains(&id));
         present().filter(|_| lost).map(|id| self.view().mappings[&id].task).collect()
     }
 }

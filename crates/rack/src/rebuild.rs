@@ -191,6 +191,9 @@ impl Rack {
         // A newcomer that never was whole has nothing worth keeping.
         let was_whole = |part: &PartId| row.former.contains(part) || row.members.iter().any(|life| life.part == *part);
         let former = former.into_iter().filter(was_whole).collect();
+        if row.floor.is_some_and(|old| old.term < floor.term) {
+            self.state.departures.restarted(region, id, self.view().version);
+        }
         self.set_members(id, members, former, floor);
         if self.view().groups[&id].epoch == epoch {
             // The switch waits for the next epoch, even if nothing else has changed.

@@ -54,6 +54,17 @@ fn a_task_that_has_left_counts_until_a_later_flush() {
 }
 
 #[test]
+fn a_task_that_left_before_the_last_restart_was_judged_then() {
+    let (mut rig, [stayer, _]) = visited();
+    let (&group, row) = rig.rack.view().groups.first_key_value().unwrap();
+    let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 50, seq: 5 });
+    rig.ok(Command::Settle { switch: rig.reign(), group, epoch, members, floor, lost_writes: Vec::new() });
+    assert!(spares(&rig, &[stayer]));
+    visit(&mut rig);
+    assert!(!spares(&rig, &[stayer]));
+}
+
+#[test]
 fn departures_that_are_too_many_to_name_cannot_be_vouched_for() {
     let (mut rig, first) = visited();
     let all: Vec<_> = (0..300).map(|_| visit(&mut rig)).chain(first).collect();
