@@ -55,8 +55,8 @@ It now fails a run whose tasks are ended although no disk had ever come further,
 - A switch that *did* remember chose a longer, abandoned history over the copy that it had served, and ended the tasks. It now prefers its own.
 - Seed 32,170: the switch asked 0.3 ms after its takeover, before a task admitted in that moment had its marks. It now asks once its
   lease starts, which it had to wait for anyway.
-- Seed 196,570: writes were lost when no task was left to fail, and 5 ms later a second blackout blamed new tasks for the old marks. The
-  controller now notes that a restart has settled the departures before it.
+- Seed 196,570: writes were lost when no task was left to fail, and 5 ms later a second blackout blamed new tasks for the old marks. Five more seeds
+  in 700,000 did the same with the marks of tasks that the first loss had condemned. The controller now notes which mappings a restart has settled.
 - A group that moved to another pipeline forgot its past. It now takes that along, so marks are only ever needed from earlier reigns,
   whose answers the gates already shut out.
 

@@ -16,53 +16,66 @@ const DEPARTURES_MAX: usize = 256;
 /// Nobody can vouch for it.
 const NAMELESS: MapId = MapId(0);
 
+/// A group's last start from its disks. It settled the mappings that had ended by its version, and those that it
+/// condemned, whose marks may be of a history that it gave up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Unflushed {
-    /// Each with the version that showed its end.
-    ended: BTreeMap<MapId, Version>,
-    /// Groups that have started again from their disks, which settled what had ended by these versions.
-    restarted: BTreeMap<GroupId, Version>,
+struct Restart {
+    version: Version,
+    condemned_through: Option<MapId>,
 }
 
-/// The mappings of each volume that have ended since it was flushed.
+impl Restart {
+    fn condemned(&self, mapping: MapId) -> bool {
+        mapping != NAMELESS && Some(mapping) <= self.condemned_through
+    }
+}
+
+/// A volume that has yet to be flushed for some who have left it, or are about to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Departures(BTreeMap<RegionId, Unflushed>);
-
-impl Departures {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    fn add(&mut self, volume: RegionId, mapping: MapId, version: Version) {
-        let ended = &mut self.0.entry(volume).or_default().ended;
-        ended.insert(if ended.len() < DEPARTURES_MAX { mapping } else { NAMELESS }, version);
-    }
-
-    pub fn flushed(&mut self, volume: RegionId, through: Version) {
-        let mut rest = self.0.remove(&volume).unwrap_or_default();
-        rest.ended.retain(|_, version| *version > through);
-        self.0.extend((!rest.ended.is_empty()).then_some((volume, rest)));
-    }
-
-    pub fn restarted(&mut self, volume: RegionId, group: GroupId, version: Version) {
-        self.0.entry(volume).and_modify(|unflushed| _ = unflushed.restarted.insert(group, version));
-    }
-
-    /// The ended mappings that may have been told of writes that a group's disks do not have.
-    fn of(&self, volume: RegionId, group: GroupId) -> impl Iterator<Item = MapId> {
-        self.0.get(&volume).into_iter().flat_map(move |Unflushed { ended, restarted }| {
-            ended.iter().filter(move |(_, version)| Some(*version) > restarted.get(&group)).map(|(id, _)| *id)
-        })
-    }
+pub(crate) struct Departures {
+    /// Each with the version that showed its end.
+    ended: BTreeMap<MapId, Version>,
+    restarts: BTreeMap<GroupId, Restart>,
 }
 
 impl Rack {
+    fn departures(&mut self, region: RegionId) -> Option<&mut Departures> {
+        let kept = self.state.regions[&region].shelf == Shelf::Volume && self.edition() >= EDITION_OF_MARKS;
+        kept.then(|| self.state.departures.entry(region).or_default())
+    }
+
     pub(crate) fn end_mapping(&mut self, id: MapId) {
-        let region = self.view().mappings[&id].region;
-        if self.state.regions[&region].shelf == Shelf::Volume && self.edition() >= EDITION_OF_MARKS {
-            self.state.departures.add(region, id, Version(self.view().version.0 + 1));
+        let version = Version(self.view().version.0 + 1);
+        if let Some(Departures { ended, .. }) = self.departures(self.view().mappings[&id].region) {
+            ended.insert(if ended.len() < DEPARTURES_MAX { id } else { NAMELESS }, version);
         }
         self.put_mapping(id, None);
+    }
+
+    /// Notes that a group of `volume` starts again from its disks, at the price of the `condemned`.
+    pub(crate) fn note_restart(&mut self, volume: RegionId, group: GroupId, condemned: &[TaskId]) {
+        // A task's later mapping of the volume may be younger than some that were spared.
+        let first = |task: &TaskId| {
+            self.index.maps_of_task.of(*task).filter(|id| self.view().mappings[id].region == volume).min()
+        };
+        let last = condemned.iter().filter_map(first).max();
+        let version = self.view().version;
+        if let Some(Departures { restarts, .. }) = self.departures(volume) {
+            let restart = restarts.entry(group).or_default();
+            *restart = Restart { version, condemned_through: last.max(restart.condemned_through) };
+        }
+        self.flushed(volume, Version(0));
+    }
+
+    /// Forgets the mappings that had ended by a version, and the restarts that then bear on none.
+    pub(crate) fn flushed(&mut self, volume: RegionId, through: Version) {
+        let Some(Departures { ended, restarts }) = self.state.departures.get_mut(&volume) else { return };
+        let oldest = self.index.maps_of_region.of(volume).min();
+        ended.retain(|_, version| *version > through);
+        restarts.retain(|_, restart| !ended.is_empty() || oldest.is_some_and(|id| restart.condemned(id)));
+        if ended.is_empty() && restarts.is_empty() {
+            self.state.departures.remove(&volume);
+        }
     }
 
     pub(crate) fn resume(
@@ -76,10 +89,8 @@ impl Rack {
         let spared = exposed.is_empty();
         self.settle(id, epoch, members, floor, exposed)?;
         if spared {
-            self.log_region(
-                self.view().groups[&id].region,
-                "restarted from its disks, and no task had seen more than they hold",
-            );
+            let text = "restarted from its disks, and no task had seen more than they hold";
+            self.log_region(self.view().groups[&id].region, text);
         }
         Ok(())
     }
@@ -88,10 +99,11 @@ impl Rack {
     /// anything through one of those are `vouched` for.
     pub(crate) fn exposed(&self, group: GroupId, last: MapId, vouched: Vec<MapId>) -> Vec<TaskId> {
         let Some(volume) = self.view().groups.get(&group).map(|row| row.region) else { return Vec::new() };
+        let Departures { ended, mut restarts } = self.state.departures.get(&volume).cloned().unwrap_or_default();
+        let (restart, vouched) = (restarts.remove(&group).unwrap_or_default(), BTreeSet::from_iter(vouched));
         let present = || self.index.maps_of_region.of(volume).filter(|id| *id <= last);
-        let ended = self.state.departures.of(volume, group).filter(|id| *id <= last);
-        let vouched = BTreeSet::from_iter(vouched);
-        let lost = present().chain(ended).any(|id| !vouched.contains(&id));
+        let ended = ended.range(..=last).filter(|(_, version)| **version > restart.version).map(|(id, _)| *id);
+        let lost = present().chain(ended).any(|id| !vouched.contains(&id) && !restart.condemned(id));
         present().filter(|_| lost).map(|id| self.view().mappings[&id].task).collect()
     }
 }

@@ -179,7 +179,7 @@ impl Rack {
                 self.resume(group, epoch, members, floor, self.exposed(group, last_mapping, vouched))?;
             }
             Command::Flushed { volumes, .. } => {
-                volumes.into_iter().for_each(|(volume, version)| self.state.departures.flushed(volume, version));
+                volumes.into_iter().for_each(|(volume, version)| self.flushed(volume, version));
             }
             Command::Unmap { task, mapping } => self.unmap(task, mapping)?,
             Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),

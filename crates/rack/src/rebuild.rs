@@ -192,7 +192,7 @@ impl Rack {
         let was_whole = |part: &PartId| row.former.contains(part) || row.members.iter().any(|life| life.part == *part);
         let former = former.into_iter().filter(was_whole).collect();
         if row.floor.is_some_and(|old| old.term < floor.term) {
-            self.state.departures.restarted(region, id, self.view().version);
+            self.note_restart(region, id, &lost_writes);
         }
         self.set_members(id, members, former, floor);
         if self.view().groups[&id].epoch == epoch {

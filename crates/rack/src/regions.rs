@@ -90,7 +90,7 @@ impl Rack {
         self.free_groups(id);
         self.put_region(id, None);
         self.state.pins.forget(id);
-        self.state.departures.flushed(id, Version(u64::MAX));
+        self.state.departures.remove(&id);
     }
 
     pub(crate) fn untaint(&mut self, name: &RegionName) -> Step {

@@ -53,7 +53,7 @@ pub(crate) struct State {
     pub claimants: BTreeMap<PartId, Boot>,
     /// Likewise.
     #[serde(skip)]
-    pub departures: Departures,
+    pub departures: BTreeMap<RegionId, Departures>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,7 +194,7 @@ impl State {
             leaps: 0,
             pins: Pins::default(),
             claimants: BTreeMap::new(),
-            departures: Departures::default(),
+            departures: BTreeMap::new(),
         }
     }
 

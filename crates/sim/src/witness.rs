@@ -23,7 +23,7 @@ pub(crate) struct Witness {
     rolled_back: BTreeSet<RegionIndex>,
     /// Groups that have answered while one of their members was dead.
     short_handed: BTreeSet<GroupId>,
-    /// Volumes that have yet to be flushed at this version, when a task of theirs died with its processor or for a loss.
+    /// Volumes that have yet to be flushed at this version, when a task of theirs died with its processor.
     unaccounted: BTreeMap<RegionId, Version>,
     /// Faults that storage blades have had, and when the last began or ended.
     pub storage_faults: (usize, Nanos),
@@ -36,9 +36,6 @@ pub(crate) struct Witness {
     /// How often things that a run should reach have happened.
     pub coverage: BTreeMap<&'static str, u64>,
 }
-
-/// Stands for the version of a declaration that is still to come.
-const UNDECLARED: Version = Version(u64::MAX);
 
 fn maps(task: &record::Task, region: RegionIndex) -> bool {
     task.mappings.iter().any(|mapping| mapping.region == region)
@@ -161,7 +158,6 @@ impl Rig {
             let complaint = || format!("r{volume} is said to have lost writes, and has all that any copy ever had");
             record.expect(Promise::ExactDomain, shorter || forked || unknowable, complaint);
             self.witness.rolled_back.insert(volume);
-            self.witness.unaccounted.insert(id, UNDECLARED);
         }
         volume
     }
@@ -196,9 +192,7 @@ impl Rig {
         self.cover("declarations");
         for (volume, id) in &self.witness.regions {
             let bereaves = |task: &record::Task| maps(task, *volume) && death.parts.contains(&task.processor);
-            if self.witness.unaccounted.get(id) == Some(&UNDECLARED)
-                || self.diary.borrow().record.tasks.iter().any(bereaves)
-            {
+            if self.diary.borrow().record.tasks.iter().any(bereaves) {
                 self.witness.unaccounted.insert(*id, commit.update.version);
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use fatewire_rack::CAPACITY_OF_A_REPLICA;
-use fatewire_wire::command::{Admission, Command, Join, NewRegion, Reply};
+use fatewire_wire::command::{Admission, Command, FAILED_STATUS, Join, NewRegion, NewTask, Reply};
 use fatewire_wire::view::{PartKind, TaskState};
 use fatewire_wire::*;
 
@@ -10,9 +10,13 @@ fn join_replica(rig: &mut Rig, name: &str, capacity: u64) {
     rig.ok(Command::Join(Join { name: name.into(), kind: PartKind::Controller, capacity, ..rig.joining("s0") }));
 }
 
+fn task_on_volume(name: &str) -> NewTask {
+    task(name, "mirrored", &["v"])
+}
+
 /// Has a task map the volume and end, and returns its mapping.
 fn visit(rig: &mut Rig) -> MapId {
-    let Admission { task, maps, .. } = rig.add(task("visitor", "mirrored", &["v"]));
+    let Admission { task, maps, .. } = rig.add(task_on_volume("visitor"));
     rig.ok(Command::EndTasks { tasks: vec![(task, 0)] });
     maps[0].mapping
 }
@@ -22,7 +26,7 @@ pub fn visited() -> (Rig, [MapId; 2]) {
     let mut rig = Rig::new();
     join_replica(&mut rig, "c0", CAPACITY_OF_A_REPLICA);
     rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
-    let mappings = [rig.add(task("stayer", "mirrored", &["v"])).maps[0].mapping, visit(&mut rig)];
+    let mappings = [rig.add(task_on_volume("stayer")).maps[0].mapping, visit(&mut rig)];
     (rig, mappings)
 }
 
@@ -62,6 +66,21 @@ fn a_task_that_left_before_the_last_restart_was_judged_then() {
     assert!(spares(&rig, &[stayer]));
     visit(&mut rig);
     assert!(!spares(&rig, &[stayer]));
+}
+
+#[test]
+fn a_task_that_a_restart_condemned_is_not_held_against_later_ones() {
+    let (mut rig, [stayer, _]) = visited();
+    let (&group, row) = rig.rack.view().groups.first_key_value().unwrap();
+    let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 50, seq: 5 });
+    let task = rig.rack.view().mappings[&stayer].task;
+    rig.ok(Command::Settle { switch: rig.reign(), group, epoch, members, floor, lost_writes: vec![task] });
+    let now = rig.rack.view().version;
+    flush(&mut rig, now);
+    rig.crash(task);
+    rig.ok(Command::EndTasks { tasks: vec![(task, FAILED_STATUS)] });
+    let later = rig.add(task_on_volume("later")).maps[0].mapping;
+    assert!(spares(&rig, &[later]) && !spares(&rig, &[]));
 }
 
 #[test]
