@@ -21,6 +21,7 @@ from auditor import (
     disks,
     domains,
     floods,
+    gaps,
     outages,
     rebuilds,
     resets,
@@ -32,6 +33,7 @@ from auditor import (
     unflushed,
     upgrade,
 )
+from auditor.clients import build_puppet
 from auditor.ledger import Ledger
 from auditor.rack import Rack
 
@@ -48,20 +50,23 @@ SCENARIOS: dict[str, Scenario] = {
     "floods": floods.play,
     "amnesia": amnesia.play,
     "unflushed": unflushed.play,
+    "gaps": gaps.play,
     "rot": rot.play,
     "resets": resets.play,
 }
+UPGRADES = {"upgrade": upgrade.play, "mixed-gaps": gaps.upgrade}
 
 
-def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str) -> Ledger:
+def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str, library: Path | None) -> Ledger:
     """Runs one scenario on a new rack. One that cannot go on has found a rack that did not resume."""
     ledger = Ledger(name)
-    rack = Rack(previous if name == "upgrade" else binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
+    rack = Rack(previous if name in UPGRADES else binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
+    rack.library = library
     try:
         rack.up("--links", links, *(crowds.OPTIONS if name == "crowds" else []))
         draw = random.Random(f"{seed} {name}")
-        if name == "upgrade":
-            upgrade.play(rack, ledger, draw, binary)
+        if name in UPGRADES:
+            UPGRADES[name](rack, ledger, draw, binary)
         else:
             SCENARIOS[name](rack, ledger, draw, seconds)
     except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive
@@ -83,6 +88,7 @@ def main() -> int:
     parser.add_argument("--links", choices=["sockets", "shared"], default="sockets", help="as for `fatewire up`")
     parser.add_argument("--only", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--upgrade-from", metavar="BINARY", help="also upgrade a rack from this earlier release")
+    parser.add_argument("--library", metavar="CHECKOUT", type=Path, help="also build tasks on this checkout's client")
     parser.add_argument("--self-test", action="store_true", help="only show that the checkers reject wrong records")
     args = parser.parse_args()
 
@@ -93,12 +99,12 @@ def main() -> int:
     if binary is None or shutil.which("redis-server") is None:
         parser.error(f"needs redis-server and {args.binary}; name another build with --binary")
     total = Ledger("all")
-    names = args.only + ["upgrade"] * bool(args.upgrade_from)
+    names = args.only + list(UPGRADES) * bool(args.upgrade_from)
+    library = build_puppet(args.library.resolve()) if args.library else None
     with ProcessPoolExecutor(len(names)) as pool:
         binary = str(Path(binary).resolve())
-        runs = [
-            pool.submit(play, name, binary, args.seed, args.seconds, args.links, args.upgrade_from) for name in names
-        ]
+        options = args.seed, args.seconds, args.links, args.upgrade_from, library
+        runs = [pool.submit(play, name, binary, *options) for name in names]
         for run in runs:
             total.absorb(run.result())
     print(total.report())

@@ -247,6 +247,6 @@ def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only: str | No
         ledger.check("10", False, f"the rack did not resume: {error!r}")
     spells = [spell for witness in watch for spell in witness.spells]
     (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
-    witnesses.judge(spells, rack.events("declared"), ledger, lambda _: bool(only))
+    witnesses.judge(spells, rack.events("declared"), ledger)
     if not only:
         recorder.judge(parts)

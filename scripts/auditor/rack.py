@@ -58,6 +58,7 @@ class Rack:
         self.killed: set[str] = set()
         self.programs: list[Program] = []
         self.upgraded: dict[str, str] = {}  # Parts that start from another binary than the commands'.
+        self.library: Path | None = None  # A build of `puppet.rs`.
 
     def log(self, text: str) -> None:
         with (self.folder / "audit.log").open("a") as file:

@@ -7,7 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import minorities, witnesses
+from . import gaps, minorities, witnesses
 from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .ledger import Ledger
@@ -66,8 +66,16 @@ def breaks(*answers: Json, ops: tuple[Op, ...] = ()) -> set[str]:
 def misjudges(lost: int, *failed: str) -> bool:
     """Whether it is wrong for these of a volume's two tasks to fail, when so many of its pages lost a write."""
     spells, events = [witnesses.Spell(["a", "b"], [], lost)], [{"part": None, "tasks": failed}]
-    witnesses.judge(spells, events, ledger := Ledger("self-test"), lambda _: False)
+    witnesses.judge(spells, events, ledger := Ledger("self-test"))
     return bool(ledger.failures)
+
+
+def gap(ops: list[Op], stock: int, flushed: float = 0, unheard: str = "", **declared: int) -> set[str]:
+    """The promises broken by an outage under tasks `a` and `b`, after which a new task reads `stock`."""
+    after = [read(stock, 20, 21)._replace(task="new")]
+    record = gaps.Record(ops + after, {"new"}, {"a": ["r"], "b": ["r"]}, {"r": flushed}, set(unheard))
+    gaps.judge(record, declared, ledger := Ledger("self-test"), "")
+    return set(ledger.failures)
 
 
 def run() -> int:
@@ -86,6 +94,7 @@ def run() -> int:
     readings = [Reading(at, at + 1000, at + 2) for at in range(0, 4 * 10**9, 10**8)]
     jumped = [each._replace(theirs=each.theirs + 10**6 * (at > 20)) for at, each in enumerate(readings)]
     right &= place(2 * 10**9 + 1000, 2 * 10**9 + 9, readings) == (2 * 10**9, 2 * 10**9 + 2)
+    right &= not (gap([first], 1) or gap([first], 0, a=10, b=10) or gap([first, unanswered], 1))
     made, refusal = answer("create", "c", 20), answer("create", "a", 20, status=1, said="no majority")
     fine = [made, refusal, look("a", 30, 5, True), look("b", 30, 9, False, "r"), answer("run", "c", 61)]
     right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
@@ -120,6 +129,13 @@ def run() -> int:
         "a forgetful disk's answer": breaks(ops=(read(1, 41e9, 45e9),)) == {"9"},
         "a task that outlives a lost write": misjudges(1, "a"),
         "a task that ends though nothing was lost": misjudges(0, "a"),
+        "a gap that one task outlives": gap([first], 0, a=10) == {"7"},
+        "a gap that a task reads around": "3" in gap([first, read(0, 5, 6)], 0, a=10, b=10),
+        "a gap that a newcomer sees first": gap([first], 0, a=30, b=30) == {"3"},
+        "a gap before a flush": gap([first], 0, flushed=3, a=10, b=10) == {"2"},
+        "a gap that a dead processor hides": gap([first], 0, unheard="r", a=10) == {"7"},
+        "an end with no gap": gap([first], 1, a=10) == {"7"},
+        "a write that is applied twice": "3" in gap([unanswered, read(2, 4, 5), write(3, 6, 7), read(2, 8, 9)], 2),
         "a read from before an unflushed write": not witnesses.Model(2, [2]).sees(0, 1),
         "a write on both sides of a reset": misplaced([unanswered, read(2, 4, 5), read(2, 8, 9)], [(6, 7)]),
         "zeros long after a reset": misplaced([write(1, 3, 4), read(0, 5, 6)], [(1, 2)]),

@@ -48,7 +48,6 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
     deadline, stop = time.monotonic() + seconds, threading.Event()
     watch = [witnesses.Witness(rack, ledger, stop, habit) for habit in HABITS]
     cases = list(itertools.product(["paused", "stopped", "killed"], SWITCH))
-    doubts: list[tuple[float, float]] = []
 
     def keep(witness: witnesses.Witness) -> None:
         while not stop.wait(0.1):
@@ -67,12 +66,9 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
             for how, switch in itertools.cycle(draw.sample(cases, len(cases))):
                 if time.monotonic() > deadline:
                     break
-                began = time.time_ns()
                 rack.log(f"storage {how}, switch {switch}")
                 strike(rack, draw, how, switch)
                 ledger.check("10", all_have_read(), f"storage {how}, switch {switch}: a volume did not resume")
-                if how == "killed" and switch != "never":
-                    doubts.append((began, time.time_ns()))
                 ledger.seen[f"all storage {how}"] += 1
         finally:
             stop.set()
@@ -81,5 +77,4 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
         witness.turn()
     spells = [spell for witness in watch for spell in witness.spells]
     (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
-    events = rack.events("declared")
-    witnesses.judge(spells, events, ledger, lambda it: any(since < it["unix_ns"] < until for since, until in doubts))
+    witnesses.judge(spells, rack.events("declared"), ledger)

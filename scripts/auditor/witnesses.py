@@ -4,7 +4,6 @@ import contextlib
 import secrets
 import threading
 from collections import defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from .history import stamp, value_of
@@ -103,8 +102,7 @@ class Witness:
                 self.rack.call("stop", task)
 
 
-def judge(spells: list[Spell], events: list[Json], ledger: Ledger, in_doubt: Callable[[Json], bool]) -> None:
-    """Where every copy and the switch crashed, nothing can rule a loss out, and an end without one is only counted."""
+def judge(spells: list[Spell], events: list[Json], ledger: Ledger) -> None:
     for spell in spells:
         ends = {task: event for event in events for task in event["tasks"] if task in spell.users + spell.latecomers}
         homeless = {task for event in events if "-proc" in (event["part"] or "") for task in event["tasks"]}
@@ -113,6 +111,4 @@ def judge(spells: list[Spell], events: list[Json], ledger: Ledger, in_doubt: Cal
             ledger.check("7", set(spell.users) <= set(ends), f"{spell} lost writes, and only {list(ends)} failed")
             ledger.seen["losses of unflushed writes"] += 1
         else:
-            needless = [event for event in blamed.values() if not in_doubt(event)]
-            ledger.check("7", not needless, f"no write was lost: {needless[:1]}")
-            ledger.seen["tasks ended in doubt"] += len(blamed) - len(needless)
+            ledger.check("7", not blamed, f"no write was lost: {list(blamed.values())[:1]}")
