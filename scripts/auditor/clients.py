@@ -36,7 +36,6 @@ class Client:
     def __init__(self, rack: Rack, name: str, volumes: list[str], home: str) -> None:
         self.rack, self.name, self.volumes, self.home = rack, name, volumes, home
         self.thread = ThreadPoolExecutor(1)
-        self.binary = rack.command[0]
 
     def ask(self, verb: str, volume: str, page: int = 0, data: bytes = b"") -> bytes:
         raise NotImplementedError

@@ -24,10 +24,11 @@ VOLUMES = ["left", "right"]
 RACED = [page + 2 for page in EDGES[::2]]  # Only these are written during and after an outage, which may hide a gap.
 PAGES = EDGES + RACED
 TASKS = 5
+FLUSH_TIME = 1e9  # Nanoseconds that the rack gets to flush the volumes of a dead processor's tasks.
 CHOICES = {
     "writes": ["none", "flushed", "flushed", "flushed", "unflushed", "unflushed", "one"],
     "writer": ["stays", "stays", "closes", "unmaps", "crashes", "pauses", "processor dies", "processor pauses"],
-    "when": ["before", "just before", "during"],
+    "when": ["long before", "before", "just before", "during"],
     "move": ["", "", "", "pipeline", "handover", "failover"],
     "flight": ["", "", "busy", "begun", "applied"],
     "copies": ["killed", "killed", "one stopped", "one paused", "one wiped", "one earlier", "in turn"],
@@ -45,6 +46,7 @@ class Record:
     holders: dict[str, list[str]] = field(default_factory=dict)  # What each task maps that has no other cause to end.
     flushed: dict[str, float] = field(default_factory=dict)  # When the last flush that was acknowledged began.
     unheard: set[str] = field(default_factory=set)  # Volumes with a task that a new switch could not ask.
+    admitted: dict[str, float] = field(default_factory=dict)  # When `events` first told of a volume's gap.
     leavers: set[str] = field(default_factory=set)  # They may have gone before a gap was found.
 
 
@@ -54,7 +56,8 @@ def judge(record: Record, declared: dict[str, int], ledger: Ledger, story: str) 
         ops = [op for op in record.ops if op.region == volume]
         stayers = {task for task, maps in record.holders.items() if volume in maps} - record.newcomers - record.leavers
         ends = [declared[task] for task in stayers & set(declared)]
-        told = [op for op in ops if op.task not in record.newcomers or op.end < min(ends, default=0)]
+        known = min(*ends, record.admitted.get(volume, math.inf)) if ends else 0
+        told = [op for op in ops if op.task not in record.newcomers or op.end < known]
         ledger.tally("3", len(told), [f"{story}: {why}" for why in unlinearizable(told)])
         flushed = record.flushed.get(volume, 0)
         kept = [op._replace(end=op.end if op.end <= flushed else math.inf) for op in ops if op.write]
@@ -84,6 +87,7 @@ class Stage:
         self.holes: dict[tuple[str, int], int] = {}  # The value that stands for a page's last trim.
         self.errors: list[tuple[str, str, str]] = []
         self.previous, self.mixed = "", False  # An earlier release, and whether any part still runs it.
+        self.elders: dict[str, list[str]] = {}  # Tasks that began on it, or beside it.
         self.pending: list[Future[bool]] = []
         self.storage = [name for name, part in rack.rows("parts").items() if part["kind"] == "storage"]
         for volume in VOLUMES:
@@ -95,6 +99,8 @@ class Stage:
 
     def admit(self, volumes: list[str], kind: str, home: str = PROCESSORS[0], fate: str = "mirrored") -> Client:
         name = f"{kind}{next(self.serial)}"
+        if self.mixed or self.rack.command[0] == self.previous:
+            self.elders[name] = volumes
         if kind == "export":
             return Export(self.rack, name, volumes, home, fate)
         return Puppet(self.rack, name, volumes, home, fate, self.rack.library if kind == "library" else None)
@@ -232,9 +238,10 @@ class Stage:
         if it["copies"] == "in turn":
             rack.kill(order[0])
             self.write(writer, it["writes"])
-        if it["when"] == "before":
+        if it["when"] in ("long before", "before"):
             self.remove(writer, it["writer"])
             time.sleep(2 if it["writer"] == "processor pauses" else 0.5)
+            time.sleep(1.5 * (it["when"] == "long before"))
         others = [each for each in self.clients if each is not writer]
         mates = [each for each in others if volume in each.volumes]
         calm = threading.Event()
@@ -306,11 +313,14 @@ class Stage:
         events = rack.events("declared", began)
         declared = {task: event["unix_ns"] for event in events for task in event["tasks"]}
         homes = {event["part"]: event["unix_ns"] for event in events}
+        for event in reversed(rack.events("changed", began)):
+            if "lost writes" in event["cause"]:
+                record.admitted |= dict.fromkeys(event["regions"], event["unix_ns"])
         switch_lost = it["switch"] != "never" or it["again"]
+        record.unheard = {volume for task in record.holders for volume in self.elders.get(task, [])}
         for each in cast:
             homeless = each.home in homes and each.home == writer.home and it["writer"].startswith("processor")
-            with_switch = homeless and switch_lost and (it["when"] != "before" or homes[each.home] > struck)
-            if with_switch or each.binary == self.previous or self.mixed:
+            if homeless and switch_lost and homes[each.home] > struck - FLUSH_TIME:
                 record.unheard |= set(record.holders[each.name])
             if homeless or (each is writer and it["writer"] == "crashes"):
                 del record.holders[each.name]

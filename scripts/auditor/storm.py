@@ -178,8 +178,8 @@ def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str], me
             rack.forget(victim, fault)
     rack.heal()
     ledger.check("10", True, "")
-    parts = rack.rows("parts")
-    for event in rack.events("declared", began):
+    events, parts = rack.events("declared", began), rack.rows("parts")
+    for event in events:
         if part := parts.get(event["part"]):
             ledger.seen["unprovoked deaths"] += part["name"] not in victims
             fresh = part["state"] != "live" or part["epoch"] > event["epoch"]
