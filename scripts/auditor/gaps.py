@@ -47,11 +47,12 @@ class Record:
     flushed: dict[str, float] = field(default_factory=dict)  # When the last flush that was acknowledged began.
     unheard: set[str] = field(default_factory=set)  # Volumes with a task that a new switch could not ask.
     admitted: dict[str, float] = field(default_factory=dict)  # When `events` first told of a volume's gap.
+    outlived: float = 0  # When the copies ended, if the switch may have lasted until they were back.
     leavers: set[str] = field(default_factory=set)  # They may have gone before a gap was found.
 
 
 def judge(record: Record, declared: dict[str, int], ledger: Ledger, story: str) -> None:
-    lost = set()
+    lost, in_flight = set(), set()
     for volume in {op.region for op in record.ops}:
         ops = [op for op in record.ops if op.region == volume]
         stayers = {task for task, maps in record.holders.items() if volume in maps} - record.newcomers - record.leavers
@@ -66,6 +67,10 @@ def judge(record: Record, declared: dict[str, int], ledger: Ledger, story: str) 
             ledger.tally("2", len(reads), [f"{story}: {why}" for why in unlinearizable(kept + reads)])
         if unlinearizable(ops):
             lost.add(volume)
+        # That switch knows of a write that every copy applied and lost, even if its answer never left.
+        seen = {op.value for op in ops if not op.write}
+        if any(op.end == math.inf and op.start < record.outlived and op.value not in seen for op in ops):
+            in_flight.add(volume)
         ledger.seen["outages that left a gap" if volume in lost else "outages that left no gap"] += 1
     ledger.tally("4", sum(op.task in declared for op in record.ops), late_acks(record.ops, declared))
     for task, maps in record.holders.items():
@@ -73,6 +78,8 @@ def judge(record: Record, declared: dict[str, int], ledger: Ledger, story: str) 
             ledger.check("7", task in declared or task in record.newcomers | record.leavers, f"{story}: {task} outlived a gap")
         elif record.unheard & set(maps) and task in declared:
             ledger.seen[f"tasks ended in doubt ({ledger.scenario})"] += 1
+        elif in_flight & set(maps) and task in declared:
+            ledger.seen["tasks ended for a write in flight"] += 1
         else:
             ledger.check("7", task not in declared, f"{story}: {task} failed, and no write was lost")
 
@@ -246,7 +253,8 @@ class Stage:
         mates = [each for each in others if volume in each.volumes]
         calm = threading.Event()
         if it["flight"] == "busy":
-            self.pending += [each.thread.submit(self.hammer, each, calm) for each in draw.sample(others, 2)]
+            for each, pages in zip(draw.sample(others, 2), [RACED[::2], RACED[1::2]], strict=True):
+                self.pending.append(each.thread.submit(self.hammer, each, pages, calm))
             time.sleep(0.1)
         elif it["flight"] == "applied":
             # The copies apply and sync a write whose answer never passes the switch.
@@ -268,6 +276,7 @@ class Stage:
         if it["switch"] not in ("meanwhile", "afterwards"):
             rack.pause(*lost)
         self.end_copies(it["copies"], order)
+        record.outlived = time.time_ns() if it["switch"] in ("paused", "afterwards", "never") else 0
         if it["when"] == "during":
             self.remove(writer, it["writer"])
         if it["flight"] == "begun":
@@ -328,10 +337,12 @@ class Stage:
                 record.leavers.add(each.name)
         self.conclude(declared, story, stock)
 
-    def hammer(self, client: Client, calm: threading.Event) -> bool:
+    def hammer(self, client: Client, pages: list[int], calm: threading.Event) -> bool:
+        """It writes only its own pages. The loss of one of two writes that raced would not show."""
         while not calm.is_set():
             verb = random.choice(["read", "write", "write", "flush"])
-            if not self.do(client, verb, random.choice(client.volumes), random.choice(RACED)):
+            page = random.choice(pages if verb == "write" else RACED)
+            if not self.do(client, verb, random.choice(client.volumes), page):
                 break
         return True
 
