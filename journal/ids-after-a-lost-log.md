@@ -26,9 +26,11 @@ and so missed a log that begins with a forced recovery's leap.
 Ids stay below 2^53, since `status --json` shows them and many readers take numbers as doubles. Origins are 2^32 apart, which
 leaves 1.7 million. A default task name shows the id without its origin.
 
-The rows have no field for the origin, and cannot gain one while released parts read them. The switch bounds it instead: a
-log's ids span less than one leap (2^40) more than its version does. An older copy inside that span is still erased, which has
-one chance in 7,000, and none if the lost log counted from zero. The refusal of a foreign copy under a new volume's number stays,
+The rows have no field for the origin, and cannot gain one while released parts read them. The switch first bounded it instead: a
+log's ids span less than one leap (2^40) more than its version does. An older copy inside that span was still erased, one time in
+7,000. We wrote that down as a limit, and then an audit hit it: the new origin fell 35 steps above the old, and a flushed volume was lost.
+The switch now frees only ids from steps in which it has seen its own log at work, so only the same origin collides. The price is a
+leak, not a loss: after a forced recovery, a copy that the log forgot stays on its blade if no older group is left. The refusal of a foreign copy under a new volume's number stays,
 for logs that an earlier release began or that were rolled back.
 
 ## Left

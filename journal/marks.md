@@ -60,6 +60,19 @@ It now fails a run whose tasks are ended although no disk had ever come further,
 - A group that moved to another pipeline forgot its past. It now takes that along, so marks are only ever needed from earlier reigns,
   whose answers the gates already shut out.
 
+## What it costs
+
+Four alternating runs of each side on a 32-core machine, before and after, in order.
+
+| Load | Before | After |
+| --- | --- | --- |
+| Flushed writes a second, 64 in flight | 21,600; 27,900; 25,600; 31,300 | 14,500; 28,000; 30,700; 25,400 |
+| The same, 1 in flight | 1,780; 2,330; 2,140; 2,550 | 2,140; 1,930; 2,250; 2,010 |
+| Random 4 KiB reads a second of one volume | 34,000; 69,000; 73,000; 41,000 | 55,000; 69,000; 75,000; 52,000 |
+| Page operations, M a second | 3.9; 4.7; 5.1; 4.8 | 4.6; 4.8; 5.4; 4.9 |
+
+Each median after lies inside the range before. The host was busy during the first pair.
+
 ## What the auditor found
 
 - From reading: a processor keeps ended marks from histories that were lost long ago, and one high one hid the bit for "a member was away".

@@ -4,11 +4,8 @@
 //! of its own, drawn from the random boots of its replicas.
 
 use crate::Rack;
-use fatewire_wire::view::{LEAP, PartKind};
+use fatewire_wire::view::{LEAP, ORIGIN_STEP, PartKind};
 use std::ops::Range;
-
-/// Origins are this far apart.
-const ORIGIN_STEP: u64 = 1 << 32;
 
 /// Above the ids of any log that counts from zero, and low enough for whoever reads JSON numbers as doubles.
 const ORIGINS: Range<u64> = 1 << 48..7 << 50;

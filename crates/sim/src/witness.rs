@@ -65,6 +65,7 @@ impl Rig {
         if update.changes.is_empty() {
             return;
         }
+        let condemns = update.changes.iter().any(|change| matches!(change, Change::Task(..)));
         let now = self.now();
         match (command, outcome) {
             (Command::Create(wish), _) => {
@@ -83,7 +84,7 @@ impl Rig {
             (Command::Settle { group, floor, lost_writes, .. }, _)
                 if self.witness.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
             {
-                self.witness_restart(*group, !lost_writes.is_empty());
+                self.witness_restart(*group, !lost_writes.is_empty(), condemns);
             }
             // Its answers from just before may still be on their way.
             (Command::Settle { group, .. }, _)
@@ -92,9 +93,8 @@ impl Rig {
                 self.witness.short_handed.insert(*group);
             }
             (Command::Resume { group, .. }, _) => {
-                let admitted = update.changes.iter().any(|change| matches!(change, Change::Task(..)));
-                self.cover(if admitted { "inquests that ended tasks" } else { "inquests that ended none" });
-                let volume = self.witness_restart(*group, admitted);
+                self.cover(if condemns { "inquests that ended tasks" } else { "inquests that ended none" });
+                let volume = self.witness_restart(*group, condemns, condemns);
                 self.diary.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
@@ -130,7 +130,7 @@ impl Rig {
     /// A volume's group has started again from its disks. It may go back in time only if no task that was attached lives
     /// on. Tasks may fail only if some copy had come further, if a shorter one may have served alone, or if one of them
     /// can no longer say what it was told.
-    fn witness_restart(&mut self, group: GroupId, admitted: bool) -> RegionIndex {
+    fn witness_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) -> RegionIndex {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
         let [old, new] = [self.witness.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
         let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term) > new.seq);
@@ -156,7 +156,7 @@ impl Rig {
             let complaint = || format!("r{volume} is said to have lost writes, and no storage blade crashed");
             record.expect(Promise::ExactDomain, self.witness.storage_crashed, complaint);
             let complaint = || format!("r{volume} is said to have lost writes, and has all that any copy ever had");
-            record.expect(Promise::ExactDomain, shorter || forked || unknowable, complaint);
+            record.expect(Promise::ExactDomain, !condemns || shorter || forked || unknowable, complaint);
             self.witness.rolled_back.insert(volume);
         }
         volume

@@ -7,7 +7,7 @@ use crate::domain::{Cause, Edge, Verdict};
 use crate::service::ServiceRow;
 use crate::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -240,6 +240,34 @@ impl Default for TableSizes {
 /// How far versions and ids jump after a recovery that may have lost the end of the controller's log.
 pub const LEAP: u64 = 1 << 40;
 
+/// The origins from which logs count their ids are this far apart.
+pub const ORIGIN_STEP: u64 = 1 << 32;
+
+/// The ids that a listener knows its log to have handed out, as against those of a log that was lost.
+///
+/// The rows do not name the origin, so this goes by the steps in which it has seen the log at work.
+#[derive(Clone, Debug, Default)]
+pub struct OwnIds {
+    steps: BTreeSet<u64>,
+    last: u64,
+}
+
+impl OwnIds {
+    /// Learns from an update.
+    pub fn note(&mut self, update: &Update) {
+        let groups =
+            update.changes.iter().filter_map(|it| if let Change::Group(id, _) = it { Some(id.0) } else { None });
+        let used = groups.chain([update.last_id]).filter(|id| !id.is_multiple_of(ORIGIN_STEP));
+        self.steps.extend(used.map(|id| id / ORIGIN_STEP));
+        self.last = update.last_id;
+    }
+
+    /// Whether `id` is one of them.
+    pub fn contains(&self, id: u64) -> bool {
+        id <= self.last && self.steps.contains(&(id / ORIGIN_STEP))
+    }
+}
+
 /// A rack's rows at one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
@@ -332,11 +360,6 @@ impl View {
             .chain(rows(&self.groups, &newer.groups, Change::Group))
             .chain(rows(&self.services, &newer.services, Change::Service));
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
-    }
-
-    /// Whether this log has handed out `id`. Another log's ids start far from its own.
-    pub fn has_granted(&self, id: u64) -> bool {
-        self.last_id.checked_sub(id).is_some_and(|ago| ago / LEAP <= self.version.0 / LEAP)
     }
 
     /// The part's row, if that life of it has not been declared dead.

@@ -110,6 +110,7 @@ impl Supervisor {
             reign.notify(view, update, io);
         }
         base.loader.apply(now, view, update);
+        base.watch.own_ids.note(update);
         if update.changes.iter().any(|change| matches!(change, Change::Part(..))) {
             base.watch.follow(view, me, io);
         }

@@ -5,7 +5,7 @@ use super::lifeline::Lifeline;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::machine::RollCall;
-use fatewire_wire::view::{PartKind, PartRow, PartState, View};
+use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -67,6 +67,7 @@ pub struct Watch {
     peers: BTreeMap<PartId, Peer>,
     /// Blades that have spoken in this turn on a link that replaced a stale one. Their data links may be stale too.
     pub returned: Vec<Incarnation>,
+    pub own_ids: OwnIds,
 }
 
 fn is_blade(row: &PartRow) -> bool {
@@ -75,10 +76,10 @@ fn is_blade(row: &PartRow) -> bool {
 
 /// Whether a copy of `group` has no place on `part`. A group that these rows have yet to hear of is left alone, and so
 /// is one from a log that was lost.
-fn is_stray(view: &View, part: PartId, group: GroupId) -> bool {
+fn is_stray(view: &View, own_ids: &OwnIds, part: PartId, group: GroupId) -> bool {
     match view.groups.get(&group) {
         Some(row) => row.copies().all(|copy| copy.part != part) && !row.former.contains(&part),
-        None => view.has_granted(group.0),
+        None => own_ids.contains(group.0),
     }
 }
 
@@ -91,6 +92,7 @@ impl Watch {
             reign: SwitchEpoch(0),
             peers: BTreeMap::new(),
             returned: Vec::new(),
+            own_ids: OwnIds::default(),
         }
     }
 
@@ -193,7 +195,7 @@ impl Watch {
                 match message {
                     FromBlade::Failed(reason) => peer.failed = Some(reason),
                     FromBlade::Groups(mut groups) => {
-                        groups.retain(|group| is_stray(view, part, *group));
+                        groups.retain(|group| is_stray(view, &self.own_ids, part, *group));
                         if !groups.is_empty() {
                             io.say(link, &ToBlade::Drop { groups, version: view.version });
                         }
