@@ -81,8 +81,16 @@ Each median after lies inside the range before. The host was busy during the fir
   flush drops the absent member, whose disk may be the only one to come back. But a switch that saw the member leave knows whether its disk
   was level. If so nothing need be dropped, and if not it is dropped as for any flush. Only a member that left in an earlier reign is waited for.
 
+## What a review found
+
+No wrong answer, but the processor's two limits on marks were shared, so one tenant could have cost another its tasks. They are now each
+tenant's. A client that could not map its marks lost its session, and now only goes without.
+
 ## Upgrades
 
 The gate's size is checked by old clients, so marks are a file of their own, asked for only if the gate offers them. A second bit in
 the serial asks the switch for marked answers. An old controller replica hangs up at a command that it does not know, and a switch
 flushes at every takeover, so it first asks for the edition with a command that does nothing in any release.
+
+Departures are recorded only from that edition on. A writer that left earlier, under an old switch, can so be missed by a task that has never
+used the extent, which then sees what a task that came later would.

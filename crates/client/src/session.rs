@@ -133,7 +133,7 @@ impl Session {
         lock(&self.inbox).advice.pop_front()
     }
 
-    /// Moves what has arrived to the inbox. Only the mapping of shared memory can fail.
+    /// Moves what has arrived to the inbox. Only the mapping of the gate can fail.
     fn read(&self) -> io::Result<()> {
         let inbox = &mut *lock(&self.inbox);
         while !inbox.ended {
@@ -147,8 +147,9 @@ impl Session {
                 Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.gate(), file) {
+                        // Marks that are not kept are safe: nobody vouches for their mapping.
                         (Ok(Answer::Marks(mapping, extents)), Some(gate), Some(file)) => {
-                            gate.keep_marks(*mapping, Marks::open(file, *extents)?);
+                            Marks::open(file, *extents).into_iter().for_each(|marks| gate.keep_marks(*mapping, marks));
                         }
                         (_, None, Some(file)) => drop(self.gate.set(Gate::open(file)?)),
                         _ => {}

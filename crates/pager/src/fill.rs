@@ -90,7 +90,7 @@ impl Run {
             table.set(*page, *state).standing.set_marked(style.mark);
         }
         let unfinished = states.contains(&State::Fetching);
-        space.set_waiting(unfinished);
+        space.set_put_off(unfinished);
         if !unfinished {
             table.released.extend(self.sources.iter().map(|source| source.slot));
         }

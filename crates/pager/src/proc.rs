@@ -33,9 +33,11 @@ pub fn may_wait_for_pager(id: Tracee) -> bool {
     }
 }
 
-/// Whether a thread runs, or waits as it does for its change to the mappings to be read.
-pub fn is_busy(id: Tracee) -> bool {
-    stat_field(id, 3).is_ok_and(|state: char| matches!(state, 'R' | 'D'))
+/// Whether a thread waits for its discard or unmapping to be read, as far as can be told.
+pub fn is_changing_mappings(id: Tracee) -> bool {
+    let changes = |call| [libc::SYS_madvise, libc::SYS_munmap, libc::SYS_mremap, libc::SYS_brk].contains(&call);
+    let within = |text: String| text.split(' ').next().and_then(|call| call.parse().ok()).is_some_and(changes);
+    stat_field(id, 3).is_ok_and(|state: char| state == 'D') && read(id, "syscall").map_or(true, within)
 }
 
 pub fn heap_start(id: Tracee) -> io::Result<u64> {

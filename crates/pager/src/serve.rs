@@ -247,7 +247,7 @@ impl Server<'_> {
                 let result =
                     space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
                 space.table().set(page, state);
-                space.set_waiting(matches!(result, Err(FillError::Later)));
+                space.set_put_off(matches!(result, Err(FillError::Later)));
                 self.note_filled(page..page + 1);
                 if result.is_err() && self.wakes {
                     space.uffd.wake(addresses(page..page + 1));

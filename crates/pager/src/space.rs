@@ -125,12 +125,12 @@ impl Space {
     /// The same, once the table has seen every change made so far. `None` until then.
     pub fn caught_up(&self) -> Option<RwLockWriteGuard<'_, Events>> {
         let is_changing = self.uffd.is_changing(self.sentinel());
-        self.set_waiting(is_changing);
+        self.set_put_off(is_changing);
         (!is_changing).then(|| self.exclusive())
     }
 
     /// Notes whether a change to the mappings has just put off a step of the pager's.
-    pub fn set_waiting(&self, waits: bool) {
+    pub fn set_put_off(&self, waits: bool) {
         let _ = self.overtaken.fetch_update(SeqCst, SeqCst, |count| (waits == (count == 0)).then_some(waits.into()));
     }
 

@@ -93,7 +93,8 @@ impl<H: Host> Processor<H> {
                 return Err(Refusal::Invalid(format!("the task has no mapping {mapping}")));
             }
             Call::Marks(mapping) => {
-                let extents = self.volumes.mark(mapping, |extents| self.host.new_marks(client, extents));
+                let extents =
+                    self.volumes.mark(&self.tasks[&id].tenant, mapping, |extents| self.host.new_marks(client, extents));
                 self.answer(client, extents.map(|extents| Answer::Marks(mapping, extents)).map_err(Refusal::Invalid));
             }
             Call::Close(status) => {
@@ -193,7 +194,7 @@ impl<H: Host> Processor<H> {
             stoppers: Vec::new(),
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
-        admission.maps.iter().for_each(|attachment| self.volumes.attach(attachment));
+        admission.maps.iter().for_each(|attachment| self.volumes.attach(&task.tenant, attachment));
         task.gate.offer_marks();
         self.link.switch().into_iter().for_each(|switch| task.gate.set_switch(switch));
         task.gate.set_lease(self.lease);
@@ -217,12 +218,12 @@ impl<H: Host> Processor<H> {
         let answer = match (outcome, unmapped) {
             (Ok(Reply::Attached(attachment)), None) => {
                 task.attach(attachment.mapping);
-                self.volumes.attach(&attachment);
+                self.volumes.attach(&task.tenant, &attachment);
                 Ok(Answer::Attached(attachment))
             }
             (Ok(Reply::Done(_)), Some(mapping)) => {
                 if task.detach(mapping) {
-                    self.volumes.end(mapping);
+                    self.volumes.end(&task.tenant, mapping);
                 }
                 Ok(Answer::Done)
             }

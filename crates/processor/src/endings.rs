@@ -101,8 +101,8 @@ impl<H: Host> Processor<H> {
     /// Drops a task of which neither the controller nor a client knows any longer.
     pub(crate) fn drop_if_done(&mut self, id: TaskId) {
         if self.tasks.get(&id).is_some_and(|task| task.forgotten && task.client.is_none()) {
-            let cells = self.tasks.remove(&id).into_iter().flat_map(|task| task.cells);
-            cells.flatten().for_each(|mapping| self.volumes.end(mapping));
+            let task = self.tasks.remove(&id).expect("just looked up");
+            task.cells.into_iter().flatten().for_each(|mapping| self.volumes.end(&task.tenant, mapping));
         }
     }
 }

@@ -32,13 +32,10 @@ impl<H: Host> Processor<H> {
             }
             Question::LastSignal if *asker == Identity::Operator => Answer::LastSignal(self.last_signal),
             Question::Follow { .. } if is_part(asker) && self.own_row().is_none() => Answer::Joining(self.boot),
-            Question::Follow { reign, address }
-                if let Identity::Part(name) = asker
-                    && self.uplink.view().part_named(name).is_some_and(|(_, row)| row.kind == PartKind::Switch) =>
-            {
-                return self.follow(Switch { reign, name: name.clone(), address }, io);
+            Question::Follow { reign, address } if let Some(name) = self.switch_name(asker) => {
+                return self.follow(Switch { reign, name: name.into(), address }, io);
             }
-            Question::Told(reign, groups) if is_part(asker) => match self.link.switch() {
+            Question::Told(reign, groups) if self.switch_name(asker).is_some() => match self.link.switch() {
                 Some(switch) if switch.reign >= reign => {
                     Answer::Told(self.volumes.told(reign, &groups.into_iter().collect()))
                 }
@@ -60,6 +57,11 @@ impl<H: Host> Processor<H> {
             },
         };
         self.replies.push((link, answer));
+    }
+
+    fn switch_name<'a>(&self, asker: &'a Identity) -> Option<&'a str> {
+        let Identity::Part(name) = asker else { return None };
+        self.uplink.view().part_named(name).filter(|(_, row)| row.kind == PartKind::Switch).map(|_| name.as_str())
     }
 
     fn usage(&self, now: Time, id: TaskId, task: &Task) -> Option<Usage> {

@@ -6,7 +6,8 @@
 use std::io::{self, Write};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TrySendError};
+use std::time::{Duration, Instant};
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -14,13 +15,16 @@ use tracing_subscriber::prelude::*;
 /// Lines that may wait to be written. Further ones are dropped, and the log says how many.
 const BACKLOG_MAX: usize = 4096;
 
+/// How long a part that is ending waits for its last lines.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+
 static BACKLOG: OnceLock<SyncSender<Entry>> = OnceLock::new();
 static DROPPED: AtomicU64 = AtomicU64::new(0);
 
 enum Entry {
     Line(Vec<u8>),
     /// Is hung up when every earlier line has been written.
-    Mark(mpsc::Sender<()>),
+    Barrier(mpsc::Sender<()>),
 }
 
 /// Takes one whole line in each write.
@@ -42,13 +46,13 @@ impl Write for Lines {
 /// Starts to log, down to the level in `FATEWIRE_LOG` or else `info`. Call [`flush`] before an exit or an exec.
 pub fn start() -> io::Result<()> {
     let (backlog, entries) = mpsc::sync_channel(BACKLOG_MAX);
-    std::thread::Builder::new().name("stderr".into()).spawn(move || write_out(&entries))?;
+    std::thread::Builder::new().name("stderr".into()).spawn(move || write_out(entries))?;
     BACKLOG.get_or_init(|| backlog);
 
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        flush();
-        report(panic);
+        // The report would wait too, while the part's other threads went on.
+        if flush() { report(panic) } else { std::process::abort() }
     }));
 
     let wanted = std::env::var("FATEWIRE_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
@@ -58,24 +62,31 @@ pub fn start() -> io::Result<()> {
     Ok(())
 }
 
-/// Waits until all that has been logged is written.
-pub fn flush() {
-    let (mark, reached) = mpsc::channel();
-    if BACKLOG.get().is_some_and(|backlog| backlog.send(Entry::Mark(mark)).is_ok()) {
-        let _ = reached.recv();
+/// Waits until all that has been logged is written, or for [`FLUSH_PATIENCE`]. Says which.
+pub fn flush() -> bool {
+    let Some(backlog) = BACKLOG.get() else { return true };
+    let (barrier, reached) = mpsc::channel();
+    let (mut entry, until) = (Entry::Barrier(barrier), Instant::now() + FLUSH_PATIENCE);
+    while let Err(TrySendError::Full(back)) = backlog.try_send(entry) {
+        if Instant::now() >= until {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+        entry = back;
     }
+    reached.recv_timeout(until.saturating_duration_since(Instant::now())) != Err(RecvTimeoutError::Timeout)
 }
 
-fn write_out(entries: &Receiver<Entry>) {
-    loop {
-        for entry in entries.recv().into_iter().chain(entries.try_iter()) {
-            match entry {
-                Entry::Line(line) => drop(io::stderr().write_all(&line)),
-                Entry::Mark(mark) => drop(mark),
-            }
-        }
+fn write_out(entries: Receiver<Entry>) {
+    for entry in entries {
+        // Through `tracing`, this would be dropped too.
         if let lines @ 1.. = DROPPED.swap(0, Relaxed) {
-            tracing::warn!(lines, "dropped lines that could not be written in time");
+            let notice = serde_json::json!({ "level": "WARN", "message": "dropped lines", "lines": lines });
+            drop(io::stderr().write_all(format!("{notice}\n").as_bytes()));
+        }
+        match entry {
+            Entry::Line(line) => drop(io::stderr().write_all(&line)),
+            Entry::Barrier(barrier) => drop(barrier),
         }
     }
 }

@@ -46,7 +46,7 @@ pub struct Tracer {
     unevictable: u64,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
-    /// The spaces whose busy threads are held back for the pager's sake, and since when.
+    /// The spaces whose discarding threads are held back for the pager's sake, and since when.
     starved: HashMap<u32, Instant>,
     /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
     first_to_go: HashSet<Tracee>,

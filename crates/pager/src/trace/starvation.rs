@@ -15,24 +15,28 @@ use crate::proc;
 const HOLD_MAX: Duration = Duration::from_millis(50);
 
 impl Tracer {
-    /// Interrupts the busy threads of each space that has starved, and ends the holds that have done their work.
+    /// Interrupts the threads that change the mappings of each space that has starved, and ends the holds that have done their work.
     pub(super) fn relieve_starvation(&mut self) {
         let before = self.starved.len();
         self.starved.retain(|place, since| {
             let Some(image) = self.images.get(place) else { return false };
             if since.elapsed() > HOLD_MAX {
-                image.space.set_waiting(false);
+                image.space.set_put_off(false);
             }
             image.space.is_starved()
         });
         self.progressed |= self.starved.len() < before;
-        if !self.pager.has_starved.swap(false, SeqCst) {
+        // Only a thread that is caught in the act can be told from others, so this looks for as long as a space starves.
+        if !self.pager.has_starved.swap(false, SeqCst) && self.starved.is_empty() {
             return;
         }
         for (place, _) in self.images.iter().filter(|(_, image)| image.space.is_starved()) {
             self.starved.entry(*place).or_insert_with(Instant::now);
             for (id, thread) in &self.threads {
-                if thread.image == Some(*place) && matches!(thread.phase, Phase::Running) && proc::is_busy(*id) {
+                if thread.image == Some(*place)
+                    && matches!(thread.phase, Phase::Running)
+                    && proc::is_changing_mappings(*id)
+                {
                     // That fails only for a thread that has gone.
                     let _ = id.interrupt();
                 }
