@@ -259,7 +259,7 @@ domains, 44 real losses of unflushed writes, 1,544 flipped bits and 353 resets. 
 Seeds 102 and 704 then kept every check on 97e3be6, with every scenario, at a load average of 150: 418,640 for promise 3, 43 domains and
 18 real losses. The worst of 125 notices took 3.7 ms.
 
-### What is still not exact
+### What was still not exact
 
 If one copy of a volume crashes, the others end too, and the switch is lost, its tasks fail even when nothing was lost. That includes
 tasks that only read a volume that has been flushed. The specification does not name them, so this is an exception to promise 7. The
@@ -274,8 +274,87 @@ manual states it, and the audit counts those tasks as "ended in doubt" and does 
 | A simulated rack is whole only with a leader | Right, since promise 10 assumes one. |
 | A write may show on both sides of a reset | Wrong: it hid a breach of promise 3. The checker was restored and the rack mended. |
 
+## After the marks
+
+A third auditor took over while [that exception was mended](marks.md). An end in doubt is now a failure in `unflushed` and
+across hosts. The new scenario `gaps` draws, for each outage, what was written, what becomes of the writer and when, what is in flight,
+how the copies and the switch end, and whether it all happens again. Its tasks are exports, programs with mapped files and library
+tasks. They stay from scene to scene, so that old marks meet new outages.
+
+| Given | Broke |
+| --- | --- |
+| 2770cf4, from before the marks | 7, in all 12 runs of `gaps` (548 needless ends) and all 12 of `unflushed` |
+| A build that vouches for every mapping | 2, 3 and 7: tasks outlived gaps and read around them |
+| A build that sends a write again into a gap | 3, five times in 208 scenes |
+| A build that ignores the tasks that have left | 3 and 7, in one scene of 195 |
+
+### What it found
+
+| Build | Finding | Outcome |
+| --- | --- | --- |
+| a64c33e | A volume was not flushed for a dead task while a copy was away, so a later outage ended healthy tasks. 2 scenes in 833. | Mended in 27a2685 |
+| a64c33e | A task that had one answer from the earlier release's switch could never be vouched for. | Mended in 76f05fd, once a new switch answers |
+| a64c33e | From reading the code: a mark from a lost history could hide a fork, and so bring a dead task's write back. | Mended in 76f05fd |
+| a64c33e | `amnesia` lost a flushed volume. The new log's origin fell 35 steps above the old one's, which was the manual's one chance in 7,000. | Mended in 42e84d9 |
+| a64c33e | A processor that dies half a second before the outage still ends its volume's other tasks. Its declaration takes that long, and the flush follows it. | Stated in the manual |
+| 8488f0d | **One needless end**, described below. | Open |
+
+The auditor loosened its new checks three times after they had failed:
+
+| Case | Now | Why |
+| --- | --- | --- |
+| The processor died half a second earlier | Counted as in doubt, up to a second after its declaration. A new, longer wait is held strictly. | It is the known exception, only wider than we thought. |
+| A task that came after the crash read the old data up to 10 ms before the others were declared | It may, once `events` has told of the loss. | It had seen nothing that was lost, as with any later task. |
+| A switch that outlived the copies ended tasks for a write that nobody had been told of | Counted. | It was in flight, so it may fall either way. |
+
+Three false alarms were the audit's own. It held a newcomer's reads before and after a loss to one history, it missed the loss of
+one of two writes that raced, and it read `status` before `events`.
+
+Two rounds on a64c33e failed for reasons that we put down to the shared machine, whose disk was under heavy load. In one, four racks
+lost their majority in the same second. In the other, 31 of 67 notices came late, the worst by 717 ms; the audit's clock starts before the
+log's `fdatasync`. With a probe beside them that saw no slow sync, the same seeds took at most 3.6 ms on 2770cf4 and 6.3 ms on a64c33e.
+Nothing measured the disk during the two rounds themselves, so the cause is not proven.
+
+### On 8488f0d
+
+Every scenario ran with seeds 102, 103, 801 to 803 and 811 to 813, for 90 s, half on each kind of link, with library tasks and upgrades
+from the release before. Two or three ran at once on 32 cores, at a load average of up to 215. Then `gaps` alone ran for 180 s with seeds 821 to 840.
+
+| | Eight whole audits | Twenty of `gaps` |
+| --- | --- | --- |
+| Checks of promise 3 | 537,264 | 127,113 |
+| Scenes of `gaps` | 204 | 947 |
+| Real losses of unflushed writes | 101 | 291 |
+| Random deaths held to the oracle | 83 | |
+| Notices timed, and the worst | 278, 6.3 ms | |
+| Tasks ended in doubt with a dead processor | 4 | 68 |
+| Tasks ended in doubt during an upgrade | 316 | |
+| Unanswered writes that failed while their task lived | 20 | 118 |
+| Result | Kept | **Promise 7 failed in one scene**, for two tasks |
+
+In that scene, of seed 829, a writer crashed 7 ms before every copy, the switch and the leader were lost, and one disk came back as an
+earlier copy. The other had every write. We infer from the record that the switch took this for a fork, because a task that had closed
+one outage earlier had last been answered with a copy away. The checker is unchanged, and we did not rerun the seed.
+
+Three more runs used six 4-core virtual machines.
+
+| Faults | Checks of promise 3 | Result |
+| --- | --- | --- |
+| Two racks: six two-way and two one-way partitions, five power cuts, four old or empty disks, two pauses, and the switch killed while both copies were cut off | 495,827 | Kept, with 87 refusals due. The worst of 15 timed notices took 13.1 ms, and 23 could not be timed. `chaos` kept its checks on the other rack, over 821,446 operations. |
+| A host with both copies and the active switch crashed eight times: behind a partition, while paused, with the other switch's host, and twice in a row | 20,882 | Kept. Each of 16 real losses ended its tasks, and the flushed volume's tasks lived every time. |
+| That host lost power six times, under flushing clients and `chaos` | 37,064 | Kept, with 8 real losses. 82 unflushed pages were dropped, and no flushed one. `chaos` kept its checks over 291,544 operations. |
+
+A rehearsal of the second run, on bd9a572, kept every check too. In the last two runs no task of the volumes was on the host that crashed.
+
+### What is still not exact
+
+Promise 7 now holds when every copy and the switch are lost, if the tasks' processors live. It does not hold when a task of the volume
+dies with its processor at about the same time, as it would on a host that has all three. The volume's other tasks then fail even if
+nothing was lost. The specification makes the same choice for an edge whose two ends are gone, but does not name this case. The manual
+lists it with the rarer ones, and the audit counts it without failing.
+
 ## Not covered
 
-The audit does not cover full tables, the client library, `volume mount`, restarts of detached tasks, upgrades across hosts, trims that
-race hot writes, or clocks that drift. Of several racks it judges only the first. Its domains have 8 tasks, so it says nothing of notices
-to thousands. It counts deaths that no fault caused, and does not fail for them.
+The audit does not cover full tables, the client library outside `gaps`, `volume mount`, restarts of detached tasks, upgrades across
+hosts, trims that race hot writes, or clocks that drift. Of several racks it judges only the first. Its domains have 8 tasks, so it
+says nothing of notices to thousands. It counts deaths that no fault caused, and does not fail for them.
