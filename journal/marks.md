@@ -76,7 +76,8 @@ Each median after lies inside the range before. The host was busy during the fir
 ## What the auditor found
 
 - From reading: a processor keeps ended marks from histories that were lost long ago, and one high one hid the bit for "a member was away".
-  An ended mark now supersedes nothing.
+  We made ended marks supersede nothing. One scene in 1,151 then ended two tasks for a bit that was an outage old. One bit cannot say *which*
+  absence, so it became a digest of the members, and counts only while the row still has those. No mark need supersede another.
 - On real processes: with one copy away and nobody writing, a departure was never reported as flushed. We had chosen that, since the usual
   flush drops the absent member, whose disk may be the only one to come back. But a switch that saw the member leave knows whether its disk
   was level. If so nothing need be dropped, and if not it is dropped as for any flush. Only a member that left in an earlier reign is waited for.

@@ -393,11 +393,11 @@ impl Core {
             (Ok(_), page::Op::Flush) | (Err(_), _) => Edge::NONE,
         };
         // An answer that is known to come too late will be dropped, and its mark may be of a history that was lost.
-        if let Some(Marking { marks, extent, .. }) = &slot.marking
+        if let Some(Marking { marks, extent, before }) = &slot.marking
             && edge != Edge::NONE
             && self.gate.reign() == reign
         {
-            marks.raise(*extent, mark);
+            marks.raise(*extent, mark, *before);
         }
         if self.gate.pass(slot.cell, Generation(reply.generation.get()), edge, reign) == Pass::Deliver {
             return Ok(Some(self.complete(now, index, result)));

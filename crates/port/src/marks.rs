@@ -59,10 +59,10 @@ impl Marks {
         (Mark(self.word(words(extent)).load(SeqCst)), Generation(generation))
     }
 
-    /// Most answers of a batch have one mark, and so write nothing. A known mark covers all earlier answers.
+    /// See [`Mark::and`]. Most answers of a batch have one mark, and so write nothing.
     #[inline]
-    pub(crate) fn raise(&self, extent: usize, Mark(mark): Mark) {
-        let later = |old| (old < mark || Mark(old) == Mark::UNKNOWN).then_some(mark);
+    pub(crate) fn raise(&self, extent: usize, mark: Mark, before: Mark) {
+        let later = |old| Some(Mark(old).and(mark, before).0).filter(|new| *new != old);
         let _ = self.word(words(extent)).fetch_update(SeqCst, SeqCst, later);
     }
 

@@ -122,7 +122,7 @@ fn an_older_switch_s_answer_leaves_a_mark_that_shows_nothing_until_a_newer_one_a
     scene.port.detach(CELL.mapping);
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
     scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: true, extents }).unwrap();
-    let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::new(7, false));
+    let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::at(7));
 
     scene.submit(1, WRITE).unwrap();
     scene.greet(1);

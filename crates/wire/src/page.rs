@@ -8,7 +8,7 @@
 //! A reset forgets those names, and so does a volume's [gap](crate::ledger::Gap). So a serial also says which generation
 //! its port knew: see [`Serials`].
 
-use crate::{Generation, Malformed, PAGE_SIZE, PipelineId, SwitchEpoch, Time};
+use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, PipelineId, SwitchEpoch, Time};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -206,7 +206,9 @@ impl Reply {
     }
 }
 
-/// How far an extent of a volume had come when it answered. A later one is greater.
+/// How far an extent of a volume had come when it answered, and whether one of its members was away.
+///
+/// The low bits are zero if none was. Otherwise they are a digest of the members, who change once it has been dropped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark(pub u64);
 
@@ -214,19 +216,42 @@ impl Mark {
     /// For an answer from a switch that gives none. It is past every copy.
     pub const UNKNOWN: Self = Self(u64::MAX);
 
-    /// The mark of a group that has confirmed `seq`, and is `short_handed` if one of its members is away.
-    pub fn new(seq: u64, short_handed: bool) -> Self {
-        Self(seq << 1 | u64::from(short_handed))
+    const MEMBER_BITS: u32 = 16;
+    const ANY_MEMBERS: u64 = (1 << Self::MEMBER_BITS) - 1;
+
+    /// The mark of a group that has confirmed `seq` on all its members.
+    pub fn at(seq: u64) -> Self {
+        Self(seq << Self::MEMBER_BITS)
+    }
+
+    /// The same while one of `members` is away. That one may have further writes, which the answer does not show.
+    pub fn short_handed(seq: u64, members: &[Incarnation]) -> Self {
+        let numbers = members.iter().flat_map(|life| [u64::from(life.part.0), u64::from(life.epoch.0)]);
+        Self(Self::at(seq).0 + 1 + numbers.fold(0, |digest, it| (digest * 257 + it) % (Self::ANY_MEMBERS - 2)))
     }
 
     /// The answer rests on no later write.
     pub fn seq(self) -> u64 {
-        self.0 >> 1
+        self.0 >> Self::MEMBER_BITS
     }
 
-    /// Whether an absent member may have had further writes, which the answer did not show.
-    pub fn is_short_handed(self) -> bool {
-        self.0 & 1 == 1
+    /// Whether the group may have had these `members`, with one of them away.
+    pub fn is_short_handed(self, members: &[Incarnation]) -> bool {
+        self.0 & Self::ANY_MEMBERS == Self::ANY_MEMBERS || self == Self::short_handed(self.seq(), members)
+    }
+
+    /// What stands for both this mark and that of an `answer`, whose request began when the mark was `before`.
+    #[inline]
+    pub fn and(self, answer: Self, before: Self) -> Self {
+        let (least, most) = (self.min(answer), self.max(answer));
+        if self == before || self == answer || self == Self::UNKNOWN {
+            answer
+        } else if least > Self::at(most.seq()) {
+            // Two absences with no write between them, in an order that is not known.
+            Self(most.0 | Self::ANY_MEMBERS)
+        } else {
+            most
+        }
     }
 
     /// Splits a body that starts with one.

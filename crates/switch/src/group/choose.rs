@@ -9,7 +9,7 @@
 
 use crate::mail::Testimony;
 use fatewire_wire::view::LEAP;
-use fatewire_wire::{MapId, Position, Version};
+use fatewire_wire::{Incarnation, MapId, Position, Version};
 
 /// What a switch remembers of a volume that it has served.
 #[derive(Clone, Copy, Debug)]
@@ -81,16 +81,9 @@ pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Posi
 ///
 /// Another copy may have served reads without the winner's last writes. One of those may be from a task that had been
 /// declared dead by then, and must not appear now. So nobody then vouches for a mapping that has ended.
-pub fn vouch(
-    Testimony { present, ended }: &Testimony,
-    answers: &[Position],
-    floor: Position,
-    winner: Position,
-) -> Vec<MapId> {
-    // An ended mapping's mark may be of a history that was lost long ago, so it supersedes nothing.
-    let latest = present.iter().map(|it| it.mark).max().unwrap_or_default();
-    let mut marks = ended.iter().map(|it| it.mark).filter(|mark| *mark > latest).chain([latest]);
-    let forked = marks.any(|mark| mark.is_short_handed() && (floor.seq..winner.seq).contains(&mark.seq()))
+pub fn vouch(testimony: &Testimony, members: &[Incarnation], answers: &[Position], winner: Position) -> Vec<MapId> {
+    let Testimony { present, ended } = testimony;
+    let forked = present.iter().chain(ended).any(|it| it.mark.is_short_handed(members) && it.mark.seq() < winner.seq)
         && answers.iter().any(|copy| copy.seq < winner.seq);
     let witnesses = present.iter().chain(ended.iter().filter(|_| !forked));
     witnesses.filter(|it| it.mark.seq() <= winner.seq).map(|it| it.mapping).collect()
@@ -99,7 +92,7 @@ pub fn vouch(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::{GroupId, page::Mark, processor::Told};
+    use fatewire_wire::{Epoch, GroupId, PartId, page::Mark, processor::Told};
 
     const FLOOR: Position = at(3, 10);
     const WIPED: Position = at(0, 0);
@@ -144,14 +137,19 @@ mod tests {
     }
 
     #[test]
-    fn a_mark_from_a_lost_history_hides_no_fork() {
-        let told = |id, seq, alone| Told { group: GroupId(1), mapping: MapId(id), mark: Mark::new(seq, alone) };
-        let vouched = |reader, stale| {
-            let testimony = Testimony { present: vec![reader], ended: vec![told(3, 19, false), told(4, stale, false)] };
-            vouch(&testimony, &[at(3, 20), at(3, 21)], FLOOR, at(3, 21))
+    fn only_an_absence_among_the_present_members_makes_a_fork_and_no_old_mark_hides_it() {
+        let [then, now] =
+            [1, 2].map(|epoch| [1, 2].map(|part| Incarnation { part: PartId(part), epoch: Epoch(epoch) }));
+        let told = |id, mark| Told { group: GroupId(1), mapping: MapId(id), mark };
+        let vouches_for_the_ended = |reader, stale| {
+            let (present, ended) = (vec![told(2, reader)], vec![told(3, Mark::at(19)), told(4, stale)]);
+            vouch(&Testimony { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21)).contains(&MapId(3))
         };
-        assert_eq!(vouched(told(2, 20, false), 99), [MapId(2), MapId(3)]);
-        assert_eq!([vouched(told(2, 20, true), 99), vouched(told(2, 20, true), 21)], [[MapId(2)]; 2]);
+        let (old, new) = (Mark::short_handed(20, &then), Mark::short_handed(20, &now));
+        assert!(vouches_for_the_ended(Mark::at(20), old) && vouches_for_the_ended(old, Mark::at(99)));
+        assert!(!vouches_for_the_ended(new, Mark::at(99)) && !vouches_for_the_ended(new, Mark::at(21)));
+        assert!(!vouches_for_the_ended(new.and(old, Mark::at(20)), old), "a late answer hid a newer one");
+        assert!(vouches_for_the_ended(new.and(Mark::at(20), new), old));
     }
 
     #[test]

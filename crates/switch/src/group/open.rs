@@ -225,7 +225,7 @@ impl Group {
         }
         opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
         let testimony = opening.testimony.as_ref().filter(|_| in_doubt);
-        let vouched = testimony.map(|it| vouch(it, &answers, floor, winner)).unwrap_or_default();
+        let vouched = testimony.map(|it| vouch(it, &row.members, &answers, winner)).unwrap_or_default();
         let ledger = match opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref())) {
             Some((_, inherited)) => inherited.clone(),
             None if in_doubt => {

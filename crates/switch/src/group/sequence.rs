@@ -294,7 +294,10 @@ impl Group {
 
     /// What a volume's answers carry, once it has `confirmed` this much.
     fn mark(&self, confirmed: u64) -> Option<page::Mark> {
-        self.durable().then(|| page::Mark::new(confirmed, !self.is_complete()))
+        self.durable().then(|| match self.is_complete() {
+            true => page::Mark::at(confirmed),
+            false => page::Mark::short_handed(confirmed, &self.assignment.row.members),
+        })
     }
 
     fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {

@@ -203,7 +203,7 @@ impl Pipeline {
         }
         if let Some(gap) = group.gap_around(request) {
             let reply = Reply::to(request, Status::Outdated, gap.generation);
-            self.shared.ports.reply(origin, reply, Body::Marked(Mark::new(gap.seq, false), &[]), io);
+            self.shared.ports.reply(origin, reply, Body::Marked(Mark::at(gap.seq), &[]), io);
             return None;
         }
         let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;
