@@ -79,9 +79,10 @@ notices may wait up to 250 ms where they waited 20. No run had that combination.
 | Commit | Timed runs | Declaration to last notice | Over 30 ms | Over 50 ms | Slowest first notice | Kill to last notice, with no load |
 | --- | --- | --- | --- | --- | --- | --- |
 | d3967ff | 835 | 8 · 51 | 4 | 1 | 46 | 33 · 98 |
-| 97e3be6, [with the change](../docs/performance.md#a-fleet-on-separate-machines) | 834 | 7 · 37 | 1 | 0 | 15 | 40 · 94 |
+| 97e3be6, with the change | 834 | 7 · 37 | 1 | 0 | 15 | 40 · 94 |
+| [8488f0d](../docs/performance.md#a-fleet-on-separate-machines), whose miss was on a machine with 59% of its time stolen | 828 | 8 · 359 | 5 | 1 | 35 | 37 · 72 |
 
-The two ran on different days and machines, and no miss against one proves little. The first notices are the better evidence, and even
+The first two ran on different days and machines, and no miss against one proves little. The first notices are the better evidence, and even
 they may owe something to quieter hosts: page rates were 14% higher. Leaders were as uneven as before, with 11, 8, 5, 0 and 0 racks.
 
 ## What is left

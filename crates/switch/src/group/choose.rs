@@ -141,15 +141,17 @@ mod tests {
         let [then, now] =
             [1, 2].map(|epoch| [1, 2].map(|part| Incarnation { part: PartId(part), epoch: Epoch(epoch) }));
         let told = |id, mark| Told { group: GroupId(1), mapping: MapId(id), mark };
-        let vouches_for_the_ended = |reader, stale| {
+        let vouched = |reader, stale| {
             let (present, ended) = (vec![told(2, reader)], vec![told(3, Mark::at(19)), told(4, stale)]);
-            vouch(&Testimony { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21)).contains(&MapId(3))
+            let vouched = vouch(&Testimony { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21));
+            vouched.into_iter().map(|mapping| mapping.0).collect::<Vec<_>>()
         };
         let (old, new) = (Mark::short_handed(20, &then), Mark::short_handed(20, &now));
-        assert!(vouches_for_the_ended(Mark::at(20), old) && vouches_for_the_ended(old, Mark::at(99)));
-        assert!(!vouches_for_the_ended(new, Mark::at(99)) && !vouches_for_the_ended(new, Mark::at(21)));
-        assert!(!vouches_for_the_ended(new.and(old, Mark::at(20)), old), "a late answer hid a newer one");
-        assert!(vouches_for_the_ended(new.and(Mark::at(20), new), old));
+        assert_eq!(vouched(Mark::at(20), old), [2, 3, 4]);
+        assert_eq!(vouched(old, Mark::at(99)), [2, 3]);
+        assert_eq!([vouched(new, Mark::at(99)), vouched(new, Mark::at(21))], [[2]; 2]);
+        assert_eq!(vouched(new.and(old, Mark::at(20)), old), [2], "a late answer hid a newer one");
+        assert_eq!(vouched(new.and(Mark::at(20), new), old), [2, 3, 4]);
     }
 
     #[test]
