@@ -297,7 +297,7 @@ tasks. They stay from scene to scene, so that old marks meet new outages.
 | a64c33e | From reading the code: a mark from a lost history could hide a fork, and so bring a dead task's write back. | Mended in 76f05fd |
 | a64c33e | `amnesia` lost a flushed volume. The new log's origin fell 35 steps above the old one's, which was the manual's one chance in 7,000. | Mended in 42e84d9 |
 | a64c33e | A processor that dies half a second before the outage still ends its volume's other tasks. Its declaration takes that long, and the flush follows it. | Stated in the manual |
-| 8488f0d | **One needless end**, described below. | Open |
+| 8488f0d | **One needless end**, described below. | Mended in 0eb7bde |
 
 The auditor loosened its new checks three times after they had failed:
 
@@ -346,12 +346,60 @@ Three more runs used six 4-core virtual machines.
 
 A rehearsal of the second run, on bd9a572, kept every check too. In the last two runs no task of the volumes was on the host that crashed.
 
+### On 0eb7bde
+
+A fourth auditor repeated the audit, with the checkers unchanged. Reading the change showed no way to a stale read. Its new unit test was
+weaker than the old one, and b710332 mended that. Two safe-side limits remain: nearby sets of members can share a digest, and an ended
+mapping's mark for "two absences" never expires.
+
+The record of seed 829 bears the inference out: only the extent that had been read with a copy away was condemned. A seed does not fix
+timing, so a throwaway script replayed the scene. The bystander was ended in 3 of 3 runs on bd9a572, and in none of 3 on 0eb7bde.
+
+The whole audits ran two at a time, one on each kind of link, with library tasks and upgrades. The machine also ran 32 spinners, the test
+suite, the simulator and six runs of `chaos`. A first start of seeds 102 and 103 was stopped within half a minute, to leave the machine quiet, and gave no verdict.
+
+| | Seeds 102, 103, 811, 812 | Seeds 801, 802 | `gaps`, seeds 821 to 840 |
+| --- | --- | --- | --- |
+| Checks of promise 3 | 540,171 | 104,828 | 105,062 |
+| Scenes of `gaps` | 113 | 42 | 850 |
+| Notices timed, and the worst | 179, 13.9 ms | 12, **185 ms** | |
+| Result | Kept | **Failed: three late notices, and promise 10 eight times** | Kept, with 246 real losses |
+
+In all, 72 tasks were ended in doubt with a dead processor and 271 during an upgrade, and 126 unanswered writes failed while their task lived.
+
+Every failure of seeds 801 and 802 fell in one span of 90 s, in which the load average rose from 200 to 500 on 32 cores. A probe's sync took
+up to 4.9 s, and the audit's own steps took up to 38 s.
+
+| Failure | Count |
+| --- | --- |
+| Notices of one declaration, at 184 to 185 ms | 3 |
+| A program finished no round within the limit. Each went on later by itself. | 4 |
+| A `run` that should pass its quota had not ended after 90 s | 2 |
+| A volume was not read again within the limit | 1 |
+| The audit stopped, because `status` gave no `pid` for a running task | 1 |
+
+The span began within seconds of the auditor starting the six racks of that replay, and outlasted them by a minute. We think that the
+machine was starved: it does not throttle real-time threads, and the parts use them. That is not proven, and we did not rerun the seeds.
+No check of a value or a domain failed.
+
+The three runs on six 4-core virtual machines were planned anew, after the last ones, and kept every check.
+
+| Faults | Checks of promise 3 | Result |
+| --- | --- | --- |
+| Two racks: seven two-way and two one-way partitions, five power cuts, four old or empty disks, two pauses, and the switch killed while both copies were cut off | 463,670 | 77 refusals due. The worst of 7 timed notices took 11.4 ms, and 29 could not be timed. `chaos` judged 1,031,700 operations on the other rack. |
+| The host with both copies and the active switch crashed eight times | 27,154 | Each of 16 real losses ended its tasks, and the flushed volume's tasks lived every time. |
+| That host lost power six times, under flushing clients and `chaos` | 33,970 | 8 real losses. 64 unflushed pages were dropped, and no flushed one. `chaos` judged 626,164 operations. |
+
 ### What is still not exact
 
 Promise 7 now holds when every copy and the switch are lost, if the tasks' processors live. It does not hold when a task of the volume
 dies with its processor at about the same time, as it would on a host that has all three. The volume's other tasks then fail even if
 nothing was lost. The specification makes the same choice for an edge whose two ends are gone, but does not name this case. The manual
 lists it with the rarer ones, and the audit counts it without failing.
+
+When that processor dies with the others, nothing that survives can tell a lost write from no write. Promise 3 then forces the choice, unless
+a write first waits for a sync or for another witness. When it dies earlier, the doubt lasts longer than it must: a flush at the first
+suspicion, rather than after the declaration, would shorten it at no cost to writes.
 
 ## Not covered
 
