@@ -73,6 +73,10 @@ Four alternating runs of each side on a 32-core machine, before and after, in or
 
 Each median after lies inside the range before. The host was busy during the first pair.
 
+The final figures on the usual machine were lower than the last release's all round, and so were the relay's and `baseline`'s. Three more
+alternating runs showed no loss: 2.8, 4.3 and 4.1 M page operations a second before, and 4.5, 4.1 and 4.4 after. Declaring 3,000 tasks took 7.3 to
+10.4 ms before and 7.5 to 11.1 after, and four programs at 100% were slowed 1.07 to 2.14 times before and 1.06 to 2.50 after.
+
 ## What the auditor found
 
 - From reading: a processor keeps ended marks from histories that were lost long ago, and one high one hid the bit for "a member was away".

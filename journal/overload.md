@@ -10,7 +10,7 @@ dozens of racks. The load average was 200 to 500, and a probe's sync took up to 
 
 | Checker | Failure |
 | --- | --- |
-| `chaos`, seed 9403 | A notice after 54 ms. And a `run` task's pager did not act on a hold or a notice within 5 s, so its processor killed it, and it printed no cause (promise 8). |
+| `chaos`, seed 9403 | A notice after 54 ms. And a `run` task ended by SIGKILL with no cause printed (promise 8). A processor logged one kill of a pager that did not act in time, which we take to be that one. |
 | `chaos`, seed 9404 | A notice after 70 ms. And the switch stopped serving during a scrub, which `chaos` counts against promise 9. |
 | [The audit](audit.md#on-0eb7bde), seeds 801 and 802 | Three notices after 185 ms, and eight failures of promise 10, nearly all of them programs that made no progress. |
 
