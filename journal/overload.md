@@ -22,6 +22,7 @@ fence or a domain failed. We did not rerun these seeds.
 
 - Unrelated racks stalled and recovered at the same moments, while their switches and controllers, which have real-time threads, went on logging.
   So we think that ordinary threads were starved, perhaps by those very threads of some forty racks. Nothing measured that.
+- The spinners' own rack, whose clients use the library and no pager, had no fault and no false death, yet its longest stall was 127 s. Its time was not recorded.
 - At a load of 130 a few minutes later, a program like one that had hung took 1.3 to 1.8 s, and 1.3 to 2.2 s on an earlier build.
 - 8488f0d, which has the same pager, passed an hour of `chaos` and eight whole audits, at a load of up to 215.
 - An hour at c2b75b4 beside 32 spinners also had two late notices, of 62 ms.
