@@ -235,13 +235,19 @@ fn serve_from_a_alone(it: &mut Scene, only: PartIndex) -> Fault {
     pause
 }
 
+/// The same for a write that only B has. Its task then dies, and `t1` sees the page without it.
+fn leave_a_dead_task_s_write_on_b(it: &mut Scene) -> Fault {
+    let away = serve_from_a_alone(it, it.b);
+    it.rig.crash_task(it.t0);
+    it.rig.run_for(SECOND);
+    it.complete(it.t1, Read, 0);
+    away
+}
+
 #[test]
 fn the_heir_that_served_last_wins_against_a_longer_history() {
     play(|it| {
-        let away = serve_from_a_alone(it, it.b);
-        it.rig.crash_task(it.t0);
-        it.rig.run_for(SECOND);
-        it.complete(it.t1, Read, 0);
+        let away = leave_a_dead_task_s_write_on_b(it);
         fence_and_fail_over(it, &[it.a]).iter().chain([&away]).for_each(|pause| it.lift(pause));
         it.complete(it.t1, Read, 0);
         assert!(!it.has_failed(it.t1));
@@ -251,10 +257,7 @@ fn the_heir_that_served_last_wins_against_a_longer_history() {
 #[test]
 fn a_dead_task_s_write_does_not_come_back_from_a_crashed_copy_to_a_task_that_saw_it_missing() {
     play(|it| {
-        let away = serve_from_a_alone(it, it.b);
-        it.rig.crash_task(it.t0);
-        it.rig.run_for(SECOND);
-        it.complete(it.t1, Read, 0);
+        let away = leave_a_dead_task_s_write_on_b(it);
         let crashes = [it.a, it.b].map(|blade| it.fault(Fault::Crash(blade)));
         it.fail_over();
         crashes.iter().chain([&away]).for_each(|fault| it.lift(fault));
