@@ -9,6 +9,7 @@ pub mod filter;
 mod inject;
 mod signals;
 mod starvation;
+mod threads;
 
 use std::collections::VecDeque;
 use std::io;
