@@ -1,6 +1,6 @@
 //! Why a link ends.
 
-use fatewire_wire::{Malformed, PROTOCOL_VERSION};
+use fatewire_wire::{Malformed, OtherVersion};
 use std::io;
 
 /// Why a link ended or could not be made.
@@ -19,7 +19,7 @@ pub enum LinkError {
     #[error("another part listens at that address")]
     OtherPart,
     /// The peer speaks this version of the protocol.
-    #[error("the peer speaks protocol version {0} and this build speaks {PROTOCOL_VERSION}; upgrade the older one")]
+    #[error("{}", OtherVersion(*.0))]
     Version(u16),
     /// The two ends do not share a key.
     #[error("the credentials do not match the peer's; use those that were made for this cluster")]

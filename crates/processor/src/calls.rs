@@ -10,7 +10,7 @@ use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::service::Account;
 use fatewire_wire::view::PartState;
-use fatewire_wire::{Incarnation, MapId, PROTOCOL_VERSION, TaskId, Time};
+use fatewire_wire::{Incarnation, MapId, TaskId, Time};
 
 /// The most that a task may say about its own crash.
 const CAUSE_CHARACTERS_MAX: usize = 300;
@@ -59,8 +59,8 @@ impl<H: Host> Processor<H> {
 
     fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
         let id = match (id, &call) {
-            (None, Call::Open { version, credential, task }) => {
-                let processor = self.greet(client, *version, &task.tenant, credential)?;
+            (None, Call::Open { credential, task, .. }) => {
+                let processor = self.greet(client, &task.tenant, credential)?;
                 return self.open(now, client, processor, task);
             }
             (None, _) => return Err(Refusal::Invalid("open a task first".into())),
@@ -106,19 +106,8 @@ impl<H: Host> Processor<H> {
     }
 
     /// Checks a client's first call, and returns this life. `Busy` and `Fenced` say that another processor may do better.
-    fn greet(
-        &mut self,
-        client: ClientId,
-        version: u16,
-        tenant: &str,
-        credential: &[u8],
-    ) -> Result<Incarnation, Refusal> {
+    fn greet(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<Incarnation, Refusal> {
         let name = &self.name;
-        if version != PROTOCOL_VERSION {
-            return Err(Refusal::Invalid(format!(
-                "this client speaks version {version} and {name} speaks {PROTOCOL_VERSION}; use the cluster's release"
-            )));
-        }
         self.host.authenticate(client, tenant, credential).map_err(Refusal::Invalid)?;
         let Some((processor, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
             return Err(Refusal::Busy(format!("{name} has yet to reach a controller majority; see `fatewire status`")));
@@ -136,9 +125,9 @@ impl<H: Host> Processor<H> {
     }
 
     fn on_detach(&mut self, now: Time, client: ClientId, caller: Account, call: Call) {
-        let Call::Detach { version, credential, service } = call else { return };
+        let Call::Detach { credential, service, .. } = call else { return };
         if self.callers.insert(client) {
-            match self.greet(client, version, &service.tenant, &credential) {
+            match self.greet(client, &service.tenant, &credential) {
                 Ok(processor) => {
                     self.propose(now, Command::AddService { processor, caller, service }, Errand::Detach(client))
                 }

@@ -25,7 +25,15 @@ pub use machine::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malforme
 pub use time::{Time, Timing};
 
 /// The version of every message in this crate. Handshakes refuse any other.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
+
+/// A peer speaks this other version of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "protocol versions {0} and {PROTOCOL_VERSION} cannot be mixed; install one release on every host, \
+    run `fatewire down` and then `fatewire up` on each, and rebuild library programs against that release"
+)]
+pub struct OtherVersion(pub u16);
 
 /// Bytes in a page.
 pub const PAGE_SIZE: usize = 4096;

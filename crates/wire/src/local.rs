@@ -6,8 +6,9 @@
 
 use crate::command::{Admission, Attachment, NewTask, Refusal};
 use crate::domain::Cause;
+use crate::machine::CONTROL_TAG;
 use crate::service::{NewService, Placed};
-use crate::{MapId, RackId, Timing};
+use crate::{MapId, OtherVersion, PROTOCOL_VERSION, RackId, Timing};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -31,6 +32,20 @@ pub enum FromTask {
     /// A pager without privilege asks for a step that needs it: to enable the userfaultfd that the packet carries, or
     /// with none, for an open `/dev/userfaultfd`. It does not wait behind a call.
     Favour,
+}
+
+impl FromTask {
+    /// Refuses a [`Call::Open`] or [`Call::Detach`] of another version, whose other fields may have any layout.
+    ///
+    /// So that any two releases can explain a mismatch, the first bytes of those calls never change, and neither does
+    /// the encoding of an answer that is a [`Refusal::Invalid`].
+    pub fn check_version(packet: &[u8]) -> Result<(), OtherVersion> {
+        let [CONTROL_TAG, 0, 0 | 1, fields @ ..] = packet else { return Ok(()) };
+        match postcard::take_from_bytes(fields) {
+            Ok((version, _)) if version != PROTOCOL_VERSION => Err(OtherVersion(version)),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// What a task can ask for.

@@ -102,6 +102,21 @@ fn a_request_must_fit_its_page_and_its_slots() {
 }
 
 #[test]
+fn the_first_call_of_another_version_is_recognised_and_can_read_its_refusal() {
+    use crate::local::{Call, FromProcessor, FromTask};
+    let (name, class, group, memory_on, maps) = Default::default();
+    let kind = command::TaskKind::Library;
+    let task = command::NewTask { name, tenant: "a".into(), class, group, kind, private_pages: 0, memory_on, maps };
+    let open = |version| encode(&FromTask::Call(Call::Open { version, credential: Vec::new(), task: task.clone() }));
+    assert_eq!(FromTask::check_version(&open(PROTOCOL_VERSION)), Ok(()));
+    assert_eq!(FromTask::check_version(&open(900)), Err(OtherVersion(900)));
+    assert_eq!(FromTask::check_version(&[0, 0, 1, 1, 0xff]), Err(OtherVersion(1)));
+    assert_eq!(FromTask::check_version(&encode(&FromTask::Call(Call::Map("a".into())))), Ok(()));
+    let refusal = FromProcessor::Answer(Err(command::Refusal::Invalid("no".into())));
+    assert_eq!(encode(&refusal), [0, 0, 1, 5, 2, b'n', b'o']);
+}
+
+#[test]
 fn parsers_refuse_or_accept_random_frames_without_a_panic() {
     let (mut state, mut accepted, mut refused) = (0x2545_f491_4f6c_dd1d_u64, 0, 0);
     let mut byte = || {

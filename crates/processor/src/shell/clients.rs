@@ -109,6 +109,11 @@ impl Clients {
             let Some(client) = self.clients.get(&id) else { return };
             match client.socket.receive(&mut self.buffer) {
                 Received::Nothing => return,
+                Received::Packet(length, _) if let Err(other) = FromTask::check_version(&self.buffer[..length]) => {
+                    let refusal = FromProcessor::Answer(Err(Refusal::Invalid(other.to_string())));
+                    let _ = client.socket.send(&encode(&refusal), None);
+                    self.remove(id, heard);
+                }
                 Received::Packet(length, file) if let Ok(message) = decode(&self.buffer[..length]) => match message {
                     FromTask::Call(call @ Call::Detach { .. }) => match client.account() {
                         Ok(account) => heard.push(Local::Detach(id, account, call)),
