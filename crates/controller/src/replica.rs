@@ -58,7 +58,7 @@ impl Replica {
         let replica = Arc::new(Self {
             config: config.clone(),
             credentials: credentials.clone(),
-            join: Join { capacity: fatewire_rack::CAPACITY_OF_A_REPLICA, ..config.join(part, part.bind) },
+            join: config.join(part, part.bind),
             disk: Disk::open(&path, peers.count()).map_err(unusable)?,
             peers,
             outbox,
@@ -76,7 +76,7 @@ impl Replica {
         let mut groups = self.groups.lock();
         for rack in config.racks() {
             if let std::collections::btree_map::Entry::Vacant(place) = groups.entry(rack) {
-                let empty = Rack::new(Settings { rack, pipelines: config.pipelines, tables: config.tables });
+                let empty = Rack::before_log(Settings { rack, pipelines: config.pipelines, tables: config.tables });
                 let group = Group::start(rack, empty, self.peers.clone(), &self.disk, self.outbox.clone())?;
                 tokio::spawn(self.clone().tend(rack, place.insert(group).clone()));
             }

@@ -3,9 +3,9 @@
 //! That is each task that maps it, and each that has left it since the switch last flushed it. The rows show only the
 //! first kind, and a switch's memory of the second dies with it, so they are kept here.
 
+use crate::migrate::RULES_OF_DEPARTURES;
 use crate::state::Shelf;
 use crate::{Rack, Step};
-use fatewire_wire::command::EDITION_OF_MARKS;
 use fatewire_wire::{Epoch, GroupId, Incarnation, MapId, Position, RegionId, TaskId, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,7 +40,7 @@ pub(crate) struct Departures {
 
 impl Rack {
     fn departures(&mut self, region: RegionId) -> Option<&mut Departures> {
-        let kept = self.state.regions[&region].shelf == Shelf::Volume && self.edition() >= EDITION_OF_MARKS;
+        let kept = self.state.regions[&region].shelf == Shelf::Volume && self.follows(RULES_OF_DEPARTURES);
         kept.then(|| self.state.departures.entry(region).or_default())
     }
 

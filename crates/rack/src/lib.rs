@@ -12,6 +12,7 @@ mod departures;
 mod history;
 mod ids;
 mod index;
+mod migrate;
 mod parts;
 mod place;
 mod policy;
@@ -26,28 +27,22 @@ pub mod status;
 mod story;
 mod tasks;
 
-use balance::Pins;
-use fatewire_wire::command::{Command, EDITION_OF_MARKS, Outcome, Refusal, Reply};
+use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Change, LEAP, PartKind, TableSizes, Update, View};
+use fatewire_wire::view::{Change, LEAP, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId, Version};
 use index::Index;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use state::State;
 use std::time::Duration;
 
 pub use declare::{Notices, Ruling};
+pub use migrate::RULES;
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 
 /// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
 /// time stamps, so a jump of the wall clock changes none of them.
 pub const TICK: Duration = Duration::from_millis(500);
-
-/// The rules that this release knows, where the first release's were 0. See [`Rack::edition`].
-const EDITION: u64 = 3;
-
-/// What a controller replica, which holds no pages, gives as its capacity when it joins. Every release stores that.
-pub const CAPACITY_OF_A_REPLICA: u64 = EDITION * fatewire_wire::PAGE_SIZE as u64;
 
 /// What is fixed for a rack's lifetime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +76,7 @@ fn check_name(what: &str, name: &str) -> Step {
 }
 
 impl Rack {
-    /// A rack with no parts, under the built-in specification.
+    /// A rack with no parts, under the built-in specification and the rules of this release.
     pub fn new(settings: Settings) -> Self {
         assert!(settings.pipelines > 0, "a switch has at least one pipeline");
         Self::restore(State::new(settings))
@@ -166,9 +161,6 @@ impl Rack {
             Command::AddService { processor, caller, service } => {
                 return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
             }
-            Command::Condemn { tasks } if tasks.is_empty() && self.edition() >= EDITION_OF_MARKS => {
-                return Ok(Some(Reply::Edition(self.edition())));
-            }
             Command::Promote { switch, replacing, urgent: _ } => self.promote(switch, replacing)?,
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
@@ -204,20 +196,6 @@ impl Rack {
         Ok(None)
     }
 
-    /// The latest rules that every controller replica has joined with.
-    ///
-    /// A later rule must not apply, and a later command must not be proposed. Replicas would otherwise disagree during
-    /// an upgrade, and an old log would not replay as it first ran.
-    pub fn edition(&self) -> u64 {
-        let replicas = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Controller);
-        replicas.map(|(id, _)| self.state.parts[id].capacity_pages).min().unwrap_or(0)
-    }
-
-    /// Whether no controller replica is of the first release.
-    fn upgraded(&self) -> bool {
-        self.edition() >= 1
-    }
-
     /// Whether something is waiting for time to pass.
     pub fn wants_tick(&self) -> bool {
         self.state.contested.is_some() || self.state.repairs.wants_tick()
@@ -242,41 +220,5 @@ impl Rack {
     fn take_update(&mut self) -> Update {
         let View { version, last_id, .. } = self.state.view;
         Update { version, last_id, changes: std::mem::take(&mut self.changes) }
-    }
-}
-
-/// The stored form of a rack. A release that changes [`State`] appends a variant, and converts the older ones.
-#[derive(Serialize, Deserialize)]
-enum Stored<S, P, C, D> {
-    V1(S),
-    V2(S, P, C),
-    /// The same, with ids from an origin, for which an earlier release would make up other names.
-    V3(S, P, C),
-    V4(S, P, C, D),
-}
-
-impl Serialize for Rack {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        // Replicas of the first release can take a snapshot for as long as they can take the log.
-        let departures = &self.state.departures;
-        match (&self.state.pins, &self.state.claimants) {
-            (pins, claimants) if !departures.is_empty() => Stored::V4(&self.state, pins, claimants, departures),
-            (pins, claimants) if self.has_origin() => Stored::V3(&self.state, pins, claimants),
-            (pins, claimants) if *pins == Pins::default() && claimants.is_empty() => Stored::V1(&self.state),
-            (pins, claimants) => Stored::V2(&self.state, pins, claimants),
-        }
-        .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Rack {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self::restore(match Stored::deserialize(deserializer)? {
-            Stored::V1(state) => state,
-            Stored::V2(state, pins, claimants) | Stored::V3(state, pins, claimants) => {
-                State { pins, claimants, ..state }
-            }
-            Stored::V4(state, pins, claimants, departures) => State { pins, claimants, departures, ..state },
-        }))
     }
 }

@@ -45,15 +45,16 @@ pub(crate) struct State {
     pub history: History,
     pub answered: Answered,
     pub leaps: u32,
-    /// Stored beside the rest, whose form is older.
-    #[serde(skip)]
+    #[serde(deserialize_with = "stored::since_5")]
     pub pins: Pins,
-    /// The last boot that asked to replace each blade's present life. Stored beside the rest, too.
-    #[serde(skip)]
+    /// The last boot that asked to replace each blade's present life.
+    #[serde(deserialize_with = "stored::since_5")]
     pub claimants: BTreeMap<PartId, Boot>,
-    /// Likewise.
-    #[serde(skip)]
+    #[serde(deserialize_with = "stored::since_5")]
     pub departures: BTreeMap<RegionId, Departures>,
+    /// The rules that a log entry has put in force, or zero. See [`crate::migrate`].
+    #[serde(deserialize_with = "stored::since_5")]
+    pub rules: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +196,7 @@ impl State {
             pins: Pins::default(),
             claimants: BTreeMap::new(),
             departures: BTreeMap::new(),
+            rules: crate::RULES,
         }
     }
 

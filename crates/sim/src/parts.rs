@@ -8,7 +8,6 @@ use fatewire_blade::{Blade, Keeper, Server, Will};
 use fatewire_check::record::Nanos;
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
-use fatewire_rack::CAPACITY_OF_A_REPLICA;
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
@@ -205,11 +204,11 @@ impl Rig {
         self.consensus.disturb();
     }
 
-    /// Real replicas join, which tells the rack that they know this release's rules. One stands for all here.
+    /// Real replicas join the rack. One stands for all here.
     pub(crate) fn replica_joining(&self) -> Join {
         let part = &self.parts[self.leader()];
         let (name, host) = (part.name.clone(), part.name.clone());
-        let (kind, boot, address, capacity) = (part.kind, part.boot, part.address(1), CAPACITY_OF_A_REPLICA);
+        let (kind, boot, address, capacity) = (part.kind, part.boot, part.address(1), 0);
         Join { name, kind, boot, host, address, pid: 0, data_dir: String::new(), capacity }
     }
 

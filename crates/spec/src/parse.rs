@@ -3,8 +3,8 @@
 use crate::keys::{DETECT_KEYS, KEYS, Key, Kind, nanos};
 use crate::limits::{Conflict, conflict};
 use crate::{BUILTIN, CLASSES_MAX, LANGUAGE_VERSION, Problem, Problems, check_name, nearest};
-use fatewire_wire::class::{Class, DependsOn, DiesOn, Placement, Spec};
-use fatewire_wire::command::Mitigation;
+use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement, Spec};
+use fatewire_wire::command::{DEFAULT_STOP_TIMEOUT, Mitigation};
 use fatewire_wire::view::Detect;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -33,7 +33,13 @@ pub fn builtin() -> Spec {
         replicas: 0,
         placement: Placement::Spread,
         rebuild_rate: 0,
-        mitigation: Mitigation { signal: 0, grace: Duration::ZERO, restart: true },
+        mitigation: Mitigation {
+            signal: 0,
+            grace: Duration::ZERO,
+            restart: true,
+            fails_on: FailsOn::Crash,
+            stop_timeout: DEFAULT_STOP_TIMEOUT,
+        },
     };
     let blank = Spec { default: BASE.to_owned(), floor: blank.detect, classes: [(BASE.to_owned(), blank)].into() };
     parse_over(blank, BUILTIN).expect("the built-in classes are valid")

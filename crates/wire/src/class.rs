@@ -30,6 +30,17 @@ pub enum DiesOn {
     AnyCopy,
 }
 
+/// Which ends of a task count as failures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailsOn {
+    /// Only a crash does.
+    #[default]
+    Crash,
+    /// A non-zero status and death by any signal do too, except at a stop that the program obeyed in time.
+    Error,
+}
+
 /// How a region's extents lie over the rack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -71,5 +82,16 @@ pub struct Spec {
     /// No part is watched more strictly than this.
     pub floor: Detect,
     /// By name.
+    #[serde(deserialize_with = "read_classes")]
     pub classes: BTreeMap<String, Class>,
+}
+
+/// A class that was stored without `fails_on` fails only on a crash, except for the built-in `tainted`.
+fn read_classes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeMap<String, Class>, D::Error> {
+    crate::stored::changed_in_5(from, |mut classes: BTreeMap<String, Class>| {
+        if let Some(tainted) = classes.get_mut("tainted") {
+            tainted.mitigation.fails_on = FailsOn::Error;
+        }
+        classes
+    })
 }

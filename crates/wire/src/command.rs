@@ -1,8 +1,9 @@
 //! What parts and operators ask a rack's controller to commit, and what it answers.
 //!
-//! Commands and outcomes are stored in Raft logs and snapshots, where a variant is its position. Only append variants.
+//! Commands and outcomes are stored in Raft logs and snapshots, where a variant is its position. Only append variants,
+//! and mark a new field as [`crate::stored`] describes.
 
-use crate::class::{Placement, Spec};
+use crate::class::{FailsOn, Spec};
 use crate::domain::{Cause, Domain, Seeds, Touch};
 use crate::service::{Account, Ending, NewService, Placed};
 use crate::view::{Extent, PartKind};
@@ -82,7 +83,7 @@ pub struct Attachment {
     pub extents: Vec<Extent>,
 }
 
-/// What a task's class asks of its processor blade when the task fails.
+/// What a task's class asks of its processor blade when the task fails or is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mitigation {
     /// The signal that a `run` task gets.
@@ -91,6 +92,19 @@ pub struct Mitigation {
     pub grace: std::time::Duration,
     /// A detached task starts again, as a new task, on another processor.
     pub restart: bool,
+    /// Which ends of a task count as failures.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub fails_on: FailsOn,
+    /// The time from a stop's signal to SIGKILL.
+    #[serde(deserialize_with = "read_stop_timeout")]
+    pub stop_timeout: std::time::Duration,
+}
+
+/// The stop timeout of a class that sets none.
+pub const DEFAULT_STOP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(90);
+
+fn read_stop_timeout<'de, D: serde::Deserializer<'de>>(from: D) -> Result<std::time::Duration, D::Error> {
+    stored::changed_in_5(from, |()| DEFAULT_STOP_TIMEOUT)
 }
 
 /// A task that has been admitted.
@@ -217,7 +231,7 @@ pub enum Command {
     /// in place of an earlier life of itself, and of absent or draining members that are no longer needed.
     Whole { switch: SwitchEpoch, group: GroupId, epoch: Epoch, floor: Position },
     /// The members of a volume's group at `epoch` become exactly `members`, all durable up to `floor`; the rest become
-    /// former. The tasks in `lost_writes` are condemned.
+    /// former. The tasks in `lost_writes` are condemned. Only old logs name any, since `Resume` finds them.
     Settle {
         switch: SwitchEpoch,
         group: GroupId,
@@ -302,7 +316,7 @@ pub enum Reply {
     Attached(Attachment),
     /// The new service.
     Placed(Placed),
-    /// To [`Command::ASK_EDITION`].
+    /// Only old snapshots hold this.
     Edition(u64),
 }
 
@@ -334,22 +348,3 @@ pub type Outcome = Result<Reply, Refusal>;
 
 /// The status with which a processor blade confirms a notice, or ends a task that never reached its client.
 pub const FAILED_STATUS: i32 = 123;
-
-/// The edition of the controller's rules that brought [`Command::Resume`] and [`Command::Flushed`].
-pub const EDITION_OF_MARKS: u64 = 3;
-
-impl Command {
-    /// Does nothing, in any release. From [`EDITION_OF_MARKS`] on it answers [`Reply::Edition`].
-    pub const ASK_EDITION: Self = Self::Condemn { tasks: Vec::new() };
-
-    /// The first edition of the controller's rules in which every replica can read it.
-    pub fn edition(&self) -> u64 {
-        match self {
-            Self::Resume { .. } | Self::Flushed { .. } => EDITION_OF_MARKS,
-            Self::Balance { .. } => 1,
-            Self::AddTask { task, .. } if task.kind == TaskKind::Mount => 1,
-            Self::ApplySpec { spec, .. } if spec.classes.values().any(|it| it.placement == Placement::Fixed) => 1,
-            _ => 0,
-        }
-    }
-}

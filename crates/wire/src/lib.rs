@@ -14,6 +14,7 @@ pub mod machine;
 pub mod page;
 pub mod processor;
 pub mod service;
+pub mod stored;
 pub mod switch;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,7 @@
 //! One file for every rack's log, and the thread that commits all waiting writes with one flush.
 
-use fatewire_wire::RackId;
+use super::Entry;
+use fatewire_wire::{RackId, stored};
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -11,8 +12,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Rises whenever a stored record changes shape, a command's or a snapshot's included.
-const FORMAT_VERSION: u64 = 1;
+/// Rises whenever a stored record changes shape, a command's included. A snapshot names its own format.
+const FORMAT_VERSION: u64 = 2;
 
 /// The log is read once, at start, so the cache only has to hold the tree's upper pages.
 const CACHE_BYTES: usize = 8 << 20;
@@ -41,15 +42,24 @@ pub enum Step {
 impl Step {
     /// Stores `value` with a checksum, since the database verifies its own only after a crash.
     pub fn put(slot: Slot, index: u64, value: &impl Serialize) -> Self {
-        let mut bytes = postcard::to_stdvec(value).expect("records have known lengths");
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        Self::Put(slot, index, bytes)
+        Self::Put(slot, index, seal(value))
     }
 
     /// How much it adds to the log's entries.
     pub fn entry_bytes(&self) -> usize {
         if let Self::Put(Slot::Entry, _, bytes) = self { bytes.len() } else { 0 }
     }
+}
+
+fn seal(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(value).expect("records have known lengths");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Option<T> {
+    let (bytes, sum) = sealed.split_last_chunk()?;
+    (xxh3_64(bytes) == u64::from_le_bytes(*sum)).then(|| postcard::from_bytes(bytes).ok())?
 }
 
 /// Why the log cannot be used.
@@ -59,7 +69,7 @@ pub enum DiskError {
     #[error(transparent)]
     Database(#[from] redb::Error),
     /// Another version of the program wrote it.
-    #[error("it has format {0}, and this program reads format {FORMAT_VERSION}")]
+    #[error("it has format {0}, and this program reads formats up to {FORMAT_VERSION}")]
     Format(u64),
     /// The set of replicas is fixed when a cluster is made.
     #[error("it belongs to a cluster of {0} controller replicas")]
@@ -88,8 +98,9 @@ impl Disk {
     pub fn open(path: &Path, replicas: u64) -> Result<Self, DiskError> {
         let database = open_when_free(path).map_err(redb::Error::from)?;
         match stamp(&database, [("format", FORMAT_VERSION), ("replicas", replicas)])? {
-            [format, _] if format != FORMAT_VERSION => return Err(DiskError::Format(format)),
+            [format, _] if format > FORMAT_VERSION => return Err(DiskError::Format(format)),
             [_, stored] if stored != replicas => return Err(DiskError::Replicas(stored)),
+            [1, _] => convert_format_1(&database)?,
             _ => {}
         }
         let (writes, queue) = mpsc::channel();
@@ -102,10 +113,6 @@ impl Disk {
 
     /// A rack's records of one kind, in order of index.
     pub fn read<T: DeserializeOwned>(&self, rack: RackId, slot: Slot) -> Result<Vec<T>, DiskError> {
-        let unseal = |sealed: &[u8]| {
-            let (bytes, sum) = sealed.split_last_chunk()?;
-            (xxh3_64(bytes) == u64::from_le_bytes(*sum)).then(|| postcard::from_bytes(bytes).ok())?
-        };
         let scan = || -> Result<Option<Vec<T>>, redb::Error> {
             let table = self.database.begin_read()?.open_table(RECORDS)?;
             let rows = table.range(keys(rack, slot, &(0..=u64::MAX)))?;
@@ -143,6 +150,32 @@ fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb
     transaction.open_table(RECORDS)?;
     transaction.commit()?;
     Ok(stored)
+}
+
+/// Writes every entry again with the fields that commands have gained. It is one transaction, so a crash changes nothing.
+fn convert_format_1(database: &Database) -> Result<(), DiskError> {
+    let convert = || -> Result<Result<(), RackId>, redb::Error> {
+        let transaction = database.begin_write()?;
+        let mut table = transaction.open_table(RECORDS)?;
+        let mut entries = Vec::new();
+        for row in table.iter()? {
+            let (key, sealed) = row?;
+            let key @ (rack, slot, _) = key.value();
+            if slot == Slot::Entry as u8 {
+                let Some(entry) = stored::read_old(|| unseal::<Entry>(sealed.value())) else {
+                    return Ok(Err(RackId(rack)));
+                };
+                entries.push((key, seal(&entry)));
+            }
+        }
+        for (key, sealed) in entries {
+            table.insert(key, &sealed[..])?;
+        }
+        drop(table);
+        transaction.open_table(HEADER)?.insert("format", FORMAT_VERSION)?;
+        Ok(Ok(transaction.commit()?))
+    };
+    convert()?.map_err(DiskError::Damaged)
 }
 
 fn keys(rack: RackId, slot: Slot, indices: &RangeInclusive<u64>) -> RangeInclusive<(u16, u8, u64)> {

@@ -8,7 +8,7 @@ use super::recovery::{Recovery, Standing};
 use super::{Raft, Record, ReplicaId, Snapshot, Types};
 use crate::calls::{self, RackReport};
 use crate::front::{Mail, Outbox};
-use fatewire_rack::Rack;
+use fatewire_rack::{RULES, Rack};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::{Identity, RackId};
@@ -226,16 +226,11 @@ impl Group {
         if let Some(refusal) = refusal {
             return Ok(Err(refusal));
         }
-        if command.edition() > self.reader.wishes().edition {
-            let text = "a controller replica has yet to join with this release; `fatewire restart` it";
-            return Ok(Err(Refusal::Busy(text.into())));
-        }
         let Ok(_permit) = self.proposals.try_acquire() else {
             return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
         };
-        let takes_id = matches!(command, Command::Create(_) | Command::AddTask { .. } | Command::AddService { .. });
-        if takes_id && self.reader.wishes().ready_for_origin as u64 >= self.peers.count() {
-            self.commit(raft, Record::Origin).await?;
+        if self.reader.wishes().rules < RULES {
+            self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
         }
         let unix_ns = calls::Clocks::read().unix_ns;
         self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())

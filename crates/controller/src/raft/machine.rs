@@ -41,7 +41,8 @@ impl State {
                 }
                 // A subscriber may hold rows from the lost commands, so it needs a snapshot and not an update.
                 Record::Leap => drop(self.rack.leap()),
-                Record::Origin => self.rack.draw_origin(),
+                Record::Origin => self.rack.replay_origin(),
+                Record::Rules { rules, random } => self.rack.raise_rules(*rules, *random),
             },
         }
         (None, None)
@@ -55,17 +56,15 @@ pub struct Wishes {
     pub tick: bool,
     /// Replicas that should not lead.
     pub drained: Vec<String>,
-    /// See [`Rack::edition`].
-    pub edition: u64,
-    /// See [`Rack::ready_for_origin`].
-    pub ready_for_origin: usize,
+    /// See [`Rack::rules_in_force`].
+    pub rules: u64,
 }
 
 impl Wishes {
     fn of(rack: &Rack) -> Self {
         let drained = rack.view().parts.values().filter(|row| row.drained && row.kind == PartKind::Controller);
         let drained = drained.map(|row| row.name.clone()).collect();
-        Self { tick: rack.wants_tick(), drained, edition: rack.edition(), ready_for_origin: rack.ready_for_origin() }
+        Self { tick: rack.wants_tick(), drained, rules: rack.rules_in_force() }
     }
 }
 

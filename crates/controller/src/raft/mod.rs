@@ -52,8 +52,15 @@ pub enum Record {
     },
     /// Commands before this one may have been lost, so every counter jumps past what they could have handed out.
     Leap,
-    /// Ids start from a point of this log's own. As an entry, it stops an earlier release from replaying other ids.
+    /// Only old logs hold this. See [`fatewire_rack::Rack::replay_origin`].
     Origin,
+    /// Later commands follow these rules. See [`fatewire_rack::Rack::raise_rules`].
+    Rules {
+        /// Their number.
+        rules: u64,
+        /// The leader's draw for the origin of the log's ids.
+        random: u64,
+    },
 }
 
 impl fmt::Display for Record {
@@ -62,6 +69,7 @@ impl fmt::Display for Record {
             Self::Command { id, .. } => write!(f, "command {:x}.{}", id.client, id.serial),
             Self::Leap => f.write_str("leap"),
             Self::Origin => f.write_str("origin"),
+            Self::Rules { rules, .. } => write!(f, "rules {rules}"),
         }
     }
 }

@@ -105,7 +105,13 @@ pub fn promotion(reign: u32) -> Change {
 pub fn admitted(id: u64) -> Outcome {
     let private =
         Attachment { mapping: MapId(id + 1), region: RegionId(id + 2), bytes: 0, durable: false, extents: Vec::new() };
-    let mitigation = Mitigation { signal: 9, grace: Duration::ZERO, restart: false };
+    let mitigation = Mitigation {
+        signal: 9,
+        grace: Duration::ZERO,
+        restart: false,
+        fails_on: Default::default(),
+        stop_timeout: fatewire_wire::command::DEFAULT_STOP_TIMEOUT,
+    };
     let (task, name) = (TaskId(id), format!("task{id}"));
     Ok(Reply::Admitted(Admission { task, name, mitigation, private: Some(private), maps: Vec::new() }))
 }

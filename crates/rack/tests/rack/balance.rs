@@ -1,20 +1,11 @@
 //! The switch asks to move regions, and the controller refuses what would overrule someone.
 
 use crate::rig::*;
+use fatewire_rack::Rack;
 use fatewire_rack::query::EventKind;
-use fatewire_rack::{CAPACITY_OF_A_REPLICA, Rack};
 use fatewire_wire::class::Placement;
 use fatewire_wire::command::*;
-use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
-
-fn balancing(shape: Shape) -> Rig {
-    let mut rig = Rig::shaped(shape);
-    let replica =
-        Join { name: "c0".into(), kind: PartKind::Controller, capacity: CAPACITY_OF_A_REPLICA, ..rig.joining("s0") };
-    rig.ok(Command::Join(replica));
-    rig
-}
 
 /// Asks for the newest region to go this way.
 fn shift(rig: &Rig, way: Way) -> Command {
@@ -39,7 +30,7 @@ const ANY: [&str; 4] = ["m0", "m1", "m2", "m3"];
 
 #[test]
 fn a_task_s_stripes_move_together_and_stay_apart() {
-    let mut rig = balancing(Shape::default());
+    let mut rig = Rig::shaped(Shape::default());
     let id = rig.add(NewTask { private_pages: 1024, ..task("t", "mirrored", &[]) }).task;
     rig.ok(Command::Grow { task: id, pages: 8192, lanes: 2 });
     let pipelines = |rig: &Rig| newest(rig).iter().map(|extent| extent.pipeline.0).collect::<Vec<_>>();
@@ -58,7 +49,7 @@ fn a_task_s_stripes_move_together_and_stay_apart() {
 
 #[test]
 fn what_was_placed_by_name_stays_there_even_after_a_snapshot() {
-    let mut rig = balancing(Shape::default());
+    let mut rig = Rig::shaped(Shape::default());
     rig.create(region("r", "mirrored", &["m0"]));
     rig.refused(off_blade(&rig, &ANY), "placed by name");
     rig.add(NewTask { private_pages: 1, memory_on: vec!["m1".into()], ..task("t", "mirrored", &[]) });
@@ -81,7 +72,7 @@ fn request(serial: u64) -> controller::RequestId {
 
 #[test]
 fn a_region_from_before_pins_were_kept_leaves_no_blade() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::of_old_log(Shape::default(), &[]);
     rig.create(region("r", "mirrored", &[]));
     rig.refused(off_blade(&rig, &ANY), "placed by name");
     rig.ok(off_pipeline(&rig));
@@ -89,7 +80,7 @@ fn a_region_from_before_pins_were_kept_leaves_no_blade() {
 
 #[test]
 fn no_move_changes_which_death_ends_a_task() {
-    let mut rig = balancing(Shape::default());
+    let mut rig = Rig::shaped(Shape::default());
     for class in ["process", "unmirrored", "mirrored"] {
         rig.create(region(class, class, &[]));
         if class == "mirrored" {
@@ -102,7 +93,7 @@ fn no_move_changes_which_death_ends_a_task() {
 
 #[test]
 fn a_copy_does_not_move_to_its_mirror_s_host_or_into_the_room_for_rebuilding() {
-    let mut rig = balancing(Shape { blades_per_host: 2, ..Shape::default() });
+    let mut rig = Rig::shaped(Shape { blades_per_host: 2, ..Shape::default() });
     rig.create(NewRegion { bytes: 640 * GIB, ..region("filler", "unmirrored", &["m1"]) });
     rig.create(NewRegion { bytes: 64 * GIB, ..region("r", "mirrored", &[]) });
     let blades = rig.shown("r").blades;
@@ -114,7 +105,7 @@ fn a_copy_does_not_move_to_its_mirror_s_host_or_into_the_room_for_rebuilding() {
 
 #[test]
 fn volumes_and_fixed_or_spread_regions_stay() {
-    let mut rig = balancing(Shape::default());
+    let mut rig = Rig::shaped(Shape::default());
     let mut spec = fatewire_spec::builtin();
     spec.classes.get_mut("independent").unwrap().placement = Placement::Fixed;
     rig.ok(Command::ApplySpec { spec, dry_run: false });
@@ -125,13 +116,5 @@ fn volumes_and_fixed_or_spread_regions_stay() {
     ] {
         rig.create(region);
         rig.refused(off_pipeline(&rig), "stays where it was placed");
-    }
-}
-
-#[test]
-fn a_specification_with_a_fixed_class_waits_for_every_replica_to_be_upgraded() {
-    for (placement, waits) in [("spread", false), ("fixed", true)] {
-        let spec = fatewire_spec::parse(&format!("[class.still]\nplacement = \"{placement}\"")).unwrap();
-        assert_eq!(Command::ApplySpec { spec, dry_run: false }.edition() > 0, waits);
     }
 }

@@ -1,14 +1,9 @@
 //! Who fails when a volume starts again from its disks, and the switch does not know how far it had come.
 
 use crate::rig::*;
-use fatewire_rack::CAPACITY_OF_A_REPLICA;
-use fatewire_wire::command::{Admission, Command, FAILED_STATUS, Join, NewRegion, NewTask, Reply};
-use fatewire_wire::view::{PartKind, TaskState};
+use fatewire_wire::command::{Admission, Command, FAILED_STATUS, NewRegion, NewTask};
+use fatewire_wire::view::TaskState;
 use fatewire_wire::*;
-
-fn join_replica(rig: &mut Rig, name: &str, capacity: u64) {
-    rig.ok(Command::Join(Join { name: name.into(), kind: PartKind::Controller, capacity, ..rig.joining("s0") }));
-}
 
 fn task_on_volume(name: &str) -> NewTask {
     task(name, "mirrored", &["v"])
@@ -24,7 +19,6 @@ fn visit(rig: &mut Rig) -> MapId {
 /// A volume that one task maps and another has left, and their two mappings.
 pub fn visited() -> (Rig, [MapId; 2]) {
     let mut rig = Rig::new();
-    join_replica(&mut rig, "c0", CAPACITY_OF_A_REPLICA);
     rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
     let mappings = [rig.add(task_on_volume("stayer")).maps[0].mapping, visit(&mut rig)];
     (rig, mappings)
@@ -91,12 +85,4 @@ fn departures_that_are_too_many_to_name_cannot_be_vouched_for() {
     let now = rig.rack.view().version;
     flush(&mut rig, now);
     assert!(spares(&rig, &first[..1]));
-}
-
-#[test]
-fn the_edition_is_told_only_when_every_replica_has_it() {
-    let (mut rig, _) = visited();
-    assert_eq!(rig.ok(Command::ASK_EDITION), Reply::Edition(3));
-    join_replica(&mut rig, "c1", 2 * PAGE_SIZE as u64);
-    assert!(matches!(rig.ok(Command::ASK_EDITION), Reply::Done(_)));
 }

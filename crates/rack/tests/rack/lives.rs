@@ -21,7 +21,9 @@ fn a_blade_rejoins_only_after_its_last_life_is_declared_and_no_old_process_comes
     let Reply::Joined(first) = rig.ok(Command::Join(old.clone())) else { panic!() };
     assert_eq!(rig.ok(Command::Join(old.clone())), Reply::Joined(first));
     let new = rig.joining("m9");
-    assert!(matches!(rig.send(Command::Join(new.clone())), Err(Refusal::Busy(_))));
+    for _ in 0..2 {
+        assert!(matches!(rig.send(Command::Join(new.clone())), Err(Refusal::Busy(_))));
+    }
     assert!(rig.status().parts.iter().any(|part| part.name == "m9" && part.state == PartHealth::Joining));
     rig.kill(&["m9"]);
     assert!(matches!(rig.refused(Command::Join(old.clone()), "afresh"), Refusal::Fenced(_)));

@@ -72,7 +72,20 @@ impl Rig {
     }
 
     pub fn shaped(shape: Shape) -> Self {
-        let rack = Rack::new(Settings { rack: RackId(0), pipelines: shape.pipelines, tables: shape.tables });
+        Self::made_by(Rack::new, shape)
+    }
+
+    /// A rack as a log of protocol 1 leaves it, whose replicas have joined with these rules.
+    pub fn of_old_log(shape: Shape, rules: &[u64]) -> Self {
+        let mut rig = Self::made_by(Rack::before_log, shape);
+        for (number, rules) in rules.iter().enumerate() {
+            rig.ok(Command::Join(Join { capacity: rules * PAGE_SIZE as u64, ..rig.joining(&format!("c{number}")) }));
+        }
+        rig
+    }
+
+    fn made_by(make: fn(Settings) -> Rack, shape: Shape) -> Self {
+        let rack = make(Settings { rack: RackId(0), pipelines: shape.pipelines, tables: shape.tables });
         let mut rig = Self { shape, serial: 0, ..Self::around(rack) };
         for (letter, count) in [("s", 2), ("p", shape.processors), ("m", shape.memory), ("d", shape.storage)] {
             (0..count).for_each(|number| drop(rig.join(&format!("{letter}{number}")).unwrap()));

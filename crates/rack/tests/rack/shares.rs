@@ -6,13 +6,8 @@ use fatewire_wire::view::TableSizes;
 
 const ROWS: u32 = 40;
 
-/// A rack with controller replicas of these editions.
-fn rig_with(tables: TableSizes, editions: &[u64]) -> Rig {
-    let mut rig = Rig::shaped(Shape { tables, ..Shape::default() });
-    for (number, edition) in editions.iter().enumerate() {
-        rig.ok(Command::Join(Join { capacity: edition * 4096, ..rig.joining(&format!("c{number}")) }));
-    }
-    rig
+fn rig_with(tables: TableSizes) -> Rig {
+    Rig::shaped(Shape { tables, ..Shape::default() })
 }
 
 fn task_of(tenant: &str, maps: &[&str]) -> NewTask {
@@ -42,7 +37,7 @@ fn each_tenant_leaves_a_quarter_of_what_it_found_in_every_table() {
         }),
     ];
     for (table, sizes, filler) in tables {
-        let mut rig = rig_with(sizes, &[1, 1, 1]);
+        let mut rig = rig_with(sizes);
         for (tenant, rows) in [("first", 30), ("second", 7)] {
             let (taken, refusal) = fill(&mut rig, |rig, count| filler(rig, tenant, count));
             assert_eq!(taken, rows, "{table}: {refusal}");
@@ -56,7 +51,7 @@ fn each_tenant_leaves_a_quarter_of_what_it_found_in_every_table() {
 
 #[test]
 fn a_share_is_returned_and_the_operators_own_limit_replaces_it() {
-    let mut rig = rig_with(TableSizes { tasks: ROWS, mappings: ROWS, ..TableSizes::default() }, &[1]);
+    let mut rig = rig_with(TableSizes { tasks: ROWS, mappings: ROWS, ..TableSizes::default() });
     rig.ok(region_of("busy", 0));
     let greedy = rig.add(task_of("busy", &["r0"; 30])).task;
     rig.refused(Command::Map { task: greedy, name: "r0".into() }, "its share");
@@ -67,11 +62,13 @@ fn a_share_is_returned_and_the_operators_own_limit_replaces_it() {
     assert_eq!(fill(&mut rig, |rig, _| rig.adding(task_of("busy", &[]))).0, 37);
 }
 
-/// A replica of the first release admits what a later one would refuse, and so does its log when that is replayed.
 #[test]
-fn no_share_holds_until_every_replica_knows_of_shares() {
-    for editions in [&[][..], &[0, 0, 0], &[1, 1, 0]] {
-        let mut rig = rig_with(TableSizes { tasks: ROWS, ..TableSizes::default() }, editions);
+fn a_log_that_was_written_without_shares_replays_without_them() {
+    for rules in [&[][..], &[0, 0, 0], &[1, 1, 0]] {
+        let mut rig = Rig::of_old_log(
+            Shape { tables: TableSizes { tasks: ROWS, ..TableSizes::default() }, ..Shape::default() },
+            rules,
+        );
         assert_eq!(fill(&mut rig, |rig, _| rig.adding(task_of("first", &[]))).0, 40);
     }
 }

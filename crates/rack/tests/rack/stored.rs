@@ -4,21 +4,20 @@ use crate::departures::{spares, visited};
 use crate::rig::*;
 use fatewire_rack::Rack;
 use fatewire_rack::status::RegionHealth;
-use fatewire_wire::class::Spec;
+use fatewire_wire::class::{FailsOn, Spec};
 use fatewire_wire::command::*;
 use fatewire_wire::domain::{Break, Cause, Domain, Edge, Seeds, Touch, Verdict};
 use fatewire_wire::service::{Account, Ending, NewService};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
 
-/// The log and the snapshot that were stored in a format. `FATEWIRE_BLESS=1` writes them for a new one, and never again.
-fn fixture(format: u32, make: impl FnOnce() -> (Vec<Command>, Rack)) -> (Vec<Command>, Rack) {
-    let path = format!("{}/tests/rack/format-{format}.postcard", env!("CARGO_MANIFEST_DIR"));
-    if std::env::var_os("FATEWIRE_BLESS").is_some() && !std::fs::exists(&path).unwrap() {
-        std::fs::write(&path, encode(&make())).unwrap();
-    }
-    decode(&std::fs::read(path).unwrap())
-        .expect("a stored type has changed: append a variant, with a fixture of its own")
+/// The log and the snapshot that an earlier release stored in a format.
+fn fixture(format: u32) -> (Vec<Command>, Rack) {
+    let bytes = std::fs::read(format!("{}/tests/rack/format-{format}.postcard", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let old: (Vec<Command>, Rack) =
+        stored::read_old(|| decode(&bytes)).expect("a stored type has changed: see `fatewire_wire::stored`");
+    assert_eq!(decode(&encode(&old)).ok().as_ref(), Some(&old), "the present format keeps all of it");
+    old
 }
 
 /// One command of each kind.
@@ -79,24 +78,15 @@ fn commands(spec: Spec) -> Vec<Command> {
     ]
 }
 
-/// A rack in the middle of an incident.
-fn troubled_rack() -> Rack {
-    let mut rig = Rig::new();
-    rig.ok(Command::SetQuota { tenant: "small".into(), quota: Quota { tasks: Some(1), ..Quota::default() } });
-    rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
-    rig.create(region("r", "tainted", &["m0", "m1"]));
-    let writer = rig.add(task("writer", "process", &["r"]));
-    rig.touch(&writer.maps[0], Edge::WROTE);
-    let done = rig.add(task("done", "mirrored", &[])).task;
-    rig.ok(Command::EndTasks { tasks: vec![(done, 3)] });
-    rig.add(NewTask { private_pages: 5, group: Some("g".into()), ..task("survivor", "mirrored", &["v"]) });
-    rig.kill(&["m0", "d0"]);
-    rig.rack
-}
-
+/// The snapshot shows a rack in the middle of an incident. Task `writer` wrote the taintable region `r`, task `done` ended
+/// with status 3, task `survivor` maps the volume `v`, and the blades m0 and d0 have died.
 #[test]
 fn a_log_and_a_snapshot_of_format_1_open_and_carry_on() {
-    let (log, rack) = fixture(1, || (commands(fatewire_spec::builtin()), troubled_rack()));
+    let (log, rack) = fixture(1);
+    for (name, class) in &rack.rules(&Identity::Operator).spec.classes {
+        let fails_on = if name == "tainted" { FailsOn::Error } else { FailsOn::Crash };
+        assert_eq!((class.mitigation.fails_on, class.mitigation.stop_timeout.as_secs()), (fails_on, 90));
+    }
     assert_eq!(log, commands(rack.rules(&Identity::Operator).spec));
 
     let mut rig = Rig::around(rack);
@@ -118,13 +108,7 @@ fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_claimants() {
     ];
     let claim =
         |rig: &mut Rig| rig.send(Command::Join(Join { boot: Boot(u64::MAX), ..rig.joining("m3") })).unwrap_err();
-    let (log, rack) = fixture(2, || {
-        let mut rig = Rig::new();
-        rig.join("c0").unwrap();
-        rig.create(region("pinned", "mirrored", &["m0", "m1"]));
-        claim(&mut rig);
-        (commands.clone(), rig.rack)
-    });
+    let (log, rack) = fixture(2);
     assert_eq!(log, commands);
 
     let mut rig = Rig::around(rack);
@@ -143,8 +127,7 @@ fn a_log_and_a_snapshot_of_format_4_open_with_their_departures() {
         Command::Resume { switch, group, epoch, members, floor, last_mapping: MapId(8), vouched: vec![MapId(9)] },
         Command::Flushed { switch, volumes: vec![(RegionId(10), Version(11))] },
     ];
-    let (rig, mappings) = visited();
-    let (log, rack) = fixture(4, || (commands.clone(), rig.rack));
+    let (mappings, (log, rack)) = (visited().1, fixture(4));
     assert_eq!(log, commands);
 
     let rig = Rig::around(rack);

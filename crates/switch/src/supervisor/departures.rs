@@ -4,7 +4,6 @@
 //! reign does not know who left before it, so it does this for every volume.
 
 use super::Base;
-use super::edition::Edition;
 use super::groups::Groups;
 use crate::mail::{Letter, Mail};
 use fatewire_wire::command::{Command, Outcome};
@@ -94,15 +93,12 @@ impl Departures {
         }
     }
 
-    pub fn propose(&mut self, now: Time, base: &mut Base, switch: SwitchEpoch, edition: &mut Edition) {
+    pub fn propose(&mut self, now: Time, base: &mut Base, switch: SwitchEpoch) {
         if self.flushed.is_empty() || self.proposed.is_some() {
             return;
         }
-        let Some(has_marks) = edition.has_marks(now, base) else { return };
         let volumes = Vec::from_iter(std::mem::take(&mut self.flushed));
-        if has_marks {
-            let request = base.uplink.propose(now, Command::Flushed { switch, volumes: volumes.clone() });
-            self.proposed = Some((request, volumes));
-        }
+        let request = base.uplink.propose(now, Command::Flushed { switch, volumes: volumes.clone() });
+        self.proposed = Some((request, volumes));
     }
 }

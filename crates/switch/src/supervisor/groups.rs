@@ -1,7 +1,6 @@
 //! Handing mirror groups to pipelines, and carrying their requests to the controller.
 
 use super::Base;
-use super::edition::Edition;
 use crate::group::Memory;
 use crate::mail::{Assignment, Commit, Exposed, Holder, Letter, Mail};
 use fatewire_wire::command::{Command, Outcome, Refusal};
@@ -158,34 +157,25 @@ impl Groups {
     }
 
     /// Proposes what groups have asked for, where their rows have not changed since.
-    pub fn propose(&mut self, now: Time, base: &mut Base, edition: &mut Edition) {
+    pub fn propose(&mut self, now: Time, base: &mut Base) {
         for asked in std::mem::take(&mut self.again) {
             if base.uplink.view().groups.get(&asked.group).is_none_or(|row| row.epoch != asked.epoch) {
                 continue;
             }
-            let vouches = matches!(&asked.commit, Commit::Settle { exposed: Some(it), .. } if !it.vouched.is_empty());
-            let Some(resumes) = (if vouches { edition.has_marks(now, base) } else { Some(false) }) else {
-                self.again.push(asked);
-                continue;
-            };
-            let command = self.command(base.uplink.view(), &asked, resumes);
+            let command = self.command(&asked);
             self.asked.insert(base.uplink.propose(now, command), asked);
         }
     }
 
-    /// Unless it `resumes`, every task that is exposed fails.
-    fn command(&self, view: &View, asked: &Asked, resumes: bool) -> Command {
+    fn command(&self, asked: &Asked) -> Command {
         let (switch, &Asked { group, epoch, .. }) = (self.reign, asked);
         match asked.commit.clone() {
             Commit::Whole { floor } => Command::Whole { switch, group, epoch, floor },
-            Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, vouched }) } if resumes => {
+            Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, vouched }) } => {
                 Command::Resume { switch, group, epoch, members, floor, last_mapping, vouched }
             }
-            Commit::Settle { members, floor, exposed } => {
-                let mappings = exposed.into_iter().flat_map(|it| view.mappings.range(..=it.last_mapping));
-                let volume = view.groups[&group].region;
-                let lost_writes = mappings.filter(|(_, it)| it.region == volume).map(|(_, it)| it.task).collect();
-                Command::Settle { switch, group, epoch, members, floor, lost_writes }
+            Commit::Settle { members, floor, exposed: None } => {
+                Command::Settle { switch, group, epoch, members, floor, lost_writes: Vec::new() }
             }
         }
     }

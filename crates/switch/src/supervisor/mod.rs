@@ -4,7 +4,6 @@ mod attention;
 mod balance;
 mod case;
 mod departures;
-mod edition;
 mod groups;
 mod herald;
 mod inquest;

@@ -8,7 +8,6 @@ use super::Base;
 use super::balance::Balancer;
 use super::case::Case;
 use super::departures::Departures;
-use super::edition::Edition;
 use super::groups::Groups;
 use super::herald::Herald;
 use super::inquest::Inquest;
@@ -37,7 +36,6 @@ pub struct Reign {
     herald: Herald,
     inquest: Inquest,
     departures: Departures,
-    edition: Edition,
     balancer: Balancer,
     /// Tasks that the controller wants declared.
     condemned: BTreeMap<TaskId, Cause>,
@@ -69,7 +67,6 @@ impl Reign {
             herald: Herald::new(now),
             inquest: Inquest::default(),
             departures: Departures::inherit(view),
-            edition: Edition::default(),
             balancer: Balancer::new(now, epoch, base.balancing),
             condemned: view.tasks.iter().filter_map(|(id, row)| Some((*id, condemnation(row)?))).collect(),
             doubted: BTreeSet::new(),
@@ -87,9 +84,6 @@ impl Reign {
         for change in &update.changes {
             match change {
                 Change::Part(_, Some(row)) if row.kind == PartKind::Processor => self.herald.expect(now),
-                Change::Part(_, row) if row.as_ref().is_none_or(|row| row.kind == PartKind::Controller) => {
-                    self.edition.replicas_changed();
-                }
                 Change::Task(id, row) => {
                     let cause = row.as_ref().and_then(condemnation);
                     lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));
@@ -116,7 +110,6 @@ impl Reign {
         }
         self.groups.answered(id, outcome, io);
         self.departures.answered(id, outcome);
-        self.edition.answered(id, outcome);
     }
 
     pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
@@ -287,9 +280,9 @@ impl Reign {
         let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), io);
         if let Some(at) = self.lease.started(now) {
             self.processors.reign_started(at);
-            self.groups.propose(now, base, &mut self.edition);
+            self.groups.propose(now, base);
             due = due.min(self.declare(now, base));
-            self.departures.propose(now, base, self.epoch, &mut self.edition);
+            self.departures.propose(now, base, self.epoch);
             // By now a task that was admitted just before this reign has its marks.
             due = due.min(self.inquest.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
         }
