@@ -7,15 +7,16 @@
 
 use crate::error::LinkError;
 use crate::ring::Rings;
+use crate::socket::LinkSocket;
 use crate::spool::{Bulk, Spool};
 use fatewire_sys::packet;
-use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::net::{SendFlags, send};
 use socket2::Socket;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 
 pub struct Carrier {
-    pub socket: Socket,
+    pub socket: LinkSocket,
     /// The peer is a listener that has proved itself, and may yet offer rings.
     pub takes_rings: bool,
     /// The stream's bytes that have gone over the socket.
@@ -43,10 +44,10 @@ pub fn progress<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option
     }
 }
 
-fn receive(socket: &Socket, buffer: &mut [u8]) -> Result<usize, LinkError> {
-    match progress(recv(socket, buffer, RecvFlags::empty()))? {
-        Some((0, _)) => Err(LinkError::Ended),
-        found => Ok(found.map_or(0, |(count, _)| count)),
+fn receive(socket: &LinkSocket, buffer: &mut [u8]) -> Result<usize, LinkError> {
+    match progress(socket.receive(buffer))? {
+        Some(0) => Err(LinkError::Ended),
+        found => Ok(found.unwrap_or(0)),
     }
 }
 
@@ -58,7 +59,7 @@ fn ring_bell(socket: &Socket, rings: &Rings) {
 }
 
 impl Carrier {
-    pub fn new(socket: Socket) -> Self {
+    pub fn new(socket: LinkSocket) -> Self {
         Self { socket, takes_rings: false, sent: 0, received: 0, shared: None, spool: None, bulk: Bulk::default() }
     }
 

@@ -22,6 +22,7 @@ mod ring;
 mod roll_call;
 mod seats;
 mod serve;
+mod socket;
 mod spool;
 mod stream;
 mod tls;

@@ -21,7 +21,7 @@ fn socket() -> io::Result<Socket> {
 /// Listens for those on this host who want `address`.
 pub fn listen(address: SocketAddr) -> io::Result<Socket> {
     let socket = socket()?;
-    fatewire_sys::packet::refuse_descriptors(&socket);
+    fatewire_sys::untrusted::allow_descriptors(&socket, false);
     socket.bind(&name(address)?)?;
     socket.listen(i32::MAX).map(|()| socket)
 }

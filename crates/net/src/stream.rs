@@ -5,6 +5,7 @@ use crate::error::LinkError;
 use crate::local;
 use crate::queue::{Queue, prefix};
 use crate::seats::Seat;
+use crate::socket::LinkSocket;
 use fatewire_wire::PAGE_SIZE;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -73,7 +74,7 @@ impl Input<'_> {
 }
 
 impl Stream {
-    fn new(socket: Socket, unix: bool) -> Self {
+    fn new(socket: LinkSocket, unix: bool) -> Self {
         let (carrier, output) = (Carrier::new(socket), Queue::default());
         Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, seat: None }
     }
@@ -82,6 +83,7 @@ impl Stream {
     pub fn accept(listener: &Socket) -> io::Result<(Self, Option<SocketAddr>)> {
         let (socket, from) = listener.accept4(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK)?;
         let from = from.as_socket();
+        let socket = LinkSocket::new(socket, from.is_none());
         if from.is_none() {
             local::widen(&socket)?;
         }
@@ -90,7 +92,7 @@ impl Stream {
 
     /// Connects by Unix socket, if that can be done.
     pub fn connect_local(address: SocketAddr) -> Option<Self> {
-        local::connect(address).map(|socket| Self::new(socket, true))
+        local::connect(address).map(|socket| Self::new(LinkSocket::new(socket, false), true))
     }
 
     /// Starts to connect. A failure may also come from a later read or write.
@@ -101,7 +103,7 @@ impl Stream {
             Err(error) if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::INPROGRESS) => Err(error),
             // The kernel may pick the very port that a dead part left, and connect the socket to itself.
             _ if socket.local_addr()?.as_socket() == Some(address) => Err(ErrorKind::ConnectionRefused.into()),
-            _ => Ok(Self::new(socket, false)),
+            _ => Ok(Self::new(LinkSocket::new(socket, false), false)),
         }
     }
 

@@ -86,7 +86,10 @@ impl Tenant {
         uffd::can_move_pages().map_err(Failure::NoUserfaultfd)?.then_some(()).ok_or(Failure::OldKernel)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let first = Child::spawn(command, &filter::program(), &signals).map_err(Failure::NoPtrace)?;
-        release_inherited_descriptors().map_err(Failure::step("give up inherited descriptors"))?;
+        #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
+        // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
+        let released = unsafe { release_inherited_descriptors() };
+        released.map_err(Failure::step("give up inherited descriptors"))?;
         let descriptors = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
             .map_err(Failure::step("raise the limit on open files"))?;

@@ -29,7 +29,8 @@ pub fn peer_process(socket: impl AsFd) -> io::Result<OwnedFd> {
         (libc::socklen_t::try_from(size_of_val(&pidfd)).expect("an int"), (&raw mut pidfd).cast());
     // SAFETY: rustix does not wrap this option. The kernel writes one new descriptor to `buffer`, which holds one.
     check(unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERPIDFD, buffer, &raw mut bytes) })?;
-    crate::raw::new_fd(pidfd)
+    // SAFETY: the kernel has just made this descriptor.
+    unsafe { crate::raw::new_fd(pidfd) }
 }
 
 /// Makes `command` become this user for good, with exactly these groups. Only root can.

@@ -9,6 +9,8 @@ pub mod packet;
 pub mod priority;
 pub mod shared;
 pub mod tcp;
+pub mod untrusted;
+pub mod workers;
 
 pub mod anchor;
 pub mod courtesy;

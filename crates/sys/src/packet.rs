@@ -6,7 +6,7 @@ use rustix::net::{self, AddressFamily, RecvFlags, ReturnFlags, SendFlags, Socket
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 
 /// One end of a connection. Sending and receiving never block.
@@ -59,9 +59,28 @@ impl PacketSocket {
         Ok(Self(socket))
     }
 
+    /// Two ends of a new connection.
+    pub fn pair() -> io::Result<(Self, Self)> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let (one, other) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+        Ok((Self(one), Self(other)))
+    }
+
     /// Sends one packet, or fails with [`io::ErrorKind::WouldBlock`] if the peer has left too many unread.
     pub fn send(&self, packet: &[u8], descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {
         Ok(send_with(self, packet, descriptor).map(drop)?)
+    }
+
+    /// Receives one packet from a peer that is [`crate::untrusted`]. A packet with descriptors stays unread, and counts
+    /// as the end.
+    pub fn receive_plain(&self, buffer: &mut [u8]) -> Received {
+        let peek = RecvFlags::DONTWAIT | RecvFlags::PEEK;
+        match net::recvmsg(self, &mut [], &mut RecvAncillaryBuffer::default(), peek) {
+            Err(Errno::AGAIN) => Received::Nothing,
+            Err(Errno::CONNRESET) => self.receive_plain(buffer),
+            Ok(next) if !next.flags.contains(ReturnFlags::CTRUNC) => self.receive(buffer),
+            _ => Received::End,
+        }
     }
 
     /// Receives one packet into `buffer`.
@@ -101,21 +120,18 @@ pub fn receive_with(socket: impl AsFd, buffer: &mut [u8]) -> Result<(net::RecvMs
     Ok((message, descriptor))
 }
 
-/// Keeps peers from sending descriptors to a listener's connections, since closing a stranger's can block.
-/// Linux can do that from 6.16 on. Before, they are closed unseen.
-pub fn refuse_descriptors(listener: impl AsFd) {
-    const SO_PASSRIGHTS: i32 = 83;
-    let (fd, off) = (listener.as_fd().as_raw_fd(), 0_i32);
-    // SAFETY: no library wraps this option yet. The call only reads the four bytes of `off`.
-    unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, SO_PASSRIGHTS, (&raw const off).cast(), 4) };
-}
-
 /// No fewer than the bytes that were sent on a Unix socket and that its peer has yet to read. Zero if there are none.
 #[allow(clippy::cast_possible_truncation, reason = "a request has 32 bits")]
 pub fn unread_at_most(socket: impl AsFd) -> io::Result<usize> {
     // SAFETY: no library wraps this request, which for a socket is `SIOCOUTQ`. It writes one `int`.
     let bytes = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, u32>::new()) }?;
     Ok(bytes as usize)
+}
+
+impl From<OwnedFd> for PacketSocket {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
+    }
 }
 
 impl AsFd for PacketSocket {

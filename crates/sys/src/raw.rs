@@ -16,9 +16,13 @@ pub(crate) fn check(result: impl Into<i64>) -> io::Result<i64> {
     }
 }
 
-/// Owns the result of a call that makes a descriptor. Pass nothing else.
-pub(crate) fn new_fd(result: impl Into<i64>) -> io::Result<OwnedFd> {
+/// Owns the result of a call that makes a descriptor.
+///
+/// # Safety
+///
+/// `result` must be -1, or a descriptor that nothing else owns.
+pub(crate) unsafe fn new_fd(result: impl Into<i64>) -> io::Result<OwnedFd> {
     let fd = i32::try_from(check(result)?).map_err(io::Error::other)?;
-    // SAFETY: the kernel has just made this descriptor, so nothing else owns it.
+    // SAFETY: the caller says that nothing else owns it.
     Ok(unsafe { OwnedFd::from_raw_fd(fd) })
 }

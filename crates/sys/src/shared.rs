@@ -46,16 +46,14 @@ impl SharedWords {
     pub fn copy_in(&mut self, offset: usize, bytes: &[u8]) {
         // SAFETY: `span` checked the range, `&mut self` excludes this process's other accesses, and no slice of
         // bytes ever points into the mapping.
-        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.span(offset, bytes.len()), bytes.len()) }
+        unsafe { copy_shared(bytes.as_ptr(), self.span(offset, bytes.len()), bytes.len()) }
     }
 
     /// Fills `buffer` from byte `offset`. If the other process writes there meanwhile, it gets some mixture.
     #[inline]
     pub fn copy_out(&mut self, offset: usize, buffer: &mut [u8]) {
         // SAFETY: as in `copy_in`. Any bits are valid bytes, and the caller only ever sees its own copy of them.
-        unsafe { ptr::copy_nonoverlapping(self.span(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
-        // The compiler may not read the source again in place of the copy.
-        std::hint::black_box(buffer);
+        unsafe { copy_shared(self.span(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
     }
 
     /// Puts references to `bytes` at byte `offset` into the writing end of a pipe, and returns how many fitted.
@@ -70,6 +68,23 @@ impl SharedWords {
     fn span(&self, offset: usize, bytes: usize) -> *mut u8 {
         assert!(offset.checked_add(bytes).is_some_and(|end| end <= self.words * size_of::<AtomicU64>()));
         self.start.as_ptr().cast::<u8>().wrapping_add(offset)
+    }
+}
+
+/// Copies bytes that another process may be writing.
+///
+/// A plain copy would be a data race, and the compiler could read the source again in place of the copy. It cannot see
+/// into assembly, so to Rust this is a relaxed atomic load and store of each byte, and it runs as fast as `memcpy`.
+///
+/// # Safety
+///
+/// Both ranges must be mapped for `bytes`, and must not overlap.
+#[inline]
+unsafe fn copy_shared(from: *const u8, to: *mut u8, bytes: usize) {
+    let memcpy: unsafe extern "C" fn(_, _, _) -> _ = libc::memcpy;
+    // SAFETY: this is an ordinary C call, which touches only the two ranges. The compiler aligns the stack for it.
+    unsafe {
+        std::arch::asm!("call {}", in(reg) memcpy, in("rdi") to, in("rsi") from, in("rdx") bytes, clobber_abi("C"));
     }
 }
 

@@ -81,14 +81,18 @@ impl Child {
 }
 
 /// Gives up the descriptors that this process inherited, but for standard error, so that their other ends see
-/// the tenant close them. Call it before any code takes ownership of an inherited descriptor.
-pub fn release_inherited_descriptors() -> io::Result<()> {
+/// the tenant close them.
+///
+/// # Safety
+///
+/// No code may own a descriptor that lacks close-on-exec, since each of those becomes `/dev/null`.
+pub unsafe fn release_inherited_descriptors() -> io::Result<()> {
     let null = File::options().read(true).write(true).open("/dev/null")?;
     let open: Vec<i32> = std::fs::read_dir("/proc/self/fd")?
         .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
         .collect();
     for fd in open.into_iter().filter(|fd| *fd != libc::STDERR_FILENO) {
-        // SAFETY: the number stays open, so no owner could later close another's file. Ours are all close-on-exec.
+        // SAFETY: the number stays open, so no owner could later close another's file. The caller owns none of them.
         unsafe {
             if libc::fcntl(fd, libc::F_GETFD) == 0 {
                 check(libc::dup2(null.as_raw_fd(), fd))?;
@@ -118,7 +122,7 @@ impl Signals {
     /// Blocks them all. Call it before starting any thread, so that threads inherit the mask.
     pub fn catch_all() -> io::Result<Self> {
         let (mut all, mut former) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
-        // SAFETY: `all` is filled before it is read, and zeros are a valid signal set.
+        // SAFETY: `all` is filled before it is read, zeros are a valid signal set, and the descriptor is new.
         unsafe {
             libc::sigfillset(all.as_mut_ptr());
             check(libc::sigprocmask(libc::SIG_BLOCK, all.as_ptr(), former.as_mut_ptr()))?;

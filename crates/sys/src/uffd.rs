@@ -38,10 +38,10 @@ mod request {
 
 /// Whether this kernel can move pages out of a mapping, as Linux can from 6.8.
 pub fn can_move_pages() -> io::Result<bool> {
-    // SAFETY: the call takes only flags.
-    let fd = unsafe { libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC | USER_MODE_ONLY) };
+    // SAFETY: the call takes only flags, and returns a new descriptor.
+    let fd = unsafe { crate::raw::new_fd(libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC | USER_MODE_ONLY)) }?;
     let mut api = [API, 0, 0];
-    Uffd(crate::raw::new_fd(fd)?).call(request::API, &mut api)?;
+    Uffd(fd).call(request::API, &mut api)?;
     Ok(api[1] & FEATURE_MOVE != 0)
 }
 
