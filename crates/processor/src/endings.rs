@@ -4,7 +4,7 @@ use crate::Processor;
 use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
-use fatewire_wire::command::{Command, FAILED_STATUS, Refusal};
+use fatewire_wire::command::{Command, FAILED_STATUS, Refusal, TaskEnd};
 use fatewire_wire::local::Answer;
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
@@ -68,12 +68,13 @@ impl<H: Host> Processor<H> {
         if self.condemning { self.ends.due } else { self.crashes.due.min(self.ends.due) }
     }
 
-    /// The rack takes [`FAILED_STATUS`] for a confirmed notice, and repeats a missed notice only for another status.
-    /// So a task that closes with that one is listed twice. Its first entry is the one that is recorded.
+    /// A task that is closing may have any status, [`FAILED_STATUS`] included.
     fn end_command(&self, tasks: &[(TaskId, i32)]) -> Command {
-        let closes = |id| self.tasks.get(id).is_some_and(|task| task.stage == Stage::Closing);
-        let again = tasks.iter().filter(|(id, status)| *status == FAILED_STATUS && closes(id)).map(|(id, _)| (*id, 0));
-        Command::EndTasks { tasks: tasks.iter().copied().chain(again).collect() }
+        let closes = |id| self.tasks.get(&id).is_some_and(|task| task.stage == Stage::Closing);
+        let end = |&(id, status): &(TaskId, i32)| {
+            (id, if status == FAILED_STATUS && !closes(id) { TaskEnd::Confirmed } else { TaskEnd::exited(status) })
+        };
+        Command::EndTasks { tasks: tasks.iter().map(end).collect() }
     }
 
     pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, refusal: Option<&Refusal>) {

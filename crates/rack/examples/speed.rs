@@ -5,7 +5,7 @@
 mod rig;
 
 use fatewire_rack::Rack;
-use fatewire_wire::command::{Command, NewTask};
+use fatewire_wire::command::{Command, NewTask, TaskEnd};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::{decode, encode};
 use rig::*;
@@ -49,7 +49,7 @@ fn main() {
         let ((), churn) = timed(|| {
             for n in 10_000..30_000 {
                 let task = start(&mut rig, n, "mirrored", &[]).task;
-                rig.ok(Command::EndTasks { tasks: vec![(task, 0)] });
+                rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(0))] });
             }
         });
         println!("10,000 {kind} tasks\n  start and end one more: {:.1?}", churn / 20_000);

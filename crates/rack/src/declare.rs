@@ -129,7 +129,7 @@ impl Rack {
     /// Takes a dead part out of its groups, and drops the tasks whose notices it never confirmed.
     fn bury(&mut self, part: PartId) {
         for task in self.index.tasks_on.list(part) {
-            self.end_task(task, 0);
+            self.end_task(task, &command::TaskEnd::exited(0));
         }
         let storage = self.view().parts[&part].kind == PartKind::Storage;
         let groups = self.index.groups_on.list(part);

@@ -25,6 +25,15 @@ pub(crate) struct Ended {
     pub blades: Vec<PartId>,
 }
 
+/// A task that ended without failing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Exit {
+    pub task: Ended,
+    pub status: i32,
+    #[serde(deserialize_with = "stored::since_5")]
+    pub cause: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Death {
     pub part: String,
@@ -68,7 +77,7 @@ pub(crate) struct History {
     fallen: usize,
     /// The incident of each failed task whose notice has not been confirmed.
     awaited: BTreeMap<TaskId, u64>,
-    exited: VecDeque<(Ended, i32)>,
+    exited: VecDeque<Exit>,
 }
 
 impl History {
@@ -89,8 +98,8 @@ impl History {
         self.notes.entry(self.last_seq).or_insert(note)
     }
 
-    pub fn exited(&mut self, task: Ended, status: i32) {
-        self.exited.push_front((task, status));
+    pub fn exited(&mut self, exit: Exit) {
+        self.exited.push_front(exit);
         self.exited.truncate(EXITED_MAX);
     }
 
@@ -132,8 +141,8 @@ impl History {
     }
 
     /// Tasks that ended cleanly, newest first, each with its status.
-    pub fn exits(&self) -> impl Iterator<Item = &(Ended, i32)> {
-        self.exited.iter()
+    pub fn exits(&self) -> impl Iterator<Item = (&Ended, &i32)> {
+        self.exited.iter().map(|exit| (&exit.task, &exit.status))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The lives of tasks and their mappings.
 
+use crate::history::Exit;
 use crate::place::Planned;
 use crate::regions::empty_row;
 use crate::shares::Table;
@@ -7,7 +8,7 @@ use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
 use crate::{Notices, Rack, Step, check_name, invalid};
 use fatewire_spec::compile;
 use fatewire_wire::class::DependsOn;
-use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, TaskKind};
+use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, TaskEnd, TaskKind};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::view::{MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
 use fatewire_wire::*;
@@ -205,8 +206,10 @@ impl Rack {
     }
 
     /// A close must not be answered as clean while its task is on its way to being declared dead.
-    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, i32)]) -> Step {
-        tasks.iter().for_each(|(task, status)| self.end_task(*task, *status));
+    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, TaskEnd)]) -> Step {
+        for (task, end) in tasks {
+            self.end_task(*task, end);
+        }
         match tasks.iter().any(|(task, _)| self.view().tasks.contains_key(task)) {
             true => Err(Refusal::Busy("a task that was closing is being declared dead".to_owned())),
             false => Ok(()),
@@ -215,22 +218,26 @@ impl Rack {
 
     /// The notices of those closing tasks that have failed. Their processor may have missed the declaration, and would
     /// then take the outcome for a clean end.
-    pub(crate) fn overtaken(&self, tasks: &[(TaskId, i32)]) -> Option<Notices> {
+    pub(crate) fn overtaken(&self, tasks: &[(TaskId, TaskEnd)]) -> Option<Notices> {
         let mut notices = Notices::new();
         let is_running = |id| self.state.tasks.contains_key(id);
-        for (id, _) in tasks.iter().filter(|(id, status)| *status != FAILED_STATUS && !is_running(id)) {
+        for (id, _) in tasks.iter().filter(|(id, end)| *end != TaskEnd::Confirmed && !is_running(id)) {
             let Some((processor, cause)) = self.state.history.failure(*id) else { continue };
             notices.entry(processor).or_default().push((*id, cause));
         }
         (!notices.is_empty()).then_some(notices)
     }
 
-    pub(crate) fn end_task(&mut self, task: TaskId, status: i32) {
+    pub(crate) fn end_task(&mut self, task: TaskId, end: &TaskEnd) {
         let Some(row) = self.view().tasks.get(&task) else { return };
         match row.state {
             TaskState::Running => {
-                let ended = self.retire(task, None);
-                self.state.history.exited(ended, status);
+                let (status, cause) = match end {
+                    TaskEnd::Exited { status, cause } => (*status, cause.as_deref().map(one_line)),
+                    TaskEnd::Confirmed => (FAILED_STATUS, None),
+                };
+                let task = self.retire(task, None);
+                self.state.history.exited(Exit { task, status, cause });
             }
             TaskState::Failed(_) => {
                 self.put_task(task, None, None);

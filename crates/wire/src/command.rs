@@ -215,6 +215,33 @@ pub enum Way {
     Blade { from: PartId, to: Vec<PartId> },
 }
 
+/// What a processor blade reports of a task that it has finished with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskEnd {
+    /// The task closed. If it has been declared dead meanwhile, the controller sends its notice again.
+    Exited {
+        /// Its exit status.
+        status: i32,
+        /// What `status` shows beside that, if the status alone would mislead.
+        cause: Option<String>,
+    },
+    /// The task has had its notice, or it never reached its client. It then ends with [`FAILED_STATUS`].
+    Confirmed,
+}
+
+impl TaskEnd {
+    /// A close that needs no explanation.
+    pub fn exited(status: i32) -> Self {
+        Self::Exited { status, cause: None }
+    }
+}
+
+/// Old logs have only a status, where [`FAILED_STATUS`] stands for a confirmed notice.
+fn read_ends<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(TaskId, TaskEnd)>, D::Error> {
+    let end = |status| if status == FAILED_STATUS { TaskEnd::Confirmed } else { TaskEnd::exited(status) };
+    stored::changed_in_5(from, |old: Vec<(TaskId, i32)>| old.into_iter().map(|(id, it)| (id, end(it))).collect())
+}
+
 /// A change to a rack. Those that carry a [`SwitchEpoch`] are accepted only from the active switch's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -251,9 +278,12 @@ pub enum Command {
     Grow { task: TaskId, pages: u64, lanes: u16 },
     /// Condemns tasks that failed by themselves.
     Condemn { tasks: Vec<(TaskId, Cause)> },
-    /// Ends running tasks cleanly, each with its exit status, and confirms the notices of failed ones.
+    /// Ends running tasks cleanly, and confirms the notices of failed ones.
     /// A condemned task stays until it has been declared, and until then the answer is [`Refusal::Busy`].
-    EndTasks { tasks: Vec<(TaskId, i32)> },
+    EndTasks {
+        #[serde(deserialize_with = "read_ends")]
+        tasks: Vec<(TaskId, TaskEnd)>,
+    },
     /// Places a detached task. The sender vouches that `caller`, on its host, asked. Answers [`Reply::Placed`].
     AddService { processor: Incarnation, caller: Account, service: Box<NewService> },
     /// These attempts of the sender's are over. Each names its service, its number, and how it ended.
@@ -346,5 +376,5 @@ pub enum Refusal {
 /// How a command ended.
 pub type Outcome = Result<Reply, Refusal>;
 
-/// The status with which a processor blade confirms a notice, or ends a task that never reached its client.
+/// The exit status of a task that never reached its client.
 pub const FAILED_STATUS: i32 = 123;

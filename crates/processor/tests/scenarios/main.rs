@@ -6,7 +6,7 @@ use bench::*;
 use fatewire_port::gate::{MAPPINGS_PER_TASK_MAX, Pass, State};
 use fatewire_processor::{ClientId, Signal};
 use fatewire_wire::command::TaskKind::{Library, Run};
-use fatewire_wire::command::{Admission, Attachment, Command, Refusal, Reply};
+use fatewire_wire::command::{Admission, Attachment, Command, Refusal, Reply, TaskEnd};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask};
 use fatewire_wire::machine::Exit;
@@ -131,7 +131,7 @@ fn a_close_without_a_majority_is_refused_in_time_and_recorded_later() {
     assert!(matches!(bench.heard().last(), Some((10, FromProcessor::Answer(Err(Refusal::NoMajority(_)))))));
     bench.vanish(10);
     let (request, command) = bench.proposals().pop().unwrap();
-    assert_eq!(command, Command::EndTasks { tasks: vec![(TaskId(10), 7)] }, "its going is no crash");
+    assert_eq!(command, Command::EndTasks { tasks: vec![(TaskId(10), TaskEnd::exited(7))] }, "its going is no crash");
     bench.settle(request, Ok(Reply::Done(Version(1))));
     assert_eq!(bench.processor.task_count(), 0);
 }
@@ -153,7 +153,7 @@ fn a_close_with_the_status_of_a_failure_cannot_be_taken_for_a_confirmed_notice()
     let _gates = [10, 20].map(|id| bench.open(id, Library));
     bench.switch_says(&notice(&[20]));
     bench.say(10, FromTask::Call(Call::Close(123)));
-    let tasks = vec![(TaskId(20), 123), (TaskId(10), 123), (TaskId(10), 0)];
+    let tasks = vec![(TaskId(20), TaskEnd::Confirmed), (TaskId(10), TaskEnd::exited(123))];
     assert_eq!(bench.proposal().1, Command::EndTasks { tasks });
 }
 

@@ -3,7 +3,7 @@
 use crate::rig::*;
 use fatewire_rack::query::EventKind;
 use fatewire_rack::status::{RegionHealth, TaskHealth};
-use fatewire_wire::command::{Command, NewTask, Refusal};
+use fatewire_wire::command::{Command, NewTask, Refusal, TaskEnd};
 use fatewire_wire::domain::{Cause, Edge};
 use fatewire_wire::*;
 
@@ -31,9 +31,9 @@ fn taint_is_followed_back_to_the_dead_blade() {
     let [event] = &rig.events(EventKind::Declared)[..] else { panic!("one declaration") };
     assert_eq!((event.part.as_deref(), event.epoch), (Some("m0"), Some(Epoch(1))));
     assert_eq!((event.tasks.join(","), event.regions.join(",")), ("writer,reader".into(), "output".into()));
-    rig.ok(Command::EndTasks { tasks: vec![(writer.task, 123)] });
+    rig.ok(Command::EndTasks { tasks: vec![(writer.task, TaskEnd::Confirmed)] });
     assert!(rig.events(EventKind::Notified).is_empty());
-    rig.ok(Command::EndTasks { tasks: vec![(reader.task, 123)] });
+    rig.ok(Command::EndTasks { tasks: vec![(reader.task, TaskEnd::Confirmed)] });
     assert_eq!(rig.events(EventKind::Notified)[0].follows, Some(event.seq));
     assert_eq!(rig.rack.view().tasks.len(), 1);
 }
@@ -166,7 +166,10 @@ fn a_condemned_task_cannot_end_cleanly() {
     let id = rig.add(task("t", "mirrored", &[])).task;
     rig.ok(Command::Condemn { tasks: vec![(id, Cause::Crashed("two\nlines".into())), (TaskId(999), Cause::Team(id))] });
     assert_eq!(rig.rack.view().tasks[&id].state, view::TaskState::Condemned(Cause::Crashed("two lines".into())));
-    assert!(matches!(rig.refused(Command::EndTasks { tasks: vec![(id, 0)] }, "declared"), Refusal::Busy(_)));
+    assert!(matches!(
+        rig.refused(Command::EndTasks { tasks: vec![(id, TaskEnd::exited(0))] }, "declared"),
+        Refusal::Busy(_)
+    ));
 }
 
 #[test]
@@ -179,7 +182,7 @@ fn the_past_is_bounded() {
             if n % 2 == 0 {
                 rig.crash(id);
             }
-            rig.ok(Command::EndTasks { tasks: vec![(id, 0)] });
+            rig.ok(Command::EndTasks { tasks: vec![(id, TaskEnd::exited(0))] });
         }
         sizes.push(encode(&rig.rack).len());
     }
@@ -193,23 +196,23 @@ fn a_close_that_a_declaration_overtook_brings_the_notice_again_however_often_it_
     rig.crash(overtaken);
     let notice = (overtaken, rig.cause(overtaken).unwrap().to_owned());
     for _ in 0..2 {
-        rig.ok(Command::EndTasks { tasks: vec![(overtaken, 0), (clean, 0)] });
+        rig.ok(Command::EndTasks { tasks: vec![(overtaken, TaskEnd::exited(0)), (clean, TaskEnd::exited(0))] });
         assert_eq!(rig.repeated, std::slice::from_ref(&notice));
     }
     let tenant = Identity::Tenant("other".into());
-    assert!(rig.send_as(&tenant, Command::EndTasks { tasks: vec![(overtaken, 0)] }).is_err());
+    assert!(rig.send_as(&tenant, Command::EndTasks { tasks: vec![(overtaken, TaskEnd::exited(0))] }).is_err());
     assert_eq!(rig.repeated, []);
-    rig.ok(Command::EndTasks { tasks: vec![(overtaken, 123)] });
+    rig.ok(Command::EndTasks { tasks: vec![(overtaken, TaskEnd::Confirmed)] });
     assert_eq!(rig.repeated, []);
 }
 
 #[test]
-fn a_close_that_is_listed_twice_keeps_its_first_status_and_still_brings_a_missed_notice() {
+fn a_close_with_the_status_of_a_failure_keeps_it_and_still_brings_a_missed_notice() {
     let mut rig = Rig::new();
     let [overtaken, clean] = ["overtaken", "clean"].map(|name| rig.add(task(name, "mirrored", &[])).task);
     rig.crash(overtaken);
     let notice = (overtaken, rig.cause(overtaken).unwrap().to_owned());
-    rig.ok(Command::EndTasks { tasks: vec![(overtaken, 123), (clean, 123), (overtaken, 0), (clean, 0)] });
+    rig.ok(Command::EndTasks { tasks: vec![(overtaken, TaskEnd::exited(123)), (clean, TaskEnd::exited(123))] });
     assert_eq!(rig.repeated, [notice]);
     let exits: Vec<_> = rig.status().tasks.iter().filter_map(|task| Some((task.id, task.exit_status?))).collect();
     assert_eq!(exits, [(clean, 123)]);

@@ -1,7 +1,7 @@
 //! Who fails when a volume starts again from its disks, and the switch does not know how far it had come.
 
 use crate::rig::*;
-use fatewire_wire::command::{Admission, Command, FAILED_STATUS, NewRegion, NewTask};
+use fatewire_wire::command::{Admission, Command, NewRegion, NewTask, TaskEnd};
 use fatewire_wire::view::TaskState;
 use fatewire_wire::*;
 
@@ -12,7 +12,7 @@ fn task_on_volume(name: &str) -> NewTask {
 /// Has a task map the volume and end, and returns its mapping.
 fn visit(rig: &mut Rig) -> MapId {
     let Admission { task, maps, .. } = rig.add(task_on_volume("visitor"));
-    rig.ok(Command::EndTasks { tasks: vec![(task, 0)] });
+    rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(0))] });
     maps[0].mapping
 }
 
@@ -72,7 +72,7 @@ fn a_task_that_a_restart_condemned_is_not_held_against_later_ones() {
     let now = rig.rack.view().version;
     flush(&mut rig, now);
     rig.crash(task);
-    rig.ok(Command::EndTasks { tasks: vec![(task, FAILED_STATUS)] });
+    rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::Confirmed)] });
     let later = rig.add(task_on_volume("later")).maps[0].mapping;
     assert!(spares(&rig, &[later]) && !spares(&rig, &[]));
 }

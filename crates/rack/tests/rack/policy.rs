@@ -24,7 +24,7 @@ fn a_specification_may_not_change_what_is_promised() {
     rig.refused(applying("[class.job]\n[class.data]\nreplicas = 1"), "replicas in class data, which region r");
     rig.refused(applying("[class.job]\n[class.data]\ntaintable = true"), "taintable");
     assert_eq!(rig.rack.rules(&Identity::Operator).spec_version, 1);
-    rig.ok(Command::EndTasks { tasks: vec![(task, 0)] });
+    rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(0))] });
     rig.ok(applying("[class.data]\ntaintable = true"));
 
     let mut spec = fatewire_spec::builtin();
@@ -46,7 +46,7 @@ fn detection_and_pace_follow_the_classes_on_each_part() {
     assert_eq!(silence(&rig, "m1"), 400);
     assert_eq!(rig.rack.view().groups[&rig.shown("calm").extents[0].group].rebuild_rate, 2 * MIB);
     rig.ok(Command::Delete { name: named("keen"), durable: false });
-    rig.ok(Command::EndTasks { tasks: vec![(task, 0)] });
+    rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(0))] });
     assert_eq!(["m1", "p0"].map(|name| silence(&rig, name)), [5000, 1000]);
 }
 
@@ -61,7 +61,7 @@ fn a_quota_is_charged_when_an_extent_is_made_and_returned_when_it_goes() {
     rig.refused(Command::Create(NewRegion { durable: true, ..NewRegion::new("v", 1) }), "storage quota");
     rig.refused(rig.adding(task("u", "mirrored", &[])), "quota of 1 task");
     rig.add(NewTask { tenant: "other".into(), private_pages: 1 << 20, ..task("t", "mirrored", &[]) });
-    rig.ok(Command::EndTasks { tasks: vec![(id, 0)] });
+    rig.ok(Command::EndTasks { tasks: vec![(id, TaskEnd::exited(0))] });
     rig.create(NewRegion::new("s", 1));
     rig.refused(Command::Create(NewRegion::new("t", 1)), "quota of 2 regions and volumes");
 }
@@ -115,7 +115,7 @@ fn a_tenant_sees_and_touches_only_its_own() {
         Command::Reset(named("secret")),
         Command::Create(NewRegion::new("planted", 1)),
         Command::Condemn { tasks: vec![(victim, Cause::Crashed(String::new()))] },
-        Command::EndTasks { tasks: vec![(victim, 0)] },
+        Command::EndTasks { tasks: vec![(victim, TaskEnd::exited(0))] },
         Command::SetQuota { tenant: "other".into(), quota: Quota::default() },
         Command::DeclareDead { part: "m0".into(), epoch: Epoch(1) },
         Command::Join(rig.joining("m0")),

@@ -56,7 +56,7 @@ fn a_share_is_returned_and_the_operators_own_limit_replaces_it() {
     let greedy = rig.add(task_of("busy", &["r0"; 30])).task;
     rig.refused(Command::Map { task: greedy, name: "r0".into() }, "its share");
     rig.crash(greedy);
-    rig.ok(Command::EndTasks { tasks: vec![(greedy, 123)] });
+    rig.ok(Command::EndTasks { tasks: vec![(greedy, TaskEnd::Confirmed)] });
     rig.add(task_of("busy", &["r0"; 30]));
     rig.ok(Command::SetQuota { tenant: "busy".into(), quota: Quota { tasks: Some(38), ..Quota::default() } });
     assert_eq!(fill(&mut rig, |rig, _| rig.adding(task_of("busy", &[]))).0, 37);

@@ -58,7 +58,7 @@ fn commands(spec: Spec) -> Vec<Command> {
         Command::Unmap { task: id, mapping },
         Command::Grow { task: id, pages: 17, lanes: 4 },
         Command::Condemn { tasks: vec![(id, Cause::Crashed(name()))] },
-        Command::EndTasks { tasks: vec![(id, -1)] },
+        Command::EndTasks { tasks: vec![(id, TaskEnd::exited(-1))] },
         Command::AddService { processor: life, caller: Account { uid: 18, gid: 19, groups: vec![20] }, service },
         Command::EndAttempts(vec![(ServiceId(21), 22, Ending::FailedEarly)]),
         Command::RemoveService { tenant: "tenant".into(), name: name() },

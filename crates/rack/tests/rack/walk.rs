@@ -35,7 +35,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
         }
         7 | 8 => Command::Map { task: some_task?, name },
         9 => Command::Grow { task: some_task?, pages: random.random_range(0..600), lanes: 4 },
-        10 => Command::EndTasks { tasks: vec![(some_task?, 0)] },
+        10 => Command::EndTasks { tasks: vec![(some_task?, TaskEnd::exited(0))] },
         11 => {
             let (mapping, row) = view.mappings.iter().choose(random)?;
             let generation = view.regions[&row.region].generation;
