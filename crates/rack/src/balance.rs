@@ -114,7 +114,11 @@ impl Rack {
         let beside = Vec::from_iter(mirrors.collect::<BTreeSet<_>>());
         let (pipeline, pages) = (self.view().groups[&groups[0]].pipeline, rows().map(|row| u64::from(row.pages)).sum());
         let wish = Wish { pipeline, pages, beside: &beside, prefer: &[] };
-        let Some(to) = Ring::of(self, Shelf::Region.blades()).pick_in_place_of(from, to, &wish) else {
+        let mut offered = to.to_vec();
+        // The switch may offer a blade that has been removed since.
+        offered.retain(|to| self.state.parts.contains_key(to));
+        offered.retain(|to| !rows().any(|row| self.state.move_loses_a_host(row, from, *to)));
+        let Some(to) = Ring::of(self, Shelf::Region.blades()).pick_in_place_of(from, &offered, &wish) else {
             return invalid("none of those blades has room to spare, on a host apart from the mirror's");
         };
         groups.into_iter().for_each(|id| self.move_to_blade(id, from, to));

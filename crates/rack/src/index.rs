@@ -4,6 +4,7 @@
 //! records the [`Change`]. A snapshot holds no index: [`Index::of`] puts each row in again, by the same code.
 
 use crate::Rack;
+use crate::place::hosts::Hosts;
 use crate::rebuild::{Need, need};
 use crate::state::{RegionInfo, Shelf, State, TaskInfo};
 use fatewire_wire::view::{Change, GroupRow, MappingRow, PartKind, PartRow, RegionRow, TaskRow};
@@ -136,6 +137,12 @@ pub(crate) struct Index {
     pub needy: Relation<PipelineId, (Need, GroupId)>,
     /// Groups that have a newcomer.
     pub rebuilding: Tally<PipelineId>,
+    /// The hosts as they were at the end of the last command.
+    pub hosts: Hosts,
+    /// Groups whose copies are on fewer hosts than they could be.
+    pub colocated: BTreeSet<GroupId>,
+    /// An event has said that there are such groups, and there have been some ever since.
+    pub colocation_announced: bool,
 }
 
 /// Each blade that keeps data for a group, once.
@@ -146,12 +153,13 @@ pub(crate) fn holders(row: &GroupRow) -> impl Iterator<Item = PartId> {
 
 impl Index {
     pub fn of(state: &State) -> Self {
-        let mut index = Self::default();
+        let mut index = Self { hosts: Hosts::of(state), ..Self::default() };
         state.regions.iter().for_each(|(id, info)| index.region(Way::In, *id, info));
         state.view.tasks.iter().for_each(|(id, row)| index.task(Way::In, *id, row, state.tasks.get(id)));
         state.view.mappings.iter().for_each(|(id, row)| index.mapping(Way::In, state, *id, row));
         state.view.groups.keys().for_each(|id| index.group(Way::In, state, *id));
         index.reclassed.clear();
+        index.colocation_announced = state.separates_copies() && !index.colocated.is_empty();
         index
     }
 
@@ -209,8 +217,14 @@ impl Index {
     }
 
     fn need(&mut self, way: Way, state: &State, id: GroupId) {
-        if let Some(need) = need(state, id) {
-            self.needy.link(way, state.view.groups[&id].pipeline, (need, id));
+        let row = &state.view.groups[&id];
+        if let Some(need) = need(state, &self.hosts, id) {
+            self.needy.link(way, row.pipeline, (need, id));
+        }
+        if way == Way::Out {
+            self.colocated.remove(&id);
+        } else if self.hosts.colocated_on(state, row).is_some() {
+            self.colocated.insert(id);
         }
     }
 }

@@ -55,6 +55,7 @@ impl Rack {
         self.state.rules = self.state.rules.max(rules);
         self.draw_origin(random);
         self.begin_pins();
+        self.follow_hosts();
     }
 
     /// Applies the entry with which a log of protocol 1 drew the origin of its ids from the boots of its replicas.

@@ -5,6 +5,8 @@
 //! blades unless those are gone or much fuller than the rest. Dead blades keep their places on the ring, so a death
 //! moves no other pipeline's home.
 
+pub(crate) mod hosts;
+
 use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, count, kind_noun, show};
 use crate::{Rack, Step, invalid};
@@ -108,16 +110,13 @@ impl<'r> Ring<'r> {
         (total - reserves.max(largest.unwrap_or(0))).min(self.open().map(|blade| blade.capacity).sum())
     }
 
-    fn shares_host(&self, blade: &Blade, others: &[PartId]) -> bool {
-        self.blades.iter().any(|other| other.host == blade.host && others.contains(&other.id))
-    }
-
     /// The best of `among` for a copy that need not leave `old`, and so must not end up any less safe.
     pub fn pick_in_place_of(&self, old: PartId, among: &[PartId], wish: &Wish) -> Option<PartId> {
-        let shared = self.shares_host(self.blades.iter().find(|blade| blade.id == old)?, wish.beside);
+        let shared = self.rack.state.shares_host(old, wish.beside);
         let best = self.pick(&Wish { prefer: among, ..*wish }).filter(|id| among.contains(id) && *id != old)?;
         let blade = self.open().find(|blade| blade.id == best)?;
-        let safe = blade.free - wish.pages >= self.reserve(blade) && (shared || !self.shares_host(blade, wish.beside));
+        let safe = blade.free - wish.pages >= self.reserve(blade)
+            && (shared || !self.rack.state.shares_host(best, wish.beside));
         safe.then_some(best)
     }
 
@@ -133,7 +132,8 @@ impl<'r> Ring<'r> {
             let home = (0..2.max(beside.len() + 1)).any(|nth| self.home(pipeline, nth) == blade.id);
             let linked = self.rack.index.links.of(&(pipeline, blade.id)) > 0;
             let preferred = prefer.contains(&blade.id);
-            (self.shares_host(blade, beside), strained, !preferred, crowded, !home, !linked, Reverse(blade.free))
+            let shared = self.rack.state.shares_host(blade.id, beside);
+            (shared, strained, !preferred, crowded, !home, !linked, Reverse(blade.free))
         };
         fits.iter().min_by_key(rank).map(|blade| blade.id)
     }

@@ -60,6 +60,8 @@ pub enum EventKind {
     Changed,
     /// The rack moved a region away from busy neighbours.
     Balanced,
+    /// Some mirror group's copies have come to share a host, where none did.
+    Degraded,
 }
 
 /// Something that happened.
@@ -126,6 +128,15 @@ pub struct Description {
     pub regions: Vec<Casualty>,
     /// Named regions and volumes that lose a copy, and do not break.
     pub hurt: Vec<Casualty>,
+}
+
+impl Description {
+    /// Adds the domain of another rack.
+    pub fn append(&mut self, Self { tasks, regions, hurt }: Self) {
+        self.tasks.extend(tasks);
+        self.regions.extend(regions);
+        self.hurt.extend(hurt);
+    }
 }
 
 /// How full one of the switch's tables is.

@@ -1,9 +1,10 @@
 //! Keeping every mirror group at its number of copies, on the blades where it should be.
 //!
 //! The controller names a newcomer, the switch copies to it, and [`Rack::whole`] makes it a member. The same three
-//! steps repair a death, empty a drained blade and carry out a move.
+//! steps repair a death, empty a drained blade, separate copies that share a host and carry out a move.
 
 use crate::index::holders;
+use crate::place::hosts::Hosts;
 use crate::place::{Ring, Wish};
 use crate::query::EventKind;
 use crate::state::{State, count, show};
@@ -44,6 +45,10 @@ pub(crate) struct Repairs {
 }
 
 impl Repairs {
+    pub fn is_parked(&self, id: GroupId) -> bool {
+        self.parked.contains(&id)
+    }
+
     pub fn wants_tick(&self) -> bool {
         self.retry || !self.awaited.is_empty()
     }
@@ -72,12 +77,13 @@ pub(crate) fn present(state: &State, row: &GroupRow) -> impl Iterator<Item = Par
 }
 
 /// Whether a group should be given a newcomer now.
-pub(crate) fn need(state: &State, id: GroupId) -> Option<Need> {
+pub(crate) fn need(state: &State, hosts: &Hosts, id: GroupId) -> Option<Need> {
     let row = &state.view.groups[&id];
     let copies = present(state, row).count();
     let staying = present(state, row).filter(|part| !state.view.parts[part].drained).count();
-    let wanted = row.newcomer.is_none() && copies > 0 && staying < row.replicas.into();
-    (wanted && !state.repairs.parked.contains(&id)).then_some(Need { whole: copies >= row.replicas.into(), copies })
+    let wanted =
+        row.newcomer.is_none() && copies > 0 && (staying < row.replicas.into() || hosts.can_separate(state, row));
+    (wanted && !state.repairs.is_parked(id)).then_some(Need { whole: copies >= row.replicas.into(), copies })
 }
 
 impl Rack {
@@ -97,6 +103,7 @@ impl Rack {
 
     /// Runs after every command.
     pub(crate) fn start_rebuilds(&mut self) {
+        self.follow_hosts();
         for pipeline in (0..self.state.settings.pipelines).map(PipelineId) {
             while self.index.rebuilding.of(&pipeline) < REBUILDS_PER_PIPELINE_MAX {
                 let Some((_, id)) = self.index.needy.of(pipeline).next() else { break };
@@ -116,6 +123,11 @@ impl Rack {
                 let mut text = format!("{} ({}) got a new copy", count(groups, "mirror group"), show(pages));
                 if let stuck @ 1.. = self.state.repairs.parked.len() {
                     text += &format!("; {stuck} still wait for a blade");
+                }
+                if let colocated @ 1.. = self.index.colocated.len()
+                    && self.state.separates_copies()
+                {
+                    text += &format!("; the copies of {colocated} share a host");
                 }
                 self.log(EventKind::Rebuilt, text);
             }
@@ -143,7 +155,9 @@ impl Rack {
             false => siblings.flat_map(GroupRow::copies).map(|life| life.part).collect(),
         };
         let wish = Wish { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
-        Ring::of(self, kind).pick(&wish)
+        let best = Ring::of(self, kind).pick(&wish)?;
+        // A group that keeps all its copies only wants them apart, so one more on the same host is of no use to it.
+        (beside.len() < row.replicas.into() || !self.state.shares_host(best, &beside)).then_some(best)
     }
 
     /// The group, if it is still at `epoch`.
@@ -157,10 +171,13 @@ impl Rack {
         let mut members: Vec<_> = row.members.iter().copied().filter(|life| life.part != newcomer.part).collect();
         let mut former: Vec<_> = row.former.iter().copied().filter(|part| *part != newcomer.part).collect();
         let leaving = self.state.repairs.leaving.get(&id);
+        // Of the copies that share a host, the last one to have come goes. The first may be where the user asked for it.
+        let copies: Vec<_> = present(&self.state, row).chain([newcomer.part]).collect();
+        let doubled = |blade: &PartId| self.state.separates_copies() && self.state.shares_host(*blade, &copies);
+        let surplus = present(&self.state, row).filter(doubled).last();
         let worth = |life: &Incarnation| {
-            self.view()
-                .alive(*life)
-                .map(|row| (row.state == PartState::Live, !row.drained, leaving != Some(&life.part)))
+            let row = self.view().alive(*life)?;
+            Some((row.state == PartState::Live, !row.drained, leaving != Some(&life.part), surplus != Some(life.part)))
         };
         while members.len() >= row.replicas.into() {
             let (least, _) =
@@ -264,6 +281,12 @@ impl Rack {
                         "{to} has no room for {}; pick another",
                         show(row.pages.into())
                     )));
+                } else if self.state.move_loses_a_host(row, source, target) {
+                    let host = self.state.host(target);
+                    return invalid(format!(
+                        "host {host} has another copy of mirror group {id}, so the rack would move this one away \
+                         again; pick a blade on another host"
+                    ));
                 }
                 self.move_to_blade(id, source, target);
                 self.state.pins.pin_blades(region);

@@ -31,12 +31,14 @@ impl Rack {
     pub fn status(&self, asker: &Identity, with_tasks: bool) -> Status {
         let view = self.view();
         let lacking = |row: &&GroupRow| present(&self.state, row).count() < row.replicas.into();
+        let colocated = self.index.colocated.iter().filter(|id| !lacking(&&view.groups[*id])).count() as u64;
         let rack = RackStatus {
             rack: self.state.settings.rack,
             version: view.version,
             stale: None,
             serving: view.reigning().is_some(),
-            degraded_groups: view.groups.values().filter(lacking).count() as u64,
+            degraded_groups: view.groups.values().filter(lacking).count() as u64 + colocated,
+            colocated_groups: colocated,
             rebuilding_groups: self.index.rebuilding.total(),
             copied_bytes: 0,
             removed: self.state.removed.iter().cloned().collect(),
@@ -143,6 +145,14 @@ impl Rack {
                 status.worsen(RegionHealth::Degraded, || match &rebuilding_on {
                     Some(blade) => format!("a copy is being rebuilt on {blade}"),
                     None => format!("it has {live} of {} copies, and waits for a blade to rebuild on", group.replicas),
+                });
+            } else if let Some(host) = self.index.hosts.colocated_on(&self.state, group) {
+                let queued =
+                    self.index.hosts.can_separate(&self.state, group) && !self.state.repairs.is_parked(extent.group);
+                status.worsen(RegionHealth::Degraded, || match &rebuilding_on {
+                    Some(blade) => format!("its copies share host {host}, and one is moving to {blade}"),
+                    None if queued => format!("its copies share host {host}, and one is about to move"),
+                    None => format!("its copies share host {host}, and it waits for a blade with room on another host"),
                 });
             }
             status.extents.push(ExtentStatus {

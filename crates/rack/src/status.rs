@@ -36,8 +36,10 @@ pub struct RackStatus {
     pub stale: Option<String>,
     /// The active switch holds a lease.
     pub serving: bool,
-    /// Mirror groups that lack a copy.
+    /// Mirror groups that lack a copy, or whose copies share a host.
     pub degraded_groups: u64,
+    /// Those of them that have all their copies, on fewer hosts than they could.
+    pub colocated_groups: u64,
     /// Mirror groups with a copy being built.
     pub rebuilding_groups: u64,
     /// What the active switch has copied to rebuild and repair.
@@ -173,9 +175,9 @@ pub struct TaskStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RegionHealth {
-    /// Every page has all of its copies.
+    /// Every page has all of its copies, on as many hosts as it can.
     Healthy,
-    /// A copy is missing, suspect or still being built.
+    /// A copy is missing, suspect or still being built, or copies share a host.
     Degraded,
     /// No copy of some page can be reached now.
     Unavailable,

@@ -114,7 +114,8 @@ impl Sheet {
     fn rows(&mut self, status: &Status, rules: &Rules) {
         for rack in &status.racks {
             self.gauge("rack_serving", "The active switch holds a lease", &[], rack.serving);
-            self.gauge("groups_degraded", "Mirror groups that lack a copy", &[], rack.degraded_groups);
+            self.gauge("groups_degraded", "Mirror groups that lack a copy or are colocated", &[], rack.degraded_groups);
+            self.gauge("groups_colocated", "Whole mirror groups whose copies share a host", &[], rack.colocated_groups);
             self.gauge("groups_rebuilding", "Mirror groups with a copy being built", &[], rack.rebuilding_groups);
         }
         for part in status.parts.iter().filter(|part| part.kind != PartKind::Controller) {

@@ -78,6 +78,8 @@ struct Cohort {
     classes: BTreeSet<String>,
     /// How many have private memory on each blade.
     private: BTreeMap<String, u64>,
+    /// Why the private memory of the first of them that is degraded is so.
+    degraded: Option<String>,
     /// By the name of the region.
     edges: BTreeMap<String, Edges>,
 }
@@ -203,6 +205,9 @@ fn cohorts(status: &Status, touches: &BTreeMap<MapId, Edge>) -> Vec<Cohort> {
         cohort.classes.insert(task.class.clone());
         for blade in task.private.iter().flat_map(|region| &region.blades) {
             *cohort.private.entry(blade.clone()).or_default() += 1;
+        }
+        if let Some(private) = task.private.as_ref().filter(|region| region.state == RegionHealth::Degraded) {
+            cohort.degraded = cohort.degraded.take().or_else(|| private.cause.clone());
         }
         for (mapping, region) in &task.maps {
             let (edges, edge) = (cohort.edges.entry(region.clone()).or_default(), touches.get(mapping));

@@ -158,7 +158,8 @@ impl<'g> Shelf<'g> {
         match self.find(&[rack], &name).ok().and_then(|mut found| found.pop()) {
             Some(made) => self.global.print(&made, || {
                 let (size, blades) = (show_size(made.bytes), some_of(&made.blades, 4));
-                format!("created {} {name}: {size}, class {}, on {blades}", self.noun(), made.class)
+                let note = made.cause.as_ref().map_or_else(String::new, |cause| format!("; {cause}"));
+                format!("created {} {name}: {size}, class {}, on {blades}{note}", self.noun(), made.class)
             }),
             None => self.done(&name, rack, "created"),
         }

@@ -112,7 +112,8 @@ fn headline(status: &Status, rack: &RackStatus) -> String {
     let troubles = [
         ("parts not live", parts().filter(|part| part.state != PartHealth::Live).count() as u64),
         ("regions broken", regions.filter(|region| region.state > RegionHealth::Degraded).count() as u64),
-        ("mirror groups short of a copy", rack.degraded_groups),
+        ("mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
+        ("degraded mirror groups whose copies share a host", rack.colocated_groups),
         ("copies being built", rack.rebuilding_groups),
     ];
     let mut notes: Vec<_> = troubles.iter().filter(|(_, n)| *n > 0).map(|(what, n)| format!("{what}: {n}")).collect();

@@ -3,6 +3,7 @@
 mod balance;
 mod deaths;
 mod departures;
+mod hosts;
 mod ids;
 mod lives;
 mod placement;

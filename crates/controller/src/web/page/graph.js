@@ -55,8 +55,9 @@ function regionRows(detail, forecast, tasks, wanted) {
   });
   const own = tasks.filter((row) => Object.keys(row.cohort.private).length > 0).map((row) => ({
     title: "private memory",
-    note: `of ${row.title}`,
-    state: "private",
+    note: `${row.cohort.degraded ? "degraded · " : ""}of ${row.title}`,
+    hint: row.cohort.degraded,
+    state: row.cohort.degraded ? "degraded" : "private",
     weight: row.weight,
     blades: Object.keys(row.cohort.private),
     users: [{ row, kind: "wrote" }],

@@ -82,6 +82,7 @@ function condition(rack) {
   if (!rack.serving) return ["bad", "not serving"];
   if (inState("dead")) return ["bad", `${inState("dead")} dead`];
   if (inState("suspect")) return ["warn", `${inState("suspect")} suspect`];
+  if (rack.colocated_groups) return ["warn", "degraded: copies share a host"];
   if (rack.rebuilding_groups) return ["warn", "rebuilding"];
   return rack.degraded_groups ? ["warn", "degraded"] : ["good", "healthy"];
 }

@@ -1,0 +1,108 @@
+//! Keeping a mirror group's copies on separate hosts.
+//!
+//! Copies are *colocated* when they lie on fewer hosts than they could: fewer than there are copies, and fewer than the
+//! rack has hosts with blades of that kind. Dead and drained blades count towards the rack's hosts, so a group does not
+//! look healthy merely because the other host is away. A colocated group is degraded. It gets a newcomer on another
+//! host, as if it lacked a copy, and gives up one of the old copies only when the newcomer is whole.
+
+use crate::Rack;
+use crate::migrate::RULES_OF_PROTOCOL_2;
+use crate::query::EventKind;
+use crate::rebuild::present;
+use crate::state::State;
+use fatewire_wire::PartId;
+use fatewire_wire::view::{Change, GroupRow, PartKind, PartState};
+use std::collections::BTreeMap;
+
+/// The hosts that have blades. It is derived from the state.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Hosts {
+    /// For each kind of blade and each host that has some, whether one of them can take a new copy.
+    usable: BTreeMap<PartKind, BTreeMap<String, bool>>,
+    /// The rules in force move colocated copies apart.
+    separates: bool,
+}
+
+impl State {
+    pub fn host(&self, part: PartId) -> &str {
+        &self.parts[&part].host
+    }
+
+    /// Whether the rules in force move colocated copies apart. A log from before they did must replay as it first ran.
+    pub fn separates_copies(&self) -> bool {
+        self.rules >= RULES_OF_PROTOCOL_2
+    }
+
+    /// The number of different hosts that these blades are on.
+    fn host_count(&self, blades: &[PartId]) -> usize {
+        (0..blades.len()).filter(|nth| !self.shares_host(blades[*nth], &blades[..*nth])).count()
+    }
+
+    /// Whether one of `others`, apart from `blade` itself, is on the host of `blade`.
+    pub fn shares_host(&self, blade: PartId, others: &[PartId]) -> bool {
+        others.iter().any(|other| *other != blade && self.host(*other) == self.host(blade))
+    }
+
+    /// Whether moving the group's copy from one blade to another would leave the group on fewer hosts.
+    pub fn move_loses_a_host(&self, row: &GroupRow, from: PartId, to: PartId) -> bool {
+        let before: Vec<_> = present(self, row).collect();
+        let after: Vec<_> = before.iter().map(|blade| if *blade == from { to } else { *blade }).collect();
+        self.separates_copies() && self.host_count(&after) < self.host_count(&before)
+    }
+}
+
+impl Hosts {
+    pub fn of(state: &State) -> Self {
+        let mut usable = BTreeMap::<_, BTreeMap<_, bool>>::new();
+        for (id, row) in &state.view.parts {
+            if matches!(row.kind, PartKind::Memory | PartKind::Storage) {
+                let host = usable.entry(row.kind).or_default().entry(state.host(*id).to_owned()).or_default();
+                *host |= row.state == PartState::Live && !row.drained;
+            }
+        }
+        Self { usable, separates: state.separates_copies() }
+    }
+
+    /// The hosts that have blades of this group's kind, if there are several.
+    fn choices(&self, state: &State, row: &GroupRow) -> Option<&BTreeMap<String, bool>> {
+        self.usable.get(&state.regions[&row.region].shelf.blades()).filter(|hosts| hosts.len() > 1)
+    }
+
+    /// The host that has several of the group's copies, if they are colocated.
+    pub fn colocated_on<'s>(&self, state: &'s State, row: &GroupRow) -> Option<&'s str> {
+        let hosts = self.choices(state, row)?;
+        let copies: Vec<_> = present(state, row).collect();
+        let doubled = copies.iter().find(|blade| state.shares_host(**blade, &copies))?;
+        (state.host_count(&copies) < hosts.len()).then(|| state.host(*doubled))
+    }
+
+    /// Whether the group is colocated, and a host that has none of its copies has a blade in use.
+    pub fn can_separate(&self, state: &State, row: &GroupRow) -> bool {
+        let is_new = |host: &String| present(state, row).all(|blade| state.host(blade) != host);
+        self.separates
+            && self.colocated_on(state, row).is_some()
+            && self.choices(state, row).into_iter().flatten().any(|(host, usable)| *usable && is_new(host))
+    }
+}
+
+impl Rack {
+    /// Runs after every command and change of rules. It looks at every group only when a whole host has come or gone.
+    pub(crate) fn follow_hosts(&mut self) {
+        let parts_changed = self.changes.iter().any(|change| matches!(change, Change::Part(..)));
+        if parts_changed || self.index.hosts.separates != self.state.separates_copies() {
+            let hosts = Hosts::of(&self.state);
+            if hosts != self.index.hosts {
+                let groups: Vec<_> = self.view().groups.keys().copied().collect();
+                self.reconsidering(&groups, |rack| rack.index.hosts = hosts);
+            }
+        }
+        let first = self.index.colocated.first().filter(|_| self.state.separates_copies());
+        let host = first.and_then(|id| self.index.hosts.colocated_on(&self.state, &self.state.view.groups[id]));
+        let announced = std::mem::replace(&mut self.index.colocation_announced, host.is_some());
+        if let Some(host) = host.filter(|_| !announced) {
+            let text =
+                format!("copies of the same pages share host {host}; they move apart once another host has room");
+            self.log(EventKind::Degraded, text);
+        }
+    }
+}
