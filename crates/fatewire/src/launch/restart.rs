@@ -2,7 +2,7 @@
 
 use super::{controller, process, ready};
 use crate::cli::{self, Global};
-use crate::operate::domain::{self, WhatIf};
+use crate::operate::domain;
 use crate::operate::{Session, parts};
 use crate::part::lock;
 use anyhow::{bail, ensure};
@@ -101,7 +101,7 @@ fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Res
     if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
         return Err(refusal);
     }
-    let (_, cost) = domain::foresee(global, &WhatIf { parts: vec![part.name.clone()], tasks: Vec::new() })?;
+    let cost = domain::foresee_part(global, &part.name)?;
     match cost.regions.first().or(cost.tasks.first()) {
         Some(first) => bail!("{refusal}; or add --force, though {} would not survive", first.name),
         None => Ok(()),

@@ -1,8 +1,8 @@
 //! `fatewire what-if` and `fatewire why`.
 
-use super::Session;
 use super::session::find_part;
 use super::table::{sections, table};
+use super::{Session, hosts};
 use crate::cli::Global;
 use anyhow::{Context, anyhow, bail};
 use fatewire_rack::query::{Answer, Casualty, Description, Query};
@@ -11,16 +11,20 @@ use fatewire_wire::domain::{Cause, Seeds, Verdict};
 use fatewire_wire::{Incarnation, RackId};
 use serde_json::json;
 
-/// Show who would die if these parts died now, or these tasks crashed
+/// Show who would die if these parts or hosts died now, or these tasks crashed
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire what-if r0-mem0
   fatewire what-if r0-mem0 r0-mem1
+  fatewire what-if --host localhost
   fatewire what-if --task cache")]
 pub struct WhatIf {
-    /// Parts of one rack, which die together
-    #[arg(required_unless_present = "tasks")]
+    /// Parts of one rack, or whole hosts, which die together
+    #[arg(required_unless_present_any = ["tasks", "hosts"], value_name = "PART|HOST")]
     pub parts: Vec<String>,
+    /// A host whose parts all die, even if some part has the same name
+    #[arg(long = "host", value_name = "HOST")]
+    pub hosts: Vec<String>,
     /// A task that crashes
     #[arg(long = "task", value_name = "TASK")]
     pub tasks: Vec<String>,
@@ -35,17 +39,17 @@ pub struct Why {
     task: String,
 }
 
-fn seeds(global: &Global, status: &Status, args: &WhatIf) -> anyhow::Result<Seeds> {
+fn seeds(global: &Global, status: &Status, parts: &[String], tasks: &[String]) -> anyhow::Result<Seeds> {
     const SUPPOSED: &str = "what if";
     let mut seeds = Seeds::default();
-    for name in &args.parts {
+    for name in parts {
         let part = find_part(status, name)?;
         if part.state == PartHealth::Dead {
             bail!("{name} is dead already; `fatewire events` shows who died with it");
         }
         seeds.parts.insert(Incarnation { part: part.id, epoch: part.epoch }, Verdict::Failed(SUPPOSED.to_owned()));
     }
-    for name in &args.tasks {
+    for name in tasks {
         let mut running = status.tasks.iter().filter(|task| task.state == TaskHealth::Running);
         let task = running.find(|task| task.name == *name && task.tenant == global.tenant());
         let task =
@@ -57,7 +61,7 @@ fn seeds(global: &Global, status: &Status, args: &WhatIf) -> anyhow::Result<Seed
 
 fn rack_of_all(session: &mut Session, global: &Global, parts: &[String]) -> anyhow::Result<RackId> {
     let hint = |error: anyhow::Error| match error.downcast_ref() {
-        Some(fatewire_config::Error::NoPart(_)) => anyhow!("{error}, and a task is named with --task"),
+        Some(fatewire_config::Error::NoPart(_)) => anyhow!("{error} and their hosts, and a task is named with --task"),
         _ => error,
     };
     let racks = parts.iter().map(|part| session.rack_of(part).map_err(hint)).collect::<anyhow::Result<Vec<_>>>()?;
@@ -67,22 +71,52 @@ fn rack_of_all(session: &mut Session, global: &Global, parts: &[String]) -> anyh
     Ok(session.config.rack(racks.first().copied().or(global.rack))?)
 }
 
-/// The rack that `args` is about, and who in it would die.
-pub fn foresee(global: &Global, args: &WhatIf) -> anyhow::Result<(RackId, Description)> {
+/// What the loss of some parts, hosts and tasks would cost.
+struct Forecast {
+    /// The parts that were named, and then those of the hosts.
+    parts: Vec<String>,
+    /// The rack that they are in. It is none if the hosts have parts of several, or of none.
+    rack: Option<RackId>,
+    told: Description,
+    outages: Vec<String>,
+}
+
+/// Who would die with one part.
+pub fn foresee_part(global: &Global, part: &str) -> anyhow::Result<Description> {
+    Ok(foresee(global, WhatIf { parts: vec![part.to_owned()], hosts: Vec::new(), tasks: Vec::new() })?.told)
+}
+
+fn foresee(global: &Global, WhatIf { mut parts, hosts: mut host_names, tasks }: WhatIf) -> anyhow::Result<Forecast> {
     let mut session = Session::open(global)?;
-    let rack = rack_of_all(&mut session, global, &args.parts)?;
-    let status = session.client.status(&[rack], !args.tasks.is_empty())?;
-    Ok((rack, session.client.what_if(rack, seeds(global, &status, args)?)?))
+    let fleet = session.status(false)?;
+    host_names.extend(hosts::take_hosts(&session.config, &fleet, &mut parts));
+    let hosted = hosts::parts_on(&fleet, &host_names)?;
+    let mut racks = hosts::by_rack(&hosted);
+    let named = !parts.is_empty() || !tasks.is_empty();
+    let named_rack = if named { Some(rack_of_all(&mut session, global, &parts)?) } else { None };
+    if let Some(rack) = named_rack {
+        racks.entry(rack).or_default().extend_from_slice(&parts);
+    }
+    // No domain leaves its rack, so each rack answers for its own parts.
+    let mut told = Description::default();
+    for (rack, dying) in &racks {
+        let crashing = if named_rack == Some(*rack) { &tasks[..] } else { &[] };
+        let status = session.client.status(&[*rack], !crashing.is_empty())?;
+        told.append(session.client.what_if(*rack, seeds(global, &status, dying, crashing)?)?);
+    }
+    parts.extend(hosted.iter().map(|part| part.name.clone()));
+    let rack = racks.keys().next().copied().filter(|_| racks.len() == 1);
+    Ok(Forecast { outages: hosts::outages(&fleet, &parts), parts, rack, told })
 }
 
 pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
-    let (rack, told) = foresee(global, &args)?;
+    let Forecast { parts, rack, told, outages } = foresee(global, args)?;
     let names = |casualties: &[Casualty]| casualties.iter().map(|it| it.name.clone()).collect::<Vec<_>>();
     let value = json!({
-        "parts": args.parts, "rack": rack, "tasks": names(&told.tasks), "regions": names(&told.regions),
-        "hurt": names(&told.hurt), "details": told,
+        "parts": parts, "rack": rack, "tasks": names(&told.tasks), "regions": names(&told.regions),
+        "hurt": names(&told.hurt), "outages": outages, "details": told,
     });
-    global.print(&value, || forecast(&told))
+    global.print(&value, || sections([forecast(&told), outages.join("\n")]))
 }
 
 fn forecast(Description { tasks, regions, hurt }: &Description) -> String {

@@ -3,6 +3,7 @@
 pub mod domain;
 pub mod events;
 pub mod fate;
+mod hosts;
 mod mount;
 pub mod parts;
 pub mod region;
