@@ -3,6 +3,7 @@
 //! The simulator and `fatewire chaos` each fill a [`Record`], and [`judge`] turns it into a [`Verdict`].
 //! This crate depends on no other crate of Fatewire, so that a mistake there cannot excuse itself here.
 
+mod derived;
 mod durable;
 mod fence;
 mod linear;

@@ -4,7 +4,10 @@
 //! A declared domain is exact if it is closed under the certain edges, and if each of its members can be reached
 //! from what died along possible edges, without leaving the domain.
 
-use crate::record::{Action, Clock, Death, NEVER, Nanos, Op, Outcome, Record, RegionIndex, Span, Task, TaskIndex};
+use crate::derived::{Candidate, Links, merge};
+use crate::record::{
+    Action, Clock, Death, Mapping, NEVER, Nanos, Op, Outcome, Record, RegionIndex, Span, Task, TaskIndex,
+};
 use crate::{Promise, Tally};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,16 +33,23 @@ pub struct Class {
     pub depends_on: DependsOn,
     /// For a task: `dies_on = any_copy`.
     pub any_copy: bool,
+    /// For a task: `fails_on = error`.
+    pub fails_on_error: bool,
     /// For a region.
     pub taintable: bool,
 }
 
 #[allow(missing_docs, reason = "the built-in classes, by their names")]
 impl Class {
-    pub const MIRRORED: Self =
-        Self { name: "mirrored", depends_on: DependsOn::Touched, any_copy: false, taintable: false };
+    pub const MIRRORED: Self = Self {
+        name: "mirrored",
+        depends_on: DependsOn::Touched,
+        any_copy: false,
+        fails_on_error: false,
+        taintable: false,
+    };
     pub const PROCESS: Self = Self { name: "process", any_copy: true, ..Self::MIRRORED };
-    pub const TAINTED: Self = Self { name: "tainted", taintable: true, ..Self::PROCESS };
+    pub const TAINTED: Self = Self { name: "tainted", fails_on_error: true, taintable: true, ..Self::PROCESS };
     pub const COMPLETE: Self = Self { name: "complete", depends_on: DependsOn::Mapped, ..Self::PROCESS };
     pub const INDEPENDENT: Self = Self { name: "independent", depends_on: DependsOn::Nothing, ..Self::MIRRORED };
     pub const UNMIRRORED: Self = Self { name: "unmirrored", ..Self::MIRRORED };
@@ -49,7 +59,7 @@ impl Class {
 
 /// How well the record supports a fact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Support {
+pub(crate) enum Support {
     No,
     Possible,
     Certain,
@@ -94,14 +104,17 @@ struct Oracle<'a> {
     /// By task, region and whether they write, in order of start.
     touches: BTreeMap<(TaskIndex, RegionIndex, bool), Vec<&'a Op>>,
     ended: BTreeMap<Member, Span>,
+    /// Derived output, by the certain and by the possible reading.
+    links: Vec<(Support, Links)>,
 }
 
 /// Checks every declaration. `ops` come in order of start.
 pub(crate) fn check(record: &Record, ops: &[&Op], tally: &mut Tally) {
-    let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new() };
+    let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new(), links: Vec::new() };
     for op in ops.iter().filter(|op| op.action != Action::Flush) {
         oracle.touches.entry((op.task, op.region, !matches!(op.action, Action::Read(_)))).or_default().push(op);
     }
+    oracle.links = [Support::Certain, Support::Possible].map(|reading| (reading, oracle.links(reading))).into();
     for death in &record.deaths {
         let members = death.tasks.iter().copied().map(Member::Task);
         let mut domain: BTreeSet<_> = members.chain(death.regions.iter().copied().map(Member::Region)).collect();
@@ -185,17 +198,12 @@ impl Oracle<'_> {
             imply(None, me, Support::of(false, task.crashed <= now.end), "it crashed");
             for mapping in &task.mappings {
                 let (region, it) = (mapping.region, &self.record.regions[mapping.region]);
-                let mapped = Support::before(mapping.attached, now).min(Support::before(mapping.detached, now).not());
+                let mapped = mapped(mapping, now);
                 let assumed = Support::of(false, on_dead && death.unheard.contains(&region));
                 let touched =
                     |write| mapped.min(self.touched(index, region, write, mapping.attached.start, now).max(assumed));
-                let depends = present.min(match task.class.depends_on {
-                    _ if task.private == Some(region) => Support::Certain,
-                    DependsOn::Nothing => Support::No,
-                    DependsOn::Read => touched(false),
-                    DependsOn::Touched => touched(false).max(touched(true)),
-                    DependsOn::Mapped => mapped,
-                });
+                let private = task.private == Some(region);
+                let depends = present.min(if private { Support::Certain } else { depends(task, mapped, touched) });
                 imply(Some(Member::Region(region)), me, depends, "it depends on");
                 if task.class.any_copy {
                     imply(None, me, depends.min(hurt(death, region)), "it depends on a region that lost a copy");
@@ -206,9 +214,15 @@ impl Oracle<'_> {
                 }
                 if it.class.taintable && !it.durable {
                     // A failed task's private region is freed, so it need not be named.
-                    let kept = Support::of(task.private != Some(region), true);
+                    let kept = Support::of(!private, true);
                     let taints = touched(true).min(self.sound(region, now)).min(kept);
                     imply(Some(me), Member::Region(region), taints, "it was written by");
+                    for (reading, links) in &self.links {
+                        for derived in links.downstream(*reading, region, now).into_iter().skip(1) {
+                            let taints = touched(true).min(*reading).min(self.sound(derived, now));
+                            imply(Some(me), Member::Region(derived), taints, "it is derived from the work of");
+                        }
+                    }
                 }
             }
         }
@@ -220,6 +234,67 @@ impl Oracle<'_> {
             }
         }
         found
+    }
+
+    /// Every link that a clean end made, by one reading of the record.
+    fn links(&self, reading: Support) -> Links {
+        let deaths = self.record.deaths.iter();
+        let failed: BTreeMap<_, _> = deaths.flat_map(|it| it.tasks.iter().map(|task| (*task, it.declared))).collect();
+        let (mut written, mut candidates) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (index, task) in self.record.tasks.iter().enumerate() {
+            let can_taint = |mapping: &&Mapping| {
+                let region = &self.record.regions[mapping.region];
+                region.class.taintable && !region.durable && task.private != Some(mapping.region)
+            };
+            let mappings = || task.mappings.iter().filter(can_taint);
+            for mapping in mappings() {
+                let bound = |span: Span| if reading == Support::Certain { span.start } else { span.end };
+                let failure = failed.get(&index).map_or(NEVER, |declared| declared.end);
+                let until = bound(mapping.detached).min(bound(task.closed)).min(failure);
+                written.entry(mapping.region).or_default().extend(self.writing(reading, index, mapping, until));
+            }
+            let made = task.closed;
+            if made.start == NEVER || failed.contains_key(&index) {
+                continue;
+            }
+            let touched = |it: &Mapping, write| {
+                mapped(it, made).min(self.touched(index, it.region, write, it.attached.start, made))
+            };
+            let used = |it: &&Mapping| depends(task, mapped(it, made), |write| touched(it, write)) >= reading;
+            for derived in mappings().filter(|it| touched(it, true) >= reading).map(|it| it.region) {
+                for source in mappings().filter(used).map(|it| it.region).filter(|source| *source != derived) {
+                    let cut = self.next_heal(reading, source, made).min(self.next_heal(reading, derived, made));
+                    candidates.push(Candidate { source, derived, made, cut });
+                }
+            }
+        }
+        Links::of(reading, written, &candidates)
+    }
+
+    /// The periods before `until` in which the task had written the region through this mapping.
+    fn writing(&self, reading: Support, index: TaskIndex, mapping: &Mapping, until: Nanos) -> Vec<Span> {
+        let (task, region, attached) = (&self.record.tasks[index], mapping.region, mapping.attached.start);
+        if task.unrecorded && reading == Support::Possible {
+            return vec![Span { start: attached, end: until }];
+        }
+        let period = |op: &&Op| {
+            let landed = Span { start: op.start, end: if given_up(task, op) { NEVER } else { op.end } };
+            let start = if reading == Support::Certain { op.acknowledged() } else { op.start };
+            (start != NEVER).then(|| Span { start, end: until.min(self.next_heal(reading, region, landed)) })
+        };
+        let ops = self.touches.get(&(index, region, true)).into_iter().flatten();
+        let mut periods = ops.filter(|op| op.start >= attached).filter_map(period).collect();
+        merge(&mut periods);
+        periods
+    }
+
+    /// The earliest, or by the possible reading the latest, time of the first `untaint` or `reset` after `event`.
+    fn next_heal(&self, reading: Support, region: RegionIndex, event: Span) -> Nanos {
+        let time = |heal: &Span| match reading {
+            Support::Certain => (heal.end >= event.start).then_some(heal.start),
+            Support::Possible | Support::No => (heal.start > event.end).then_some(heal.end),
+        };
+        self.record.regions[region].healed.iter().filter_map(time).min().unwrap_or(NEVER)
     }
 
     fn present(&self, index: TaskIndex, task: &Task, now: Span) -> Support {
@@ -258,15 +333,10 @@ impl Oracle<'_> {
         let ops = &ops[ops.partition_point(|op| op.start < attached)..];
         let ops = &ops[..ops.partition_point(|op| op.start <= now.end)];
         let fresh = &ops[ops.partition_point(|op| op.start < certainly_from)..];
-        // A task that loses its processor gives up its requests before it is declared, and they may still land.
         let task = &self.record.tasks[task];
-        let given_up = |op: &Op| {
-            op.outcome == Outcome::TimedOut
-                || op.outcome == Outcome::Failed && (op.start..=op.end).contains(&task.noticed)
-        };
         Support::of(
             fresh.iter().any(|op| op.acknowledged() < now.start),
-            task.unrecorded || ops.iter().rev().any(|op| op.end >= possibly_from || given_up(op)),
+            task.unrecorded || ops.iter().rev().any(|op| op.end >= possibly_from || given_up(task, op)),
         )
     }
 
@@ -276,6 +346,25 @@ impl Oracle<'_> {
             Member::Region(region) => format!("region {}", self.record.regions[region].name),
         }
     }
+}
+
+fn mapped(mapping: &Mapping, now: Span) -> Support {
+    Support::before(mapping.attached, now).min(Support::before(mapping.detached, now).not())
+}
+
+/// For "the task depends on a named region". `touched` says whether it has written the region, or else read it.
+fn depends(task: &Task, mapped: Support, touched: impl Fn(bool) -> Support) -> Support {
+    match task.class.depends_on {
+        DependsOn::Nothing => Support::No,
+        DependsOn::Read => touched(false),
+        DependsOn::Touched => touched(false).max(touched(true)),
+        DependsOn::Mapped => mapped,
+    }
+}
+
+/// A task that loses its processor gives up its requests before it is declared, and they may still land.
+fn given_up(task: &Task, op: &Op) -> bool {
+    op.outcome == Outcome::TimedOut || op.outcome == Outcome::Failed && (op.start..=op.end).contains(&task.noticed)
 }
 
 fn hurt(death: &Death, region: RegionIndex) -> Support {

@@ -139,7 +139,7 @@ pub struct Task {
     pub admitted: Span,
     /// Its clean end.
     pub closed: Span,
-    /// When it was made to crash.
+    /// When it was made to crash, or ended with an error that its class counts as a failure.
     pub crashed: Nanos,
     /// When it was told that it had failed.
     pub noticed: Nanos,
@@ -160,6 +160,13 @@ impl Task {
             closed: Span::NEVER,
             crashed: NEVER,
             noticed: NEVER,
+        }
+    }
+
+    /// Notes that it asks, unbidden, to end with this status. Its class says whether that is a crash or a clean end.
+    pub fn exit(&mut self, status: i32, now: Nanos) {
+        if self.closed.start == NEVER && self.crashed == NEVER {
+            *if self.class.fails_on_error && status != 0 { &mut self.crashed } else { &mut self.closed.start } = now;
         }
     }
 }

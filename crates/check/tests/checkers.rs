@@ -221,3 +221,60 @@ fn an_undeclared_crash_an_answer_from_a_tainted_region_and_an_endless_wait_are_c
     begun(&mut record, 3, SHARED, Read(0), 200).pending = 2000;
     assert_eq!(broken(&record), [Resumes]);
 }
+
+#[test]
+fn an_error_is_a_failure_only_where_the_class_says_so() {
+    for (class, status, fails) in [(Class::TAINTED, 2, true), (Class::TAINTED, 0, false), (Class::PROCESS, 2, false)] {
+        let mut record = rack(&[class]);
+        done(&mut record, 0, SHARED, Write(1), 10);
+        record.tasks[0].exit(status, 50);
+        assert_eq!(broken(&record).is_empty(), !fails);
+        assert_eq!(exact(&record, "m7", &[0], &[SHARED]), fails);
+    }
+}
+
+/// Task 0 wrote the shared region and still runs. Task 1 read that, wrote downstream and ended, and 2 read downstream.
+fn derivation() -> Record {
+    let mut record = rack(&[Class::MIRRORED; 4]);
+    done(&mut record, 0, SHARED, Write(1), 10);
+    done(&mut record, 1, SHARED, Read(1), 20);
+    done(&mut record, 1, DOWNSTREAM, Write(2), 30);
+    record.tasks[1].closed = Span { start: 40, end: 45 };
+    done(&mut record, 2, DOWNSTREAM, Read(2), 50);
+    record
+}
+
+#[test]
+fn taint_must_follow_a_link_for_as_long_as_its_source_stays_open() {
+    let record = derivation();
+    assert!(exact(&record, "p0", &[0, 2], &[SHARED, DOWNSTREAM]));
+    assert!(!exact(&record, "p0", &[0], &[SHARED]));
+
+    // A second writer starts before the first one ends, at about the same time, or after it.
+    for (start, linked, unlinked) in [(60, true, false), (69, true, true), (80, false, true)] {
+        let mut record = derivation();
+        record.tasks[0].closed = Span { start: 70, end: 75 };
+        done(&mut record, 3, SHARED, Write(3), start);
+        assert_eq!(exact(&record, "p3", &[2, 3], &[SHARED, DOWNSTREAM]), linked);
+        assert_eq!(exact(&record, "p3", &[3], &[SHARED]), unlinked);
+    }
+}
+
+#[test]
+fn taint_must_not_follow_a_link_that_was_never_made_or_has_ended() {
+    let changes: [fn(&mut Record); 4] = [
+        |record| record.tasks[1].class = Class::INDEPENDENT,
+        |record| record.tasks[1].mappings[SHARED].detached = Span::at(38),
+        |record| record.regions[DOWNSTREAM].healed.push(Span::at(47)),
+        |record| {
+            record.regions[SHARED].healed.push(Span::at(60));
+            done(record, 0, SHARED, Write(3), 70);
+        },
+    ];
+    for change in changes {
+        let mut record = derivation();
+        change(&mut record);
+        assert!(exact(&record, "p0", &[0], &[SHARED]));
+        assert!(!exact(&record, "p0", &[0, 2], &[SHARED, DOWNSTREAM]));
+    }
+}

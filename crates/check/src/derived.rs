@@ -1,0 +1,79 @@
+//! When regions were open, and when each was derived from another.
+//!
+//! The record gives times only as spans, so everything is worked out twice. The certain reading shrinks every period
+//! as far as the record allows, and the possible reading stretches it.
+
+use crate::oracle::Support;
+use crate::record::{NEVER, Nanos, RegionIndex, Span};
+use std::collections::BTreeMap;
+
+/// A clean end that links two regions, if the source was open then.
+pub(crate) struct Candidate {
+    pub source: RegionIndex,
+    pub derived: RegionIndex,
+    /// When the task ended.
+    pub made: Span,
+    /// The next `untaint` or `reset` of either region.
+    pub cut: Nanos,
+}
+
+/// For each source and derived region, the periods in which they were linked.
+pub(crate) struct Links(BTreeMap<(RegionIndex, RegionIndex), Vec<Span>>);
+
+/// Joins the periods that overlap, and drops the empty ones.
+pub(crate) fn merge(periods: &mut Vec<Span>) {
+    periods.retain(|period| period.start <= period.end);
+    periods.sort_by_key(|period| period.start);
+    periods.dedup_by(|next, last| {
+        let joins = next.start <= last.end;
+        if joins {
+            last.end = last.end.max(next.end);
+        }
+        joins
+    });
+}
+
+/// Whether a period certainly, or possibly, holds a moment that is known only to lie within `moment`.
+fn holds(reading: Support, period: Span, moment: Span) -> bool {
+    match reading {
+        Support::Certain => period.start <= moment.start && moment.end <= period.end && moment.end != NEVER,
+        Support::Possible | Support::No => period.overlaps(moment),
+    }
+}
+
+impl Links {
+    /// Works out the links, given the periods in which a running task had written each region.
+    pub fn of(reading: Support, mut open: BTreeMap<RegionIndex, Vec<Span>>, candidates: &[Candidate]) -> Self {
+        open.values_mut().for_each(merge);
+        loop {
+            let (mut links, mut wider) = (BTreeMap::<_, Vec<_>>::new(), open.clone());
+            for &Candidate { source, derived, made, cut } in candidates {
+                let periods = open.get(&source).into_iter().flatten().filter(|period| holds(reading, **period, made));
+                if let Some(closes) = periods.map(|period| period.end).max() {
+                    let period = Span { start: made.start, end: closes.min(cut) };
+                    links.entry((source, derived)).or_default().push(period);
+                    wider.entry(derived).or_default().push(period);
+                }
+            }
+            wider.values_mut().for_each(merge);
+            if wider == open {
+                return Self(links);
+            }
+            open = wider;
+        }
+    }
+
+    /// The regions that are derived from `source` at `now`, through any number of links, and `source` itself.
+    pub fn downstream(&self, reading: Support, source: RegionIndex, now: Span) -> Vec<RegionIndex> {
+        let (mut found, mut next) = (vec![source], 0);
+        while let Some(&from) = found.get(next) {
+            for (&(_, derived), periods) in self.0.range((from, 0)..(from + 1, 0)) {
+                if !found.contains(&derived) && periods.iter().any(|period| holds(reading, *period, now)) {
+                    found.push(derived);
+                }
+            }
+            next += 1;
+        }
+        found
+    }
+}
