@@ -1,7 +1,8 @@
 """Random graphs of exports and regions of every class, held to the oracle over several deaths each.
 
 Between deaths, regions are untainted or reset under the exports that live on, and the switch may fail over, so
-edges that were dropped have a chance to come back.
+edges that were dropped have a chance to come back. Short jobs end cleanly, which derives regions from each other, or
+with an error.
 """
 
 import itertools
@@ -15,12 +16,12 @@ from concurrent.futures import ThreadPoolExecutor
 from .history import Op, late_acks, stamp, value_of
 from .ledger import Ledger
 from .nbd import Disk, Refused
-from .oracle import TASK_CLASSES, Region, Task, domain
+from .oracle import TASK_CLASSES, Links, Region, Task, after_clean_end, domain, is_failure, still_open
 from .rack import EDGES, MEMORY, PROCESSORS, SIZE, Rack, send, wait_for
 from .watcher import watching
 
 REGION_CLASSES = ["tainted", "tainted", "tainted", "mirrored", "unmirrored", "triple"]
-TASKS, REGIONS, ROUNDS = 8, 5, 4
+TASKS, REGIONS, ROUNDS, JOBS = 8, 5, 4, 3
 BUSY_PAGE = 7  # The page that is in flight at a death, whose contents may fall either way.
 
 
@@ -31,6 +32,8 @@ class Graph:
         self.fates = {f"{label}r{i}": draw.choice(REGION_CLASSES) for i in range(REGIONS)}
         self.contents = {name: dict.fromkeys(EDGES, 0) for name in self.fates}
         self.tasks: dict[str, Task] = {}
+        self.links: Links = set()
+        self.taintable = {name for name, fate in self.fates.items() if fate == "tainted"}
         self.uris: dict[str, dict[str, str]] = {}
         for name, fate in self.fates.items():
             where = draw.choice([[], ["--spread"], ["--on", draw.choice(MEMORY)]])
@@ -56,6 +59,54 @@ class Graph:
                     Disk(uri).write(page, stamp(region, page, value)) if value else Disk(uri).trim(page)
                     task.wrote.add(region)
 
+    def regions(self) -> dict[str, Region]:
+        rows = self.rack.rows("regions").items()
+        return {name: Region(name in self.taintable, [set(e["blades"]) for e in row["extents"]]) for name, row in rows}
+
+    def check_links(self, story: str) -> None:
+        def shown() -> Links:
+            rows = self.rack.rows("regions").items()
+            return {(source, name) for name, row in rows for source in row["derived_from"]}
+
+        right = wait_for(lambda: shown() == self.links, 5)
+        self.ledger.check("7", right, f"{story}: the links are {shown()}, not {self.links}")
+
+    def end_cleanly(self, name: str) -> None:
+        ended = self.tasks.pop(name)
+        self.links = after_clean_end(ended, self.tasks, self.taintable, self.links)
+        self.ledger.seen["clean ends that left derived output"] += bool(self.links)
+        self.check_links(f"after {name}, {ended}")
+
+    def job(self) -> bool:
+        """Runs a program that copies a page from one region to another, and judges its end. False if that was wrong."""
+        rack, draw, began = self.rack, self.draw, time.time_ns()
+        name, status = f"{self.label}j{next(self.serial)}", draw.choice([0, 0, 3])
+        source, output = draw.sample(sorted(self.taintable if len(self.taintable) > 1 else self.fates), 2)
+        fate = draw.choice([*TASK_CLASSES, "tainted", "tainted"])
+        self.tasks[name] = Task(fate, PROCESSORS[0], None, {source, output}, {source}, {output})
+        failed, broken = domain(self.tasks, self.regions(), self.links, {name} if is_failure(fate, status) else set())
+        files = [rack.folder / "source", rack.folder / "output"]
+        copy = f"dd if={files[0]} of={files[1]} bs=4096 count=1 seek={BUSY_PAGE} conv=notrunc; exit {status}"
+        maps = ["--map", f"{source}:{files[0]}", "--map", f"{output}:{files[1]}"]
+        done = rack.call("run", "--name", name, "--fate", fate, "--local", "16MiB", *maps, "--", "sh", "-c", copy)
+        story = f"{name} of class {fate} exited with {status}"
+        self.ledger.check("interface", done.returncode == status, f"{story}, and `run` with {done.returncode}")
+        wait_for(lambda: failed <= rack.deaths(began).keys(), 5)
+        events = rack.events("declared", began)
+        if any(event["part"] in (*MEMORY, *PROCESSORS) for event in events):
+            return False
+        found = (set(rack.deaths(began)), {region for event in events for region in event["regions"]})
+        self.ledger.check("7", found == (failed, broken), f"{story}: {found} went down, not {(failed, broken)}")
+        if found != (failed, broken):
+            return False
+        if failed:
+            self.ledger.seen["jobs that failed by their status"] += 1
+            self.tasks = {other: task for other, task in self.tasks.items() if other not in failed}
+            self.mend(broken, set())
+        else:
+            self.end_cleanly(name)
+        return True
+
     def compare(self, region: str, page: int, data: bytes | None) -> None:
         seen, wanted = data and value_of(region, page, data), self.contents[region][page]
         self.ledger.check("regions", seen == wanted, f"{region} page {page} gave {seen}, not {wanted}")
@@ -74,26 +125,29 @@ class Graph:
 
     def death(self) -> bool:
         """One death, judged. False if a part died unprovoked, which the oracle cannot put in order."""
-        rack, ledger, draw, tasks = self.rack, self.ledger, self.draw, self.tasks
-        began = time.time_ns()
+        rack, ledger, draw = self.rack, self.ledger, self.draw
+        for _ in range(JOBS):
+            self.populate()
+            if not self.job():
+                return False
+        began, tasks = time.time_ns(), self.tasks
         self.populate()
+        rack.must("stop", stopped := draw.choice(list(tasks)))
+        self.end_cleanly(stopped)
         if draw.random() < 0.5:
             ledger.seen[f"domains after a {rack.rearrange(draw, list(self.fates))}"] += 1
         failover = draw.choice(["none", "before", "during", "cold"])
         if failover in ("before", "cold"):
             rack.kill(rack.having("active"), *([rack.having("standby")] if failover == "cold" else []))
             rack.heal()
-        status = rack.status()
-        regions = {
-            row["name"]: Region(self.fates[row["name"]] == "tainted", [set(e["blades"]) for e in row["extents"]])
-            for row in status["regions"]
-        }
+        status, regions = rack.status(), self.regions()
         cause = draw.choice(["memory", "two memory", "processor", "crash", "crash", "paused processor"])
         pool = list(tasks) if cause == "crash" else MEMORY if "memory" in cause else PROCESSORS
         dead = set(draw.sample(pool, 2 if cause == "two memory" else 1))
-        failed, broken = domain(tasks, regions, dead)
+        failed, broken = domain(tasks, regions, self.links, dead)
+        ledger.seen["domains that grew through derived output"] += broken != domain(tasks, regions, set(), dead)[1]
         story = f"{cause} {sorted(dead)}, failover {failover}"
-        rack.log(f"{story}: {tasks} {regions}")
+        rack.log(f"{story}: {tasks} {regions} {self.links}")
         ledger.seen[f"domains, failover {failover}"] += 1
         guess = rack.what_if(*(["--task"] if cause == "crash" else []), *dead)
         switch = [rack.having("active")] if failover == "during" else []
@@ -177,9 +231,12 @@ class Graph:
                 for task in self.tasks.values():
                     task.read.discard(region)
                     task.wrote.discard(region)
+                self.links = {link for link in self.links if region not in link}
             for page in EDGES:
                 self.compare(region, page, disk.try_read(page))
         rack.must("stop", witness)
+        self.links = still_open(self.tasks, self.links)
+        self.check_links(f"after mending {broken} and {extra}")
         rack.heal()
 
     def dissolve(self) -> None:

@@ -4,11 +4,12 @@
 //! as far as the record allows, and the possible reading stretches it.
 
 use crate::oracle::Support;
-use crate::record::{NEVER, Nanos, RegionIndex, Span};
+use crate::record::{NEVER, Nanos, RegionIndex, Span, TaskIndex};
 use std::collections::BTreeMap;
 
 /// A clean end that links two regions, if the source was open then.
 pub(crate) struct Candidate {
+    pub task: TaskIndex,
     pub source: RegionIndex,
     pub derived: RegionIndex,
     /// When the task ended.
@@ -16,6 +17,9 @@ pub(crate) struct Candidate {
     /// The next `untaint` or `reset` of either region.
     pub cut: Nanos,
 }
+
+/// The periods in which each region was open, each with the task whose write or whose end made it so.
+pub(crate) type Openness = BTreeMap<RegionIndex, Vec<(TaskIndex, Span)>>;
 
 /// For each source and derived region, the periods in which they were linked.
 pub(crate) struct Links(BTreeMap<(RegionIndex, RegionIndex), Vec<Span>>);
@@ -43,19 +47,24 @@ fn holds(reading: Support, period: Span, moment: Span) -> bool {
 
 impl Links {
     /// Works out the links, given the periods in which a running task had written each region.
-    pub fn of(reading: Support, mut open: BTreeMap<RegionIndex, Vec<Span>>, candidates: &[Candidate]) -> Self {
-        open.values_mut().for_each(merge);
+    pub fn of(reading: Support, written: &Openness, candidates: &[Candidate]) -> Self {
+        let mut open = written.clone();
         loop {
-            let (mut links, mut wider) = (BTreeMap::<_, Vec<_>>::new(), open.clone());
-            for &Candidate { source, derived, made, cut } in candidates {
-                let periods = open.get(&source).into_iter().flatten().filter(|period| holds(reading, **period, made));
-                if let Some(closes) = periods.map(|period| period.end).max() {
+            let (mut links, mut wider) = (BTreeMap::<_, Vec<_>>::new(), written.clone());
+            for &Candidate { task, source, derived, made, cut } in candidates {
+                // This is when the source closes, if it was open at the task's end through any task but `except`.
+                let closes = |except: Option<TaskIndex>| {
+                    let periods = open.get(&source).into_iter().flatten().filter(|(by, _)| Some(*by) != except);
+                    let mut periods = periods.map(|(_, period)| *period).filter(|it| it.end >= made.start).collect();
+                    merge(&mut periods);
+                    periods.into_iter().filter(|period| holds(reading, *period, made)).map(|period| period.end).max()
+                };
+                if let Some(closes) = closes(Some(task)).and_then(|_| closes(None)) {
                     let period = Span { start: made.start, end: closes.min(cut) };
                     links.entry((source, derived)).or_default().push(period);
-                    wider.entry(derived).or_default().push(period);
+                    wider.entry(derived).or_default().push((task, period));
                 }
             }
-            wider.values_mut().for_each(merge);
             if wider == open {
                 return Self(links);
             }

@@ -4,7 +4,7 @@
 //! A declared domain is exact if it is closed under the certain edges, and if each of its members can be reached
 //! from what died along possible edges, without leaving the domain.
 
-use crate::derived::{Candidate, Links, merge};
+use crate::derived::{Candidate, Links, Openness, merge};
 use crate::record::{
     Action, Clock, Death, Mapping, NEVER, Nanos, Op, Outcome, Record, RegionIndex, Span, Task, TaskIndex,
 };
@@ -240,7 +240,7 @@ impl Oracle<'_> {
     fn links(&self, reading: Support) -> Links {
         let deaths = self.record.deaths.iter();
         let failed: BTreeMap<_, _> = deaths.flat_map(|it| it.tasks.iter().map(|task| (*task, it.declared))).collect();
-        let (mut written, mut candidates) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut written, mut candidates) = (Openness::new(), Vec::new());
         for (index, task) in self.record.tasks.iter().enumerate() {
             let can_taint = |mapping: &&Mapping| {
                 let region = &self.record.regions[mapping.region];
@@ -251,7 +251,8 @@ impl Oracle<'_> {
                 let bound = |span: Span| if reading == Support::Certain { span.start } else { span.end };
                 let failure = failed.get(&index).map_or(NEVER, |declared| declared.end);
                 let until = bound(mapping.detached).min(bound(task.closed)).min(failure);
-                written.entry(mapping.region).or_default().extend(self.writing(reading, index, mapping, until));
+                let periods = self.writing(reading, index, mapping, until).into_iter();
+                written.entry(mapping.region).or_default().extend(periods.map(|period| (index, period)));
             }
             let made = task.closed;
             if made.start == NEVER || failed.contains_key(&index) {
@@ -264,11 +265,11 @@ impl Oracle<'_> {
             for derived in mappings().filter(|it| touched(it, true) >= reading).map(|it| it.region) {
                 for source in mappings().filter(used).map(|it| it.region).filter(|source| *source != derived) {
                     let cut = self.next_heal(reading, source, made).min(self.next_heal(reading, derived, made));
-                    candidates.push(Candidate { source, derived, made, cut });
+                    candidates.push(Candidate { task: index, source, derived, made, cut });
                 }
             }
         }
-        Links::of(reading, written, &candidates)
+        Links::of(reading, &written, &candidates)
     }
 
     /// The periods before `until` in which the task had written the region through this mapping.

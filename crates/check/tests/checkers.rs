@@ -278,3 +278,13 @@ fn taint_must_not_follow_a_link_that_was_never_made_or_has_ended() {
         assert!(!exact(&record, "p0", &[0, 2], &[SHARED, DOWNSTREAM]));
     }
 }
+
+#[test]
+fn one_task_s_outputs_are_not_derived_from_each_other() {
+    let mut record = derivation();
+    record.regions[VOLUME].durable = false;
+    done(&mut record, 1, VOLUME, Write(3), 31);
+    done(&mut record, 3, VOLUME, Write(4), 60);
+    assert!(exact(&record, "p3", &[3], &[VOLUME]));
+    assert!(!exact(&record, "p3", &[2, 3], &[DOWNSTREAM, VOLUME]));
+}
