@@ -12,7 +12,7 @@ from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .ledger import Ledger
 from .moments import Reading, place
-from .oracle import Region, Task, domain
+from .oracle import Region, Task, after_clean_end, domain, is_failure, still_open
 from .racer import halves, image
 from .rack import PROGRAM, Json, wait_for
 from .resets import misplaced
@@ -100,9 +100,19 @@ def run() -> int:
     right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
     right &= not (misjudges(0) or misjudges(1, "a", "b"))
     right &= not misplaced([first, read(0, 7, 8), unanswered, read(2, 9, 10)], [(5, 6)])
-    if not right or domain(tasks, regions, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
+    if not right or domain(tasks, regions, set(), {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
+    copier = Task("mirrored", "p", None, {"r", "out", "log"}, read={"r"}, wrote={"out", "log"})
+    regions |= {name: Region(True, [{"m2", "m3"}]) for name in ("out", "log")}
+    links, readers = after_clean_end(copier, tasks, set(regions), set()), {"reader": tasks["reader"]}
     rejected = {
+        "an error that passes for a clean end": is_failure("tainted", 2),
+        "an error that fails a task of another class": not is_failure("process", 2),
+        "derived output that stays healthy": domain(tasks, regions, links, {"writer"})[1] == {"r", "out", "log"},
+        "outputs that are derived from each other": links == {("r", "out"), ("r", "log")},
+        "a link to finished work": not after_clean_end(copier, readers, set(regions), set()),
+        "a link that outlives its source's writer": not still_open(readers, links),
+        "a circle of links that keeps itself open": not still_open(tasks, {("out", "log"), ("log", "out")}),
         "a torn page": value_of("r", 0, page[:2048] + stamp("r", 0, 2)[2048:]) == GARBAGE,
         "a foreign page": value_of("r", 1, page) == GARBAGE,
         "a read of garbage": unlinearizable([read(GARBAGE, 1, 2)]),

@@ -36,6 +36,7 @@ pub fn changed_for_task(old: &Class, new: &Class) -> Option<&'static str> {
     first_change([
         ("depends_on", old.depends_on != new.depends_on),
         ("dies_on", old.dies_on != new.dies_on),
+        ("fails_on", old.mitigation.fails_on != new.mitigation.fails_on),
         ("replicas", old.replicas != new.replicas),
         ("signal", old.mitigation.signal != new.mitigation.signal),
         ("grace", old.mitigation.grace != new.mitigation.grace),
@@ -43,9 +44,9 @@ pub fn changed_for_task(old: &Class, new: &Class) -> Option<&'static str> {
     ])
 }
 
-/// The same for a named region. Taint is a promise to the tasks that map it, so it may change while none does.
-pub fn changed_for_region(old: &Class, new: &Class, mapped: bool) -> Option<&'static str> {
-    first_change([("replicas", old.replicas != new.replicas), ("taintable", mapped && old.taintable != new.taintable)])
+/// The same for a named region. Taint may change only while no task maps the region and it has no link.
+pub fn changed_for_region(old: &Class, new: &Class, in_use: bool) -> Option<&'static str> {
+    first_change([("replicas", old.replicas != new.replicas), ("taintable", in_use && old.taintable != new.taintable)])
 }
 
 fn first_change<const N: usize>(settings: [(&'static str, bool); N]) -> Option<&'static str> {

@@ -1,6 +1,6 @@
 //! The keys of a class. This one table drives the parser, the limits, the JSON Schema and `fate rules`.
 
-use fatewire_wire::class::{Class, DependsOn, DiesOn, Placement};
+use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -89,8 +89,15 @@ pub(crate) const KEYS: &[Key] = &[
         set: |class, value| class.dies_on = if value == 0 { DiesOn::LastCopy } else { DiesOn::AnyCopy },
     },
     Key {
+        name: "fails_on",
+        about: "For a task: whether only a crash is a failure, or also a non-zero status and death by any signal.",
+        kind: Kind::Word(&[("crash", 0), ("error", 1)]),
+        get: |class| class.mitigation.fails_on as u64,
+        set: |class, value| class.mitigation.fails_on = if value == 0 { FailsOn::Crash } else { FailsOn::Error },
+    },
+    Key {
         name: "taintable",
-        about: "For a region: whether it breaks when a task that wrote it fails.",
+        about: "For a region: whether it breaks when a task that wrote it fails. A volume cannot have this.",
         kind: Kind::Flag,
         get: |class| class.taintable.into(),
         set: |class, value| class.taintable = value != 0,

@@ -51,11 +51,8 @@ pub fn parse(text: &str) -> Result<Spec, Problems> {
 }
 
 fn parse_over(base: Spec, text: &str) -> Result<Spec, Problems> {
-    let document = DeTable::parse(text).map_err(|error| {
-        let fix = "this is not TOML: write sections as [class.NAME], and settings as key = \"value\", each once";
-        let span = error.span().unwrap_or(0..0);
-        Problems(vec![Problem { span, what: error.message().to_owned(), fix: fix.to_owned() }])
-    })?;
+    let document = DeTable::parse(text)
+        .map_err(|error| Problems(vec![syntax_problem(text, error.span().unwrap_or(0..0), error.message())]))?;
     let mut walk = Walk { spec: base, problems: Vec::new() };
     walk.document(document.get_ref());
     if walk.problems.is_empty() {
@@ -64,6 +61,23 @@ fn parse_over(base: Spec, text: &str) -> Result<Spec, Problems> {
     walk.problems.sort_by_key(|problem| problem.span.start);
     walk.problems.truncate(PROBLEMS_MAX);
     Err(Problems(walk.problems))
+}
+
+/// Explains a syntax error. The parser's own words mislead where text was pasted from a page or a word processor.
+fn syntax_problem(text: &str, span: Range<usize>, message: &str) -> Problem {
+    let start = text.get(..span.start).and_then(|before| before.rfind('\n')).map_or(0, |newline| newline + 1);
+    let line = text[start..].split(['\n', '#']).next().unwrap_or_default();
+    let is_foreign = |(at, letter): &(usize, char)| !letter.is_ascii() && (start + at, *letter) != (0, '\u{feff}');
+    if let Some((at, letter)) = line.char_indices().find(is_foreign) {
+        let what = format!("character U+{:04X} cannot stand here", u32::from(letter));
+        let fix = "type the line again, with plain spaces and straight quotes".to_owned();
+        return Problem { span: start + at..start + at + letter.len_utf8(), what, fix };
+    }
+    let fix = match line.trim_start().starts_with("```") {
+        true => "this line is a Markdown fence: delete it, and the one that matches it",
+        false => "this is not TOML: write sections as [class.NAME], and settings as key = \"value\", each once",
+    };
+    Problem { span, what: message.to_owned(), fix: fix.to_owned() }
 }
 
 fn suggest<'a>(word: &str, candidates: impl IntoIterator<Item = &'a str>) -> String {
@@ -122,7 +136,11 @@ impl Walk {
             self.problem(key.span(), format!("unknown key `{name}` at the top of the file"), fix);
         }
         if let Some(version) = document.get("version").filter(|v| integer(v.get_ref()) != Some(LANGUAGE_VERSION)) {
-            self.problem(version.span(), "unknown version", format!("this release reads version = {LANGUAGE_VERSION}"));
+            let (what, fix) = match integer(version.get_ref()) {
+                Some(_) => ("unknown version", "this release reads"),
+                None => ("`version` must be a whole number, without quotes", "write"),
+            };
+            self.problem(version.span(), what, format!("{fix} version = {LANGUAGE_VERSION}"));
         }
         if let Some(table) = document.get("floor").and_then(|floor| self.section(floor, "floor")) {
             let mut floor = Class { detect: self.spec.floor, ..self.spec.classes[BASE] };

@@ -1,7 +1,7 @@
 //! The language, as its users meet it.
 
 use fatewire_spec::{BUILTIN, CLASSES_MAX, builtin, check, compile, describe, parse, schema};
-use fatewire_wire::class::{DependsOn, DiesOn};
+use fatewire_wire::class::{DependsOn, DiesOn, FailsOn};
 use fatewire_wire::view::Detect;
 use proptest::prelude::*;
 use std::path::{Path, PathBuf};
@@ -26,6 +26,8 @@ fn built_in_classes_are_the_documented_ones() {
     let found = spec.classes.iter().map(|(name, it)| (&**name, it.depends_on, it.dies_on, it.replicas, it.taintable));
     assert_eq!(found.collect::<Vec<_>>(), expected);
     assert_eq!(spec.default, "mirrored");
+    let strict = spec.classes.iter().filter(|(_, class)| class.mitigation.fails_on == FailsOn::Error);
+    assert_eq!(strict.map(|(name, _)| name).collect::<Vec<_>>(), ["tainted"]);
     for class in spec.classes.values() {
         assert_eq!((class.detect, class.mitigation.signal, class.mitigation.restart), (Detect::default(), 9, false));
     }
@@ -56,6 +58,7 @@ fn each_mistake_is_pointed_at_with_its_fix() {
     let cases = [
         ("[class.a]\nreplica = 2", "replica", "did you mean `replicas`?"),
         ("[class.a]\ndies_on = 'any-copy'", "'any-copy'", "did you mean \"any_copy\"?"),
+        ("[class.a]\nfails_on = 'errors'", "'errors'", "did you mean \"error\"?"),
         ("[class.a]\nsignal = 'term'", "'term'", "did you mean \"SIGTERM\"?"),
         ("[class.a]\nsignal = 15", "15", "one of \"SIGKILL\""),
         ("[class.a]\nreplicas = 4", "4", "from 1 to 3"),
@@ -80,12 +83,25 @@ fn each_mistake_is_pointed_at_with_its_fix() {
         ("[floor]\nreplicas = 2", "replicas", "heartbeat, silence"),
         ("[class.a]\nsilence = 1s", "1s", "key = \"value\""),
         ("[class.a]\n[class.a]", "a", "each once"),
+        ("version =\u{a0}1", "\u{a0}", "plain spaces"),
+        ("[class.a]\nsilence = \u{201c}1s\u{201d}", "\u{201c}", "straight quotes"),
+        ("\u{feff}version = one # caf\u{e9}", "one", "this is not TOML"),
+        ("```toml\nversion = 1\n```", "", "Markdown fence"),
     ];
     for (text, culprit, fix) in cases {
         let problems = parse(text).expect_err(text).0;
         assert_eq!(problems.len(), 1, "{text}: {problems:?}");
         assert_eq!(&text[problems[0].span.clone()], culprit, "{text}");
         assert!(problems[0].fix.contains(fix), "{text}: {problems:?}");
+    }
+}
+
+#[test]
+fn a_version_that_is_no_number_is_told_from_an_unknown_one() {
+    let what = |text: &str| parse(text).unwrap_err().0.remove(0).what;
+    assert_eq!(what("version = 2"), "unknown version");
+    for text in ["version = \"1\"", "version = 1.0"] {
+        assert_eq!(what(text), "`version` must be a whole number, without quotes");
     }
 }
 

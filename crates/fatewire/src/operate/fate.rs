@@ -6,7 +6,7 @@ use crate::cli::Global;
 use anyhow::{Context, bail};
 use fatewire_rack::query::{Answer, Query, Rules};
 use fatewire_spec::{Problem, Spec, compile};
-use fatewire_wire::class::Class;
+use fatewire_wire::class::{Class, FailsOn};
 use fatewire_wire::command::Command;
 use fatewire_wire::domain::Edge;
 use fatewire_wire::view::Detect;
@@ -139,7 +139,11 @@ fn match_actions(class: &Class) -> Vec<(String, &'static str)> {
     let loss = if rule.dies_when_hurt { "hurt|broken" } else { "broken" };
     let shared = (!edge.is_empty()).then(|| (format!("edge={} region={loss}", edge.join("|")), "fail the task"));
     let taint = rule.taints.then(|| ("edge=wrote task=failed".to_owned(), "taint the region"));
-    [Some((format!("private region={loss}"), "fail the task")), shared, taint].into_iter().flatten().collect()
+    let derive = rule.taints.then(|| ("edge=wrote task=ended source=open".to_owned(), "derive it from the source"));
+    let inherit = rule.taints.then(|| ("source=tainted".to_owned(), "taint the region"));
+    let error = (class.mitigation.fails_on == FailsOn::Error).then(|| ("status!=0".to_owned(), "fail the task"));
+    let private = Some((format!("private region={loss}"), "fail the task"));
+    [private, shared, error, taint, derive, inherit].into_iter().flatten().collect()
 }
 
 fn rules(global: &Global) -> anyhow::Result<()> {
