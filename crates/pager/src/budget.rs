@@ -87,6 +87,10 @@ impl Budget {
         self.evicted.fetch_add(pages, Relaxed);
     }
 
+    pub fn has_evicted(&self) -> bool {
+        self.evicted.load(Relaxed) > 0
+    }
+
     pub fn now(&self) -> Moment {
         let [low, high, ..] = (self.evicted.load(Relaxed) * i64::from(MOMENTS_PER_CAP) / self.cap).to_le_bytes();
         Moment::from_le_bytes([low, high])

@@ -85,6 +85,11 @@ impl Observation {
         self.0 >> 63 & 1 == 1
     }
 
+    /// Whether it is a guard page, or an unmarked page in swap, which older kernels show in the same way.
+    pub fn is_guard(self) -> bool {
+        self.0 >> 62 & 1 == 1 && self.0 >> 57 & 1 == 0
+    }
+
     fn is_unmarked(self) -> bool {
         self.is_present() && self.0 >> 57 & 1 == 0
     }

@@ -186,14 +186,17 @@ impl Reclaimer<'_> {
         let channel = lock(&space.evictor);
         let Some(evictor) = channel.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
         let bay = evictor.bay();
-        let (pages, former) = claim(space, pages, action == action::REMAP);
+        // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
+        // The evictor would take that one. A `REMAP` has events of its own, and takes no writable page.
+        let steady = (action != action::REMAP && space.has_unregistered.load(SeqCst)).then(|| space.steady());
+        let (pages, former) = claim(self.pager, space, pages, action == action::REMAP);
         if pages.is_empty() {
             return Ok(Left::default());
         }
         space.evictor_may_fault.store(action == action::REMAP, SeqCst);
         let outcomes = bay.ask(action, &pages);
         space.evictor_may_fault.store(false, SeqCst);
-        drop(channel);
+        drop((steady, channel));
         let outcomes = outcomes.and_then(|outcomes| bay.unload(&outcomes, &mut self.data).map(|()| outcomes));
         // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
         let Ok(outcomes) = outcomes else {
@@ -292,15 +295,16 @@ struct Left {
 }
 
 /// Makes `Moving` those of the pages that may be evicted, and returns them with their former states.
-fn claim(space: &Space, pages: &[u64], one_run: bool) -> (Vec<u64>, Vec<State>) {
+fn claim(pager: &Pager, space: &Space, pages: &[u64], one_run: bool) -> (Vec<u64>, Vec<State>) {
     let mut table = space.table();
+    let must_stay = pager.eviction_barred.load(SeqCst) || space.page_map.get().is_none();
     let (mut claimed, mut former) = (Vec::new(), Vec::new());
     for &page in pages {
         let entry = table.get(page);
         let breaks_run = one_run && claimed.last().is_some_and(|last| last + 1 != page);
         if table.eviction_paused || breaks_run {
             break;
-        } else if entry.is_local() && table.is_kept(page) {
+        } else if entry.is_local() && (must_stay || table.is_kept(page)) {
             table.set(page, State::Pinned);
         } else if entry.is_local() {
             table.set(page, State::Moving);

@@ -70,6 +70,8 @@ pub struct Pager {
     pub last_fork: Mutex<Option<std::time::Instant>>,
     /// Whether some space has starved since the tracer last looked.
     pub has_starved: AtomicBool,
+    /// Whether direct I/O could be writing to any page without a pin, so that none may be evicted.
+    pub eviction_barred: AtomicBool,
 
     failure: OnceLock<Failure>,
     /// Wakes the tracer.
@@ -111,6 +113,7 @@ impl Pager {
             streams: Mutex::default(),
             last_fork: Mutex::default(),
             has_starved: false.into(),
+            eviction_barred: false.into(),
             failure: OnceLock::new(),
             alarm: bell()?,
         }))

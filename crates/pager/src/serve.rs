@@ -228,7 +228,7 @@ impl Server<'_> {
         let free = usize::try_from(pager.budget.free()).unwrap_or(0);
         match entry.state() {
             State::Moving | State::Dropped => return Ok(false),
-            State::Absent if !table.mapped.contains(&page) && table.is_remapping_remote_pages() => return Ok(false),
+            State::Absent if table.is_unsettled(page) => return Ok(false),
             State::Absent => {
                 let must_not_wait = table.eviction_paused || space.evictor_may_fault.load(SeqCst);
                 if (free == 0 && !must_not_wait) || (entry.slot.is_some() && link_room == 0) {
@@ -258,7 +258,7 @@ impl Server<'_> {
 
         // Until a forked child has been seen to, its table may name pages that the fork wiped.
         let is_born = space.page_map.get().is_some();
-        let most = if is_born { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
+        let most = if is_born && table.unsettled.is_none() { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
         let is_ready = |entry: Entry| entry.slot.is_none() || link_room > 0;
         let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
         let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan);

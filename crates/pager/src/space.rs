@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLoc
 use std::time::Instant;
 
 use fatewire_sys::anchor::Anchor;
+use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::uffd::{Message, Uffd};
 
@@ -51,6 +52,8 @@ pub struct Space {
     pub is_paused: AtomicBool,
     pub company: Mutex<Company>,
     pub page_map: OnceLock<File>,
+    /// Whether it has anonymous mappings that are not paged. One could take the place of a victim's mapping.
+    pub has_unregistered: AtomicBool,
     /// Locked from the choice of its pages until it has answered.
     pub evictor: Mutex<Option<Arc<Evictor>>>,
     /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
@@ -97,6 +100,7 @@ impl Space {
             is_paused: false.into(),
             company: Mutex::default(),
             page_map: OnceLock::new(),
+            has_unregistered: false.into(),
             evictor: Mutex::default(),
             under_clock: false.into(),
             evictor_may_fault: false.into(),
@@ -155,6 +159,29 @@ impl Space {
         words.into_iter().map(Observation).collect()
     }
 
+    /// The parts of these pages that are registered, as far as the kernel will say.
+    ///
+    /// For a process that forbids inspection it is all of them. Its table then keeps entries for pages that have gone,
+    /// until their addresses are mapped again. That is harmless, since none of its pages is evicted.
+    pub fn registered(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        match self.page_map.get().map(|file| page_map::registered(file, addresses(range.clone()))) {
+            Some(Ok(found)) => found.into_iter().map(pages).collect(),
+            _ => vec![range],
+        }
+    }
+
+    /// The kernel reports an unmapping even if the call then failed, and perhaps after the addresses were used again.
+    /// So only what is no longer registered has gone.
+    fn follow_unmapping(&self, range: Range<u64>) {
+        let survivors = self.registered(range.clone());
+        let (mut table, mut start) = (self.table(), range.start);
+        for survivor in survivors {
+            table.unmap(start..survivor.start);
+            start = survivor.end;
+        }
+        table.unmap(start..range.end);
+    }
+
     pub fn sentinel(&self) -> Range<u64> {
         self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
     }
@@ -183,9 +210,10 @@ impl Space {
                     self.pager.parallelism.record_fault(thread);
                 }
                 Message::Remove(addresses) => self.table().discard(pages(addresses)),
-                Message::Unmap(addresses) => self.table().unmap(pages(addresses)),
-                // Events from different threads come in any order, so the tracer follows `mremap` itself.
-                Message::Remap => {}
+                Message::Unmap(addresses) => self.follow_unmapping(pages(addresses)),
+                // The evictor takes unwritable pages this way, and answers for them itself.
+                Message::Remap { to, .. } if (self.origin.stub..self.origin.stub + area::BYTES).contains(&to) => {}
+                Message::Remap { from, to } => self.table().relocate(pages(from), to / PAGE),
                 Message::Fork(uffd) => {
                     events.forker = None;
                     events.newborn = Some(self.fork(uffd)?);
@@ -202,7 +230,9 @@ impl Space {
         child.slots().for_each(|slot| slots.share(slot));
         drop((slots, table));
         *lock(&self.pager.last_fork) = Some(Instant::now());
-        self.pager.add_space(uffd, Arc::clone(&self.origin), child)
+        let child = self.pager.add_space(uffd, Arc::clone(&self.origin), child)?;
+        child.has_unregistered.store(self.has_unregistered.load(SeqCst), SeqCst);
+        Ok(child)
     }
 
     /// Leaves the pages local from now on, as the evictor has given up. Returns false if it has yet to answer for some.

@@ -92,10 +92,16 @@ impl Census {
     }
 }
 
-/// Entries in the middle of an `mremap`, when their address is not known. They stay in the census.
-#[derive(Debug)]
-pub struct Limbo {
-    entries: Vec<(u64, Entry)>,
+/// A traced call that may be changing the mappings in a way that the table has yet to hear of.
+#[derive(Debug, Default)]
+pub struct Unsettled {
+    /// The pages that it may replace. Their remote contents must not be filled in meanwhile.
+    pub pages: Range<u64>,
+    /// Whether remote pages could move without a report, and another process live on to touch them. That happens if
+    /// the caller is killed before its event has been read.
+    pub risks_unreported_move: bool,
+    /// The pages that an `mremap` leaves at its target, which may be more than it moves.
+    pub length_after_move: u64,
 }
 
 #[derive(Default)]
@@ -105,7 +111,7 @@ pub struct Table {
     pub mapped: RangeSet<u64>,
     /// Pages that the kernel will use at a moment when it cannot wait for them, each with a count of reasons.
     kept: BTreeMap<u64, u32>,
-    limbo: Option<Limbo>,
+    pub unsettled: Option<Unsettled>,
     census: Census,
     /// Slots that have lost a reference, for the owner of the table to release.
     pub released: Vec<Slot>,
@@ -181,41 +187,52 @@ impl Table {
         }
     }
 
-    /// Sets aside the pages that an `mremap` may move. No page may be `Moving`.
-    pub fn begin_remap(&mut self, pages: Range<u64>) {
-        assert_eq!(self.census.moving, 0, "pages cannot be remapped while they are being evicted");
-        self.mapped.remove(pages.clone());
-        let mut entries = self.remove(pages.clone());
-        for (page, entry) in &mut entries {
-            self.census.count(entry.state, -1);
-            (*page, *entry) = (*page - pages.start, entry.copied());
-            self.census.count(entry.state, 1);
+    /// Begins such a call. Fetches of its pages are cancelled, and their threads will fault again.
+    pub fn unsettle(&mut self, unsettled: Unsettled) {
+        let is_fetching = |(_, entry): &(u64, Entry)| entry.state == State::Fetching;
+        for (page, _) in self.used_pages(unsettled.pages.clone()).filter(is_fetching).collect::<Vec<_>>() {
+            self.set(page, State::Absent);
         }
-        self.limbo = Some(Limbo { entries });
+        self.unsettled = Some(unsettled);
     }
 
-    /// Puts those pages at the start of `pages`, and discards any that do not fit.
-    pub fn finish_remap(&mut self, pages: Range<u64>) {
-        self.map(pages.clone());
-        for (offset, entry) in self.limbo.take().into_iter().flat_map(|limbo| limbo.entries) {
+    /// Whether a fault on an `Absent` page must wait for the end of such a call.
+    pub fn is_unsettled(&self, page: u64) -> bool {
+        self.unsettled.as_ref().is_some_and(|Unsettled { pages, risks_unreported_move, .. }| {
+            (pages.contains(&page) && self.get(page).slot.is_some())
+                || (*risks_unreported_move && (pages.contains(&page) || !self.mapped.contains(&page)))
+        })
+    }
+
+    /// Moves entries as an `mremap` has moved their pages. The source stays mapped, and empty.
+    pub fn relocate(&mut self, source: Range<u64>, target: u64) {
+        let moved = |page: u64| page - source.start + target;
+        let grown = self.unsettled.take().map_or(0, |call| call.length_after_move);
+        self.map(target..moved(source.end).max(target + grown));
+        for guard in self.mapped.gaps(&source).collect::<Vec<_>>() {
+            self.mapped.remove(moved(guard.start)..moved(guard.end));
+        }
+        for (page, entry) in self.remove(source.clone()) {
+            assert!(!matches!(entry.state, State::Moving), "a page cannot be remapped while it is being evicted");
             self.census.count(entry.state, -1);
-            if offset < pages.end - pages.start {
-                *self.set(pages.start + offset, entry.state) = entry;
-            } else {
-                self.released.extend(entry.slot);
-            }
+            *self.set(moved(page), entry.copied().state) = entry.copied();
         }
     }
 
-    /// Whether an `mremap` is moving pages whose contents are remote.
-    pub fn is_remapping_remote_pages(&self) -> bool {
-        let is_remote = |(_, entry): &(u64, Entry)| entry.state == State::Absent && entry.slot.is_some();
-        self.limbo.as_ref().is_some_and(|limbo| limbo.entries.iter().any(is_remote))
+    /// The entries among these pages that say anything.
+    pub fn used_pages(&self, pages: Range<u64>) -> impl Iterator<Item = (u64, Entry)> {
+        let chunks = self.chunks.range(pages.start / CHUNK_PAGES..pages.end.max(pages.start).div_ceil(CHUNK_PAGES));
+        let entries = chunks.flat_map(|(number, chunk)| (number * CHUNK_PAGES..).zip(chunk.entries.iter().copied()));
+        entries.filter(move |(page, entry)| pages.contains(page) && !entry.is_blank())
+    }
+
+    pub fn has_remote_pages(&self, pages: Range<u64>) -> bool {
+        self.used_pages(pages).any(|(_, entry)| entry.slot.is_some() && !entry.is_local())
     }
 
     /// The table of a forked child. The caller must add a reference to each of its [`Table::slots`].
     pub fn fork(&self) -> Self {
-        assert!(self.census.moving == 0 && self.limbo.is_none(), "a fork waits for evictions and remaps");
+        assert!(self.census.moving == 0, "a fork waits for evictions");
         let mut child = Self { chunks: self.chunks.clone(), mapped: self.mapped.clone(), ..Self::default() };
         for entry in child.chunks.values_mut().flat_map(|chunk| &mut chunk.entries) {
             *entry = entry.copied();
@@ -230,7 +247,6 @@ impl Table {
 
     /// Discards everything, when the address space has gone.
     pub fn clear(&mut self) {
-        self.finish_remap(0..0);
         self.unmap(0..u64::MAX);
     }
 
@@ -295,16 +311,16 @@ mod tests {
     }
 
     #[test]
-    fn a_remap_carries_its_pages_past_events_for_either_address() {
+    fn a_remap_carries_its_pages_and_replaces_all_that_its_target_had() {
         let mut table =
-            table(&[(10, State::Absent), (11, State::Fetching), (12, State::Resident), (1001, State::Absent)]);
-        table.begin_remap(10..13);
-        assert!(table.is_remapping_remote_pages());
-        table.unmap(10..13);
-        table.finish_remap(1000..1002);
+            table(&[(10, State::Absent), (11, State::Fetching), (1001, State::Absent), (1002, State::Fetching)]);
+        table.unsettle(Unsettled { pages: 1000..1003, length_after_move: 3, ..Unsettled::default() });
+        assert_eq!([10, 1000, 1001, 1002].map(|page| table.is_unsettled(page)), [false, false, true, true]);
+        table.relocate(10..12, 1000);
         let moved = [1000, 1001, 1002].map(|page| (table.get(page).state(), table.get(page).slot.map(Slot::page)));
         assert_eq!(moved, [(State::Absent, Some(10)), (State::Absent, Some(11)), (State::Absent, None)]);
-        assert_eq!((table.census(), &table.released), (Census::default(), &vec![Slot::at(1001), Slot::at(12)]));
+        assert_eq!((table.census(), &table.released), (Census::default(), &vec![Slot::at(1001), Slot::at(1002)]));
+        assert!(!table.has_remote_pages(10..12) && !table.is_unsettled(1001));
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub mod job {
     pub const ATTACH: u64 = 0;
     /// Start this address space's evictor.
     pub const START_EVICTOR: u64 = 1;
+    /// Enable the io_uring whose descriptor is the third argument.
+    pub const ENABLE_RING: u64 = 2;
 }
 
 /// Why the stub traps: the call's first argument.

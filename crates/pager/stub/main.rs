@@ -16,10 +16,11 @@ use kernel::{EXECUTABLE, READABLE, Result, WRITABLE, call, close};
 
 #[unsafe(no_mangle)]
 #[unsafe(link_section = ".text.entry")]
-extern "C" fn _start(job: u64, base: u64) -> ! {
+extern "C" fn _start(job: u64, base: u64, argument: u64) -> ! {
     let result = match job {
         job::ATTACH => attach(base),
         job::START_EVICTOR => evictor::start(base),
+        job::ENABLE_RING => enable_ring(argument),
         _ => Ok(()),
     };
     loop {
@@ -47,6 +48,13 @@ fn attach(base: u64) -> Result<()> {
     close(uffd);
     close(channel);
     Ok(())
+}
+
+fn enable_ring(ring: u64) -> Result<()> {
+    const IO_URING_REGISTER: u64 = 427;
+    const ENABLE_RINGS: u64 = 12;
+    // SAFETY: the call takes no pointers.
+    unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }.map(drop)
 }
 
 /// Makes an io_uring that lives as long as this address space, or any that is forked from it.

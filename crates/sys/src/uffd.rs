@@ -68,10 +68,15 @@ pub enum Message {
     /// The address space was copied, and this descriptor governs the copy.
     Fork(Uffd),
     /// Pages have moved to another address.
-    Remap,
+    Remap {
+        /// Where they were.
+        from: Range<u64>,
+        /// Where the first of them is now.
+        to: u64,
+    },
     /// These addresses are about to lose their contents.
     Remove(Range<u64>),
-    /// These addresses have been unmapped.
+    /// A call has tried to unmap these addresses. It may have failed.
     Unmap(Range<u64>),
 }
 
@@ -180,7 +185,7 @@ impl Uffd {
                     // SAFETY: reading a fork message has just installed this descriptor, and nothing else owns it.
                     Message::Fork(Self(unsafe { OwnedFd::from_raw_fd(fd) }))
                 }
-                0x14 => Message::Remap,
+                0x14 => Message::Remap { from: word(1)..word(1) + word(3), to: word(2) },
                 0x15 => Message::Remove(word(1)..word(2)),
                 0x16 => Message::Unmap(word(1)..word(2)),
                 _ => return Err(io::ErrorKind::InvalidData.into()),

@@ -18,6 +18,7 @@ mod nbd;
 mod operate;
 mod page;
 mod run;
+mod run_changes;
 mod run_debug;
 mod run_fate;
 mod run_memory;

@@ -3,18 +3,17 @@
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use super::filter::MADV_GUARD_INSTALL;
+use super::advice::exit_guard;
+use super::mappings::{adopt, exit_mremap};
 use super::signals::again;
-use super::{Handled, Hitch, Phase, Tracer, to};
+use super::{Handled, Hitch, Image, Phase, Tracer, to};
 use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::proc;
-use crate::space::{Space, addresses, pages};
-use crate::table::State;
+use crate::space::{Space, pages};
 
 /// A call between its entry and its exit.
 #[derive(Clone)]
@@ -28,10 +27,24 @@ pub enum Call {
         source: Range<u64>,
         unregistered: bool,
     },
-    /// A `madvise`, with the advice that the tenant gave.
+    /// A `madvise` whose advice has been replaced, with the advice that the tenant gave.
     Advise {
         advice: u64,
     },
+    /// The same for `process_madvise`.
+    AdviseProcess {
+        advice: u64,
+    },
+    /// A `madvise` that installs guard pages.
+    Guard,
+    /// An `io_uring_setup`, with the word of flags that the tenant gave.
+    SetUpRing {
+        flags: u64,
+    },
+    /// A call that may open a file for direct I/O.
+    Open,
+    /// A call that reads or writes through `/proc/PID/mem`.
+    MemoryFile,
     Fork,
     /// A call that reads or sets the cores on which a thread may run, or takes them to another program.
     Affinity,
@@ -49,25 +62,45 @@ pub(super) fn span(address: u64, bytes: u64) -> Range<u64> {
     pages(address..address.saturating_add(bytes))
 }
 
+/// Makes the call at whose entry the thread is stopped fail with `error`.
+pub(super) fn refuse(id: Tracee, registers: &Registers, error: i32) -> Handled {
+    Ok(id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(-error).cast_unsigned(), ..*registers })?)
+}
+
+impl Call {
+    /// Whether the space's other threads must wait with their traced calls until this one ends.
+    fn is_exclusive(&self) -> bool {
+        !matches!(self, Self::Clone { .. } | Self::Affinity | Self::Open | Self::MemoryFile)
+    }
+}
+
 impl Tracer {
     pub(super) fn enter_call(&mut self, id: Tracee) -> Handled {
         let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
         if image.owner.is_some_and(|owner| owner != id) {
             return Err(Hitch::Wait);
         }
-        let space = Arc::clone(&image.space);
+        let (space, has_had_evictor) = (Arc::clone(&image.space), image.has_had_evictor);
         let mut registers = id.registers()?;
         let given = (registers.rdi, registers.rdx, registers.r10);
         let call = match registers.orig_rax.cast_signed() {
-            libc::SYS_mmap => enter_mmap(id, &mut registers),
+            libc::SYS_mmap => self.enter_mmap(id, &space, &mut registers)?,
             libc::SYS_brk => Some(Call::Break),
-            libc::SYS_mremap => self.enter_mremap(id, &space, &registers)?,
+            libc::SYS_mremap => Some(self.enter_mremap(id, &space, &registers)?),
             // An eviction that was ordered for an earlier mapping at these addresses would take an unwritable one.
             libc::SYS_mprotect | libc::SYS_pkey_mprotect => {
                 self.pause_eviction(id, &space)?;
                 space.caught_up().map(|_| None).ok_or(Hitch::Wait)?
             }
-            libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers),
+            libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers)?,
+            libc::SYS_process_madvise => self.enter_process_madvise(id, &mut registers)?,
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => Some(Call::Open),
+            libc::SYS_fcntl => self.check_direct_descriptor(id, registers.rdi).map(|()| None)?,
+            libc::SYS_lseek | libc::SYS_pread64 | libc::SYS_pwrite64 => self.enter_memory_file(id, &registers)?,
+            libc::SYS_preadv | libc::SYS_pwritev | libc::SYS_preadv2 | libc::SYS_pwritev2 => {
+                self.enter_memory_file(id, &registers)?
+            }
+            libc::SYS_io_uring_setup => self.enter_ring_setup(id, &space, &registers)?,
             libc::SYS_fork => Some(self.enter_fork(id, &space)?),
             libc::SYS_clone => {
                 // A thread that escaped the tracer would have its memory calls refused.
@@ -85,15 +118,14 @@ impl Tracer {
             }
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
             libc::SYS_mlockall => {
-                image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
+                if let Some(image) = self.image(id) {
+                    image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
+                }
                 None
             }
-            libc::SYS_io_uring_register => {
-                image.has_registered.store(true, SeqCst);
-                None
-            }
+            libc::SYS_io_uring_register => self.enter_ring_register(id, &registers).map(|()| None)?,
             // The tenant's own filter may forbid all that starting an evictor takes.
-            libc::SYS_seccomp | libc::SYS_prctl if !image.has_had_evictor => {
+            libc::SYS_seccomp | libc::SYS_prctl if !has_had_evictor => {
                 return self.start_evictor(id, again(registers), false);
             }
             libc::SYS_set_tid_address => {
@@ -113,52 +145,11 @@ impl Tracer {
         if matches!(call, Call::Fork | Call::Clone { .. } | Call::Affinity) {
             lock(&space.company).look(id);
         }
-        if !matches!(call, Call::Clone { .. } | Call::Affinity) {
+        if call.is_exclusive() {
             self.own(id);
         }
         self.thread(id).phase = Phase::Calling(call);
         self.resume(id, Resume::UntilCallExit)
-    }
-
-    fn enter_mremap(&mut self, id: Tracee, space: &Space, registers: &Registers) -> Result<Option<Call>, Hitch> {
-        let source = span(registers.rdi, registers.rsi);
-        self.pause_eviction(id, space)?;
-        let _events = space.caught_up().ok_or(Hitch::Wait)?;
-        let mut table = space.table();
-        if !table.mapped.contains(&source.start) || source.is_empty() {
-            return Ok(None);
-        }
-        // The kernel refuses a source that leaves its mapping, unless the call shrinks it.
-        let end = table.mapped.get(&source.start).map_or(source.end, |mapping| mapping.end.min(source.end));
-        table.begin_remap(source.start..end);
-        // The kernel fills the growth of a locked mapping before it reports the move, and until then no fault can be
-        // answered. Such a mapping is wholly local, so it can do without the pager for the length of the call.
-        let unregistered = registers.rdx > registers.rsi
-            && !table.is_remapping_remote_pages()
-            && space.uffd.unregister(addresses(source.start..end)).is_ok();
-        Ok(Some(Call::Remap { source: source.start..end, unregistered }))
-    }
-
-    fn enter_madvise(&mut self, id: Tracee, space: &Space, registers: &mut Registers) -> Option<Call> {
-        let advice = registers.rdx;
-        match i32::try_from(advice & u64::from(u32::MAX)).ok()? {
-            // Its event is that of a discard, yet the pages may stay and be written again. Discarding them at once
-            // is one thing that it allows, and doing nothing is the other.
-            libc::MADV_FREE => {
-                let (range, table) = (span(registers.rdi, registers.rsi), space.table());
-                if range.is_empty() || !table.mapped.overlaps(&range) {
-                    return None;
-                }
-                let is_all_ours = table.mapped.gaps(&range).next().is_none();
-                registers.rdx = if is_all_ours { libc::MADV_DONTNEED } else { libc::MADV_COLD }.cast_unsigned().into();
-                Some(Call::Advise { advice })
-            }
-            MADV_GUARD_INSTALL => Some(Call::Advise { advice }),
-            _ => {
-                self.image(id)?.hides_from_forks = true;
-                None
-            }
-        }
     }
 
     pub(super) fn enter_fork(&mut self, id: Tracee, space: &Space) -> Result<Call, Hitch> {
@@ -178,6 +169,12 @@ impl Tracer {
         let given = (registers.rdx, registers.r10);
         let result = (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax);
 
+        match (&call, result) {
+            (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
+            (Call::Open, Some(fd)) => self.check_opened_descriptor(id, fd)?,
+            _ => {}
+        }
+        let Some(image) = self.image(id) else { return Ok(()) };
         // A fork that failed will report nothing, so other threads' events must no longer be held back for it.
         if let Call::Fork = call {
             space.exclusive().forker = None;
@@ -195,34 +192,14 @@ impl Tracer {
                 new = std::mem::replace(&mut image.heap_end, end).div_ceil(PAGE)..end.div_ceil(PAGE);
             }
             (Call::Remap { source, unregistered }, _) => {
-                let target = result.map_or(source.clone(), |address| span(address, registers.rdx));
-                let mut table = space.table();
-                table.finish_remap(target.clone());
-                if result.is_some() && has(registers.r10, libc::MREMAP_DONTUNMAP) {
-                    table.map(source.clone());
-                }
-                drop(table);
-                if unregistered && space.uffd.register(addresses(target.clone())).is_err() {
-                    space.table().unmap(target);
-                } else if unregistered {
-                    pin_filled(&space, target.start + (source.end - source.start)..target.end);
-                }
+                exit_mremap(&space, source, result.map(|address| span(address, registers.rdx)), unregistered);
             }
-            (Call::Advise { advice }, _) => {
-                if result.is_some() && registers.rdx == advice {
-                    space.table().discard(span(registers.rdi, registers.rsi));
-                }
-                registers.rdx = advice;
-            }
-            (Call::Break | Call::Affinity | Call::Fork | Call::Clone { .. }, _) => {}
+            (Call::Advise { advice }, _) => registers.rdx = advice,
+            (Call::AdviseProcess { advice }, _) => registers.r10 = advice,
+            (Call::Guard, _) => exit_guard(&space, &registers),
+            _ => {}
         }
-        // Registration fails if another thread has replaced the mapping already, or for a kind that cannot be paged.
-        if !new.is_empty() && space.uffd.register(addresses(new.clone())).is_ok() {
-            space.table().map(new.clone());
-            if image.locks_new_mappings {
-                pin_filled(&space, new);
-            }
-        }
+        adopt(image, new);
         drop(events);
         if (registers.rdx, registers.r10) != given {
             id.set_registers(&registers)?;
@@ -281,12 +258,15 @@ impl Tracer {
     /// Ends the thread's call, and lets the space's other threads make theirs.
     pub(super) fn release(&mut self, id: Tracee) {
         let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
+        self.accesses.remove(&id);
         let Some(image) = self.image(id) else { return };
         lock(&image.space.company).look_away(id);
         if image.owner.take_if(|owner| *owner == id).is_none() {
             return;
         }
-        image.space.table().eviction_paused = false;
+        let mut table = image.space.table();
+        (table.eviction_paused, table.unsettled) = (false, None);
+        drop(table);
         if let Phase::Calling(Call::Fork) = was {
             let mut events = image.space.exclusive();
             events.forker = None;
@@ -300,38 +280,27 @@ impl Tracer {
     /// The thread has been killed, perhaps in the middle of a call.
     pub(super) fn abandon_call(&mut self, id: Tracee) {
         let Some(thread) = self.threads.get(&id) else { return };
-        // Where its pages went is not known, so nothing that shares them may run on.
-        if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image) {
-            let users = self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(place));
-            return users
-                .filter(|(other, _)| !proc::is_dying(**other))
-                .for_each(|(other, _)| drop(other.signal_process(libc::SIGKILL)));
+        let is_lost =
+            |image: &Image| image.space.table().unsettled.as_ref().is_some_and(|call| call.risks_unreported_move);
+        // Where its pages went is not known, so no other process that shares them may run on.
+        if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image)
+            && self.images.get(&place).is_some_and(is_lost)
+        {
+            for (other, thread) in &self.threads {
+                if *other != id && thread.image == Some(place) && !proc::is_dying(*other) {
+                    let _ = other.signal_process(libc::SIGKILL);
+                }
+            }
+            return;
         }
         self.release(id);
     }
-}
-
-fn enter_mmap(id: Tracee, registers: &mut Registers) -> Option<Call> {
-    let flags = registers.r10;
-    if !has(flags, libc::MAP_ANONYMOUS) && !proc::is_zero_device(id, registers.r8) {
-        return None;
-    }
-    // It would be filled before it could be registered, however large it is.
-    registers.r10 &= !u64::from(libc::MAP_POPULATE.cast_unsigned());
-    // The kernel would register a mapping of the device, and then refuse to fill it.
-    registers.r10 |= u64::from(libc::MAP_ANONYMOUS.cast_unsigned());
-    Some(Call::Map { flags })
 }
 
 pub(super) fn open_page_map(id: Tracee, space: &Space) {
     if let Ok(file) = File::open(format!("/proc/{}/pagemap", id.0)) {
         let _ = space.page_map.set(file);
     }
-}
-
-/// Records the pages that the kernel filled before they were registered, because their mapping is locked.
-fn pin_filled(space: &Space, pages: Range<u64>) {
-    pages.take_while(|page| is_present(space, *page)).for_each(|page| _ = space.table().set(page, State::Pinned));
 }
 
 pub(super) fn is_present(space: &Space, page: u64) -> bool {

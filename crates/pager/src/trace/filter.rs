@@ -27,13 +27,16 @@ const TRACED: &[(i64, &[Test])] = {
     use Test::{Is, IsNot};
     use libc::*;
     const REGISTER_BUFFERS: i32 = 0;
+    const ENABLE_RINGS: i32 = 12;
     const REGISTER_BUFFERS2: i32 = 15;
     const REGISTER_PBUF_RING: i32 = 22;
     const KIND: i32 = MAP_TYPE | MAP_DENYWRITE | MAP_HUGETLB;
+    /// In the upper half of an offset, the bits that make it 64 TiB or more. Nearly every address has one.
+    const ADDRESS: i32 = 0x7FFF_C000;
     &[
         // Only the dynamic linker sets MAP_DENYWRITE, and only on files. Another file might be /dev/zero.
         (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
-        (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE), IsNot(argument(2), -1, PROT_READ)]),
+        (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE)]),
         (SYS_brk, &[IsNot(argument(0), -1, 0)]),
         (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
         (SYS_mremap, &[]),
@@ -43,6 +46,24 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_madvise, &[Is(argument(2), -1, MADV_WIPEONFORK)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTFORK)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_GUARD_INSTALL)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_FREE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_WIPEONFORK)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTFORK)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_GUARD_INSTALL)]),
+        (SYS_open, &[Is(argument(1), O_DIRECT, O_DIRECT)]),
+        (SYS_openat, &[Is(argument(2), O_DIRECT, O_DIRECT)]),
+        (SYS_open_by_handle_at, &[Is(argument(2), O_DIRECT, O_DIRECT)]),
+        (SYS_openat2, &[]),
+        (SYS_fcntl, &[Is(argument(1), -1, F_SETFL), Is(argument(2), O_DIRECT, O_DIRECT)]),
+        (SYS_lseek, &[IsNot(argument(1) + 4, ADDRESS, 0), Is(argument(2), -1, SEEK_SET)]),
+        (SYS_pread64, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_pwrite64, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_preadv, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_pwritev, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_preadv2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
+        (SYS_pwritev2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
+        (SYS_io_uring_setup, &[]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, ENABLE_RINGS)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS2)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_PBUF_RING)]),

@@ -64,6 +64,7 @@ enum Step {
     },
     Done,
     StartEvictor,
+    EnableRing,
 }
 
 impl Tracer {
@@ -131,6 +132,13 @@ impl Tracer {
         let stub = image.space.origin.stub;
         self.borrow(id, registers, group_stopped, Step::StartEvictor)?;
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))
+    }
+
+    /// Has a thread enable the io_uring that its call is returning, and then go on with `registers`.
+    pub(super) fn enable_ring(&mut self, id: Tracee, registers: Registers) -> Handled {
+        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
+        self.borrow(id, registers, false, Step::EnableRing)?;
+        self.redirect(id, Registers { rdx: registers.rax, ..entering(stub, job::ENABLE_RING, registers) })
     }
 
     fn borrow(&mut self, id: Tracee, registers: Registers, group_stopped: bool, step: Step) -> Handled {
@@ -211,6 +219,7 @@ impl Tracer {
                 self.give_back(id, true)
             }
             Step::Done => Ok(()),
+            Step::EnableRing => self.give_back(id, false),
             // Without an evictor, the clock counts the space's cold pages as pinned.
             Step::StartEvictor => {
                 if let Some(image) = self.image(id) {
@@ -236,7 +245,9 @@ impl Tracer {
             space.uffd.register(segment.clone()).map_err(to("register a program's memory"))?;
             space.table().map(pages(segment));
         }
-        self.started = true;
+        if !std::mem::replace(&mut self.started, true) {
+            self.check_inherited_descriptors(id);
+        }
         Ok(())
     }
 
@@ -290,9 +301,15 @@ fn succeeded(error_number: u64) -> io::Result<()> {
     }
 }
 
-fn take_descriptor(id: Tracee, fd: u64) -> io::Result<OwnedFd> {
-    let process = pidfd_open(Pid::from_raw(id.0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+pub(super) fn take_descriptor(id: Tracee, fd: u64) -> io::Result<OwnedFd> {
+    let process = pidfd_open(Pid::from_raw(process_of(id).0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
     Ok(pidfd_getfd(process, i32::try_from(fd).map_err(io::Error::other)?, PidfdGetfdFlags::empty())?)
+}
+
+fn process_of(id: Tracee) -> Tracee {
+    let status = std::fs::read(format!("/proc/{}/status", id.0)).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok()).map_or(id, Tracee)
 }
 
 pub fn send_descriptor(socket: &OwnedFd, fd: BorrowedFd<'_>) -> io::Result<()> {

@@ -3,10 +3,15 @@
 //! It never blocks. A stop that cannot be dealt with yet is put on a list and tried again, so the tenant can be
 //! frozen or killed at any moment.
 
+mod advice;
 mod calls;
 pub mod debug;
+mod direct;
 pub mod filter;
 mod inject;
+mod mappings;
+mod memory_file;
+mod rings;
 mod signals;
 mod starvation;
 mod threads;
@@ -49,6 +54,9 @@ pub struct Tracer {
     bereaved: Vec<(u32, Instant)>,
     /// The spaces whose discarding threads are held back for the pager's sake, and since when.
     starved: HashMap<u32, Instant>,
+    /// The pages that are kept local for each thread's call.
+    accesses: HashMap<Tracee, memory_file::Access>,
+    direct_scans: direct::Scans,
     /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
     first_to_go: HashSet<Tracee>,
     /// Where debuggers call, unless someone else has taken its name.
@@ -157,6 +165,8 @@ impl Tracer {
             unevictable: 0,
             bereaved: Vec::new(),
             starved: HashMap::default(),
+            accesses: HashMap::default(),
+            direct_scans: direct::Scans::default(),
             first_to_go: HashSet::default(),
             door: debug::listen().ok(),
             strangers: 0,
@@ -182,6 +192,7 @@ impl Tracer {
             self.attempt(id, stop);
         }
         self.relieve_starvation();
+        self.scan_descriptors();
         for (place, _) in self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT) {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
             if users.any(|(id, _)| !proc::is_dying(*id)) {

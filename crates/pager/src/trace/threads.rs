@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use super::calls::{Call, has, is_present, span};
+use super::calls::{Call, has, is_present, refuse, span};
 use super::{Handled, Hitch, Phase, Thread, Tracer};
 use crate::abi::PAGE;
 use crate::space::Space;
@@ -23,11 +23,10 @@ impl Tracer {
         let flags = self.read_kept(id, space, registers.rdi)?;
         let exit_word = self.read_kept(id, space, registers.rdi.saturating_add(16))?;
         let call = match (flags, exit_word) {
-            // The process forbids inspection. Its library falls back to `clone`, whose arguments are in registers.
-            (None, _) => {
-                let rax = i64::from(-libc::ENOSYS).cast_unsigned();
-                id.set_registers(&Registers { orig_rax: u64::MAX, rax, ..*registers })?;
-                None
+            // The process forbids inspection, or its child would escape the tracer. Its library falls back to
+            // `clone`, whose arguments are in registers.
+            _ if flags.is_none_or(|flags| has(flags, libc::CLONE_UNTRACED)) => {
+                refuse(id, registers, libc::ENOSYS).map(|()| None)?
             }
             (Some(flags), _) if !has(flags, libc::CLONE_VM) => Some(self.enter_fork(id, space)?),
             (Some(flags), Some(word)) if has(flags, libc::CLONE_CHILD_CLEARTID) => {

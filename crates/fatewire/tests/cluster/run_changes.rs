@@ -1,0 +1,26 @@
+//! The pager's record of an address space follows what the kernel really did to it.
+
+use crate::harness::{Cluster, output};
+use crate::tenant::{SMALL, build};
+
+fn play(cluster: &Cluster, program: &str, scene: &str, folder: &str) {
+    let file = tempfile::NamedTempFile::new_in(folder).unwrap();
+    let ended = cluster.run(&["run", "--local", "4MiB", "--", program, scene, file.path().to_str().unwrap()]);
+    assert_eq!((ended.status.code(), &*ended.stdout), (Some(0), "right\n"), "{scene}: {ended:?}");
+}
+
+#[test]
+fn no_change_to_an_address_space_gives_other_data() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "changes", &[]);
+    let scenes = output(&mut cluster.program(&program)).ok();
+    assert!(scenes.lines().count() > 10);
+    for scene in scenes.lines() {
+        // Direct I/O needs a real file system, which the temporary folder may not be.
+        play(&cluster, &program, scene, env!("CARGO_TARGET_TMPDIR"));
+    }
+    // `scripts/guest` provides a file system that does not pin its buffers.
+    if let Ok(folder) = std::env::var("FATEWIRE_TEST_NFS") {
+        play(&cluster, &program, "direct_reads_land_in_the_programs_pages", &folder);
+    }
+}

@@ -1,0 +1,271 @@
+/* One way to change or touch an address space that userfaultfd reports wrongly, or not at all. Usage: changes NAME [FILE]
+ * Each is written for 4 MiB of local memory, and prints "right" if the program saw only its own latest data. */
+#include "check.h"
+#include "advise.h"
+#include <linux/sched.h>
+#include <sys/resource.h>
+#include <sys/shm.h>
+
+enum { LARGE = 32 * MIB, PAGES = 256, BYTES = PAGES * PAGE, GUARD_INSTALL = 102, GUARD_REMOVE = 103, CALL_MSEAL = 462 };
+
+static const char *file_name;
+
+static char *fill(char *memory, size_t pages) {
+    for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, i + 1);
+    return memory;
+}
+
+static void verify(const char *memory, size_t from, size_t to, const char *when) {
+    for (size_t i = from; i < to; i++) expect(memory + i * PAGE, i + 1, when);
+}
+
+static void push(void) { MUST(!munmap(fill(map(LARGE, 0), LARGE / PAGE), LARGE)); }
+
+static void *push_for_ever(void *unused) {
+    for (;;) push();
+    return unused;
+}
+
+static void start_pushing(void) {
+    pthread_t thread;
+    MUST(!pthread_create(&thread, NULL, push_for_ever, NULL));
+}
+
+static int is_local(void *address) {
+    unsigned char state;
+    MUST(!mincore(address, PAGE, &state));
+    return state & 1;
+}
+
+/* Pushes everything else out, until the page at `address` has gone. */
+static char *chill(char *address) {
+    for (int attempt = 0; is_local(address); attempt++) MUST(attempt < 50), push();
+    return address;
+}
+
+/* Lets the address space grow by only so much. */
+static void limit_growth(size_t bytes) {
+    char text[64] = "";
+    int file = open("/proc/self/statm", O_RDONLY);
+    MUST(read(file, text, sizeof text - 1) > 0 && !close(file));
+    MUST(!setrlimit(RLIMIT_AS, &(struct rlimit){atol(text) * PAGE + bytes, RLIM_INFINITY}));
+}
+
+static void a_refused_replacement_leaves_the_old_pages(void) {
+    int file = memfd_create("replacement", 0), segment = shmget(IPC_PRIVATE, 512 * MIB, 0600);
+    MUST(shmat(segment, NULL, 0) != MAP_FAILED && !shmctl(segment, IPC_RMID, NULL));
+    /* Each replacement covers the pages and some of the hole beneath them. */
+    char *memory = fill(map(1024 * MIB, 0) + 1024 * MIB - BYTES, PAGES);
+    MUST(!munmap(memory + BYTES - 1024 * MIB, 1024 * MIB - BYTES));
+    for (int route = 0; route < 3; route++) {
+        chill(memory);
+        limit_growth(0);
+        void *result = route == 0   ? mmap(memory - 64 * MIB, 64 * MIB + BYTES, RW, ANON | MAP_FIXED, -1, 0)
+                       : route == 1 ? mmap(memory - 64 * MIB, 64 * MIB + BYTES, RW, MAP_SHARED | MAP_FIXED, file, 0)
+                                    : shmat(segment, memory + BYTES - 512 * MIB, SHM_REMAP);
+        MUST(result == MAP_FAILED && errno == ENOMEM);
+        MUST(!setrlimit(RLIMIT_AS, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY}));
+        verify(memory, 0, PAGES, "after a refused replacement");
+    }
+}
+
+static void an_unmapping_that_meets_a_seal_leaves_every_page(void) {
+    char *memory = fill(map(BYTES, 0), PAGES);
+    if (syscall(CALL_MSEAL, memory + BYTES - PAGE, PAGE, 0)) return MUST(errno == ENOSYS);
+    chill(memory);
+    MUST(munmap(memory, BYTES) && errno == EPERM);
+    MUST(mremap(map(BYTES, 0), BYTES, BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, memory) == MAP_FAILED);
+    verify(memory, 0, PAGES, "after a refused unmapping");
+}
+
+static void a_child_cannot_escape_the_tracer(void) {
+    char *memory = chill(fill(map(BYTES, 0), PAGES));
+    struct clone_args arguments = {.flags = CLONE_UNTRACED, .exit_signal = SIGCHLD};
+    pid_t child = syscall(SYS_clone3, &arguments, sizeof arguments);
+    if (child < 0 && errno == ENOSYS) child = syscall(SYS_clone, CLONE_UNTRACED | SIGCHLD, 0, 0, 0, 0);
+    if (!child) verify(memory, 0, PAGES, "in an untraced child"), map(MIB, 0), _exit(0);
+    reap(child);
+}
+
+/* Gives the advice in a new process for each route, since a process is watched more closely after any such advice. */
+static void by_every_route(int advice, void (*check)(char *memory, int applied)) {
+    for (int route = 0; route < ROUTES; route++) {
+        pid_t child = fork();
+        if (!child) {
+            char *memory = chill(fill(map(BYTES, 0), PAGES));
+            int applied = !advise_by(route, memory, BYTES / 2, advice);
+            MUST(applied || errno == EINVAL || (route == BY_RING && errno == EACCES));
+            check(memory, applied);
+            verify(memory, PAGES / 2, PAGES, "beside advice");
+            _exit(0);
+        }
+        reap(child);
+    }
+}
+
+static void expect_first_half(char *memory, int zeros) {
+    for (int i = 0; i < PAGES / 2; i++) expect(memory + i * PAGE, zeros ? 0 : i + 1, "after advice");
+}
+
+static void expect_in_child(char *memory, int applied) {
+    pid_t child = fork();
+    if (!child) expect_first_half(memory, applied), _exit(0);
+    reap(child);
+    expect_first_half(memory, 0);
+}
+
+static void a_wipe_by_any_route_hides_remote_pages(void) { by_every_route(MADV_WIPEONFORK, expect_in_child); }
+
+static void a_discard_by_any_route_reaches_remote_pages(void) { by_every_route(MADV_DONTNEED, expect_first_half); }
+
+static void expect_guards(char *memory, int applied) {
+    /* A downward stream of reads makes the pager read ahead into the guards. */
+    for (int i = PAGES; i-- > PAGES / 2;) expect(memory + i * PAGE, i + 1, "above guards");
+    int ends[2];
+    MUST(!pipe(ends));
+    for (int i = 0; applied && i < PAGES / 2; i++) MUST(write(ends[1], memory + i * PAGE, 1) < 0 && errno == EFAULT);
+    MUST(!applied || !madvise(memory, BYTES / 2, GUARD_REMOVE));
+    expect_first_half(memory, applied);
+}
+
+static void guard_pages_stay_guards_and_lose_their_contents(void) { by_every_route(GUARD_INSTALL, expect_guards); }
+
+static void guards_are_followed_when_the_call_fails_halfway(void) {
+    char *memory = chill(fill(map(BYTES, 0), PAGES)), *probe = map(PAGE, 0);
+    if (madvise(probe, PAGE, GUARD_INSTALL)) return;
+    MUST(!mlock(memory + BYTES / 2, PAGE) && madvise(memory, BYTES, GUARD_INSTALL) && errno == EINVAL);
+    expect_guards(memory, 1);
+    verify(memory, PAGES / 2, PAGES, "past a refused guard");
+}
+
+static void a_write_after_a_lazy_free_by_any_route_is_kept(void) {
+    char *memory = map(BYTES, 0);
+    start_pushing();
+    for (uint64_t round = 1; round < 600; round++) {
+        MUST(!madvise(memory, BYTES, MADV_DONTNEED));
+        fill(memory, PAGES);
+        usleep(mix(round) % 4000);
+        advise_by(round % ROUTES, memory, BYTES, MADV_FREE);
+        for (int i = 0; i < PAGES; i++) *(volatile uint64_t *)(memory + i * PAGE) = round;
+        usleep(500);
+        for (int i = 0; i < PAGES; i++) MUST(*(volatile uint64_t *)(memory + i * PAGE) == round);
+    }
+}
+
+static void *use_rings(void *unused) {
+    static const unsigned flags[] = {0, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN, IORING_SETUP_R_DISABLED};
+    for (int i = 0; i < 3; i++) {
+        Ring ring = open_ring(flags[i]);
+        MUST(ring.parameters.flags == flags[i]);
+        if (flags[i] & IORING_SETUP_R_DISABLED)
+            MUST(!syscall(SYS_io_uring_register, ring.fd, IORING_REGISTER_ENABLE_RINGS, NULL, 0));
+        MUST(!ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_NOP, .flags = IOSQE_ASYNC}));
+        MUST(ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_MADVISE}) == -EACCES);
+    }
+    return unused;
+}
+
+static void every_kind_of_ring_works_but_for_advice(void) {
+    pthread_t thread;
+    MUST(!pthread_create(&thread, NULL, use_rings, NULL) && !pthread_join(thread, NULL));
+    MUST(syscall(SYS_io_uring_setup, 1, NULL) < 0 && errno == EFAULT);
+    MUST(syscall(SYS_io_uring_setup, 0, map(PAGE, 0)) < 0 && errno == EINVAL);
+    MUST(syscall(SYS_io_uring_setup, 1, map(PAGE, 0)) >= 0);
+}
+
+static void a_mapping_that_grew_downwards_moves_and_grows_again(void) {
+    char *elsewhere = map(BYTES, 0), *top = map(16 * MIB, 0) + 16 * MIB, *bottom = top - 4 * BYTES;
+    MUST(!munmap(top - 16 * MIB, 16 * MIB));
+    MUST(mmap(top - PAGE, PAGE, RW, ANON | MAP_FIXED | MAP_GROWSDOWN, -1, 0) == top - PAGE);
+    for (int i = 4 * PAGES; i-- > 0;) stamp(bottom + i * PAGE, i + 1);
+    for (int attempt = 0; attempt < 12 && is_local(bottom); attempt++) push();
+    char *moved = mremap(bottom, BYTES, BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, elsewhere);
+    MUST(moved != MAP_FAILED);
+    verify(moved, 0, PAGES, "after a stack moved");
+    MUST(!munmap(bottom + BYTES, BYTES));
+    for (int i = 2 * PAGES; i-- > PAGES;) expect(bottom + i * PAGE, 0, "where a stack grew again");
+    verify(bottom, 2 * PAGES, 4 * PAGES, "in the rest of a stack");
+}
+
+static void *discard_first_half(void *memory) { return MUST(!madvise(memory, BYTES / 2, MADV_DONTNEED)), NULL; }
+
+static void a_discard_counts_while_another_thread_resizes(void) {
+    for (int round = 0; round < 8; round++) {
+        char *memory = chill(fill(map(2 * BYTES, 0), PAGES));
+        pthread_t thread;
+        MUST(!pthread_create(&thread, NULL, discard_first_half, memory));
+        while (pthread_tryjoin_np(thread, NULL)) MUST(mremap(memory, 2 * BYTES, 2 * BYTES, 0) == memory);
+        expect_first_half(memory, 1);
+        verify(memory, PAGES / 2, PAGES, "beside a discard");
+    }
+}
+
+static void *resize_for_ever(void *buffer) {
+    for (size_t round = 0;; round++) MUST(buffer = realloc(buffer, (1 + round % 8) * MIB));
+    return NULL;
+}
+
+static void an_exec_survives_a_thread_that_dies_in_mremap(void) {
+    for (int round = 0; round < 40; round++) {
+        pid_t child = fork();
+        if (!child) {
+            pthread_t thread;
+            MUST(!pthread_create(&thread, NULL, resize_for_ever, NULL));
+            usleep(2000);
+            execlp("true", "true", NULL);
+            _exit(127);
+        }
+        reap(child);
+    }
+}
+
+static void the_memory_file_reaches_fresh_and_remote_pages(void) {
+    static const unsigned char returns_42[] = {0xB8, 42, 0, 0, 0, 0xC3};
+    int file = open("/proc/self/mem", O_RDWR);
+    char *code = mmap(NULL, BYTES, PROT_READ | PROT_EXEC, ANON, -1, 0), *data = chill(fill(map(BYTES, 0), PAGES));
+    for (char *page = code; page < code + BYTES; page += 8 * PAGE) {
+        MUST(pwrite(file, returns_42, sizeof returns_42, (off_t)page) == sizeof returns_42);
+        MUST(((int (*)(void))page)() == 42);
+    }
+    char *copy = map(BYTES, 0);
+    MUST(pread(file, copy, BYTES, (off_t)data) == BYTES);
+    verify(copy, 0, PAGES, "through the memory file");
+    MUST(lseek(file, (off_t)chill(data), SEEK_SET) == (off_t)data && read(file, copy + PAGE, PAGE) == PAGE);
+    expect(copy + PAGE, 1, "after a seek in the memory file");
+    MUST(((int (*)(void))chill(code))() == 42);
+}
+
+static void direct_reads_land_in_the_programs_pages(void) {
+    enum { COUNT = 1024 };
+    char *source = fill(mmap(NULL, COUNT * PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0), COUNT), *target = map(COUNT * PAGE, 0);
+    start_pushing();
+    int file = open(file_name, O_RDWR | O_CREAT | O_DIRECT, 0600);
+    MUST(pwrite(file, source, COUNT * PAGE, 0) == COUNT * PAGE);
+    for (int round = 0; round < 20; round++) {
+        memset(target, 0x55, COUNT * PAGE);
+        MUST(pread(file, target, COUNT * PAGE, 0) == COUNT * PAGE);
+        verify(target, 0, COUNT, "after a direct read");
+    }
+    /* Whatever the file system, pages are evicted again once the file is closed. */
+    MUST(!close(file));
+    for (double end = micros() + 120e6; is_local(target); usleep(10000)) MUST(micros() < end);
+}
+
+#define SCENE(name) {#name, name}
+static const struct { const char *name; void (*play)(void); } scenes[] = {
+    SCENE(a_refused_replacement_leaves_the_old_pages), SCENE(an_unmapping_that_meets_a_seal_leaves_every_page),
+    SCENE(a_child_cannot_escape_the_tracer), SCENE(a_wipe_by_any_route_hides_remote_pages),
+    SCENE(a_discard_by_any_route_reaches_remote_pages), SCENE(guard_pages_stay_guards_and_lose_their_contents),
+    SCENE(guards_are_followed_when_the_call_fails_halfway), SCENE(a_write_after_a_lazy_free_by_any_route_is_kept),
+    SCENE(every_kind_of_ring_works_but_for_advice), SCENE(a_mapping_that_grew_downwards_moves_and_grows_again),
+    SCENE(a_discard_counts_while_another_thread_resizes), SCENE(an_exec_survives_a_thread_that_dies_in_mremap),
+    SCENE(the_memory_file_reaches_fresh_and_remote_pages), SCENE(direct_reads_land_in_the_programs_pages),
+};
+
+int main(int count, char **arguments) {
+    file_name = arguments[count - 1];
+    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
+        if (count == 1) puts(scenes[i].name);
+        else if (!strcmp(arguments[1], scenes[i].name)) scenes[i].play(), puts("right");
+    }
+}

@@ -1,0 +1,89 @@
+//! Advice that changes memory in a way that its userfaultfd event, if it has one, does not describe.
+//!
+//! It can come by `madvise` or by `process_madvise`. The third route, io_uring, is closed in [`super::rings`].
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+
+use super::calls::{Call, refuse, span};
+use super::filter::MADV_GUARD_INSTALL;
+use super::{Hitch, Tracer};
+use crate::space::Space;
+use crate::table::Unsettled;
+
+fn advice(register: u64) -> i32 {
+    u32::try_from(register & u64::from(u32::MAX)).map_or(0, u32::cast_signed)
+}
+
+impl Tracer {
+    pub(super) fn enter_madvise(
+        &mut self,
+        id: Tracee,
+        space: &Space,
+        registers: &mut Registers,
+    ) -> Result<Option<Call>, Hitch> {
+        let (pages, given) = (span(registers.rdi, registers.rsi), registers.rdx);
+        match advice(given) {
+            // Its event is that of a discard, yet the pages may stay and be written again. Discarding them at once
+            // is one thing that it allows, and doing nothing is the other.
+            libc::MADV_FREE => {
+                let table = space.table();
+                if pages.is_empty() || !table.mapped.overlaps(&pages) {
+                    return Ok(None);
+                }
+                let is_all_paged = table.mapped.gaps(&pages).next().is_none();
+                registers.rdx = if is_all_paged { libc::MADV_DONTNEED } else { libc::MADV_COLD }.cast_unsigned().into();
+                Ok(Some(Call::Advise { advice: given }))
+            }
+            MADV_GUARD_INSTALL => {
+                self.pause_eviction(id, space)?;
+                let _events = space.exclusive();
+                space.table().unsettle(Unsettled { pages, ..Unsettled::default() });
+                Ok(Some(Call::Guard))
+            }
+            _ => {
+                self.note_hiding_from_forks(id);
+                Ok(None)
+            }
+        }
+    }
+
+    /// The ranges are in memory, where another thread could change them, so no rule here depends on them.
+    pub(super) fn enter_process_madvise(
+        &mut self,
+        id: Tracee,
+        registers: &mut Registers,
+    ) -> Result<Option<Call>, Hitch> {
+        let given = registers.r10;
+        match advice(given) {
+            libc::MADV_FREE => {
+                registers.r10 = libc::MADV_COLD.cast_unsigned().into();
+                return Ok(Some(Call::AdviseProcess { advice: given }));
+            }
+            MADV_GUARD_INSTALL => refuse(id, registers, libc::EINVAL)?,
+            _ => self.note_hiding_from_forks(id),
+        }
+        Ok(None)
+    }
+
+    fn note_hiding_from_forks(&mut self, id: Tracee) {
+        if let Some(image) = self.image(id) {
+            image.hides_from_forks = true;
+        }
+    }
+}
+
+/// Takes new guard pages out of the table. They have lost their contents, and some kernels let a fill overwrite one.
+pub(super) fn exit_guard(space: &Space, registers: &Registers) {
+    let pages = span(registers.rdi, registers.rsi);
+    // `ENOMEM` means that the range has holes, and that the advice was applied to the rest.
+    if [0, -i64::from(libc::ENOMEM)].contains(&registers.rax.cast_signed()) {
+        return space.table().unmap(pages);
+    }
+    // The call may have failed at a locked mapping, after it had dealt with the mappings before that one.
+    let used: Vec<u64> = space.table().used_pages(pages).map(|(page, _)| page).collect();
+    for page in used {
+        if space.observe(page..page + 1)[0].is_guard() {
+            space.table().unmap(page..page + 1);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The tenant's io_urings, whose requests no seccomp filter sees.
+//!
+//! Advice that came through a ring could change memory behind the pager's back. So each ring starts disabled, and is
+//! enabled only after `IORING_OP_MADVISE` has been forbidden on it. That request then fails with `EACCES`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+use fatewire_sys::ring;
+
+use super::calls::{Call, refuse, span};
+use super::inject::take_descriptor;
+use super::{Handled, Hitch, Tracer};
+use crate::space::Space;
+
+/// Where `io_uring_params` has its flags.
+const FLAGS_OFFSET: u64 = 8;
+const SETUP_DISABLED: u64 = 1 << 6;
+const SETUP_WITHOUT_DESCRIPTOR: u64 = 1 << 15;
+
+impl Tracer {
+    pub(super) fn enter_ring_setup(
+        &mut self,
+        id: Tracee,
+        space: &Arc<Space>,
+        registers: &Registers,
+    ) -> Result<Option<Call>, Hitch> {
+        let address = registers.rsi.saturating_add(FLAGS_OFFSET);
+        self.bring_in(id, Arc::clone(space), span(address, 8))?;
+        let error = match id.read_word(address) {
+            Ok(flags) if flags & SETUP_WITHOUT_DESCRIPTOR != 0 => libc::EINVAL,
+            // The program will enable the ring itself, with a call that stops.
+            Ok(flags) if flags & SETUP_DISABLED != 0 => return Ok(None),
+            Ok(flags) if id.swap_word(address, flags | SETUP_DISABLED).is_ok() => {
+                return Ok(Some(Call::SetUpRing { flags }));
+            }
+            Ok(_) => libc::EFAULT,
+            Err(error) => error.raw_os_error().unwrap_or(libc::EPERM),
+        };
+        refuse(id, registers, error).map(|()| None)
+    }
+
+    /// Puts the program's flags back, and has the thread enable the ring. Only the thread can do that, since a ring
+    /// may belong to whoever enabled it.
+    pub(super) fn exit_ring_setup(&mut self, id: Tracee, registers: Registers, flags: u64) -> Handled {
+        id.swap_word(registers.rsi + FLAGS_OFFSET, flags)?;
+        if registers.rax.cast_signed() >= 0 && forbid_advice(id, registers.rax) {
+            return self.enable_ring(id, registers);
+        }
+        self.release(id);
+        self.go_on(id, false)
+    }
+
+    pub(super) fn enter_ring_register(&mut self, id: Tracee, registers: &Registers) -> Handled {
+        if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
+            if let Some(image) = self.image(id) {
+                image.has_registered.store(true, SeqCst);
+            }
+        } else if registers.rsi != u64::from(ring::ENABLE) || !forbid_advice(id, registers.rdi) {
+            refuse(id, registers, libc::EBADFD)?;
+        }
+        Ok(())
+    }
+}
+
+/// Fails for a ring that is enabled already, or that has restrictions of its own.
+fn forbid_advice(id: Tracee, fd: u64) -> bool {
+    take_descriptor(id, fd).and_then(|ring| ring::forbid_advice(&ring)).is_ok()
+}

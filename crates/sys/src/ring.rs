@@ -1,0 +1,48 @@
+//! Restricting another process's io_uring.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use crate::raw::check;
+
+/// The `io_uring_register` operation that enables a ring.
+pub const ENABLE: u32 = 12;
+const REGISTER_PROBE: u32 = 8;
+const REGISTER_RESTRICTIONS: u32 = 11;
+const REQUEST_MADVISE: u8 = 25;
+
+const ALLOW_REGISTRATION: u16 = 0;
+const ALLOW_REQUEST: u16 = 1;
+const ALLOW_FLAGS: u16 = 2;
+/// More `io_uring_register` operations than any kernel has.
+const REGISTRATIONS_MAX: u8 = 64;
+
+/// Allows everything but `IORING_OP_MADVISE` on a ring that is still disabled.
+pub fn forbid_advice(ring: &OwnedFd) -> io::Result<()> {
+    let mut probe = [0_u8; 16];
+    // SAFETY: `probe` is an `io_uring_probe` with room for no operations, as the count says.
+    check(unsafe { libc::syscall(libc::SYS_io_uring_register, ring.as_raw_fd(), REGISTER_PROBE, &raw mut probe, 0) })?;
+    let rule = |kind: u16, value: u8| [u64::from(kind) | u64::from(value) << 16, 0];
+    let requests = (0..=probe[0]).filter(|request| *request != REQUEST_MADVISE);
+    let mut rules: Vec<_> = requests.map(|request| rule(ALLOW_REQUEST, request)).collect();
+    rules.push(rule(ALLOW_FLAGS, u8::MAX));
+    let fixed = rules.len();
+    rules.extend((0..REGISTRATIONS_MAX).map(|operation| rule(ALLOW_REGISTRATION, operation)));
+    // The kernel refuses a list that names an operation which it lacks, and does not say which ones it has.
+    loop {
+        // SAFETY: each rule is laid out as `io_uring_restriction`, and the count is theirs.
+        let result = check(unsafe {
+            libc::syscall(
+                libc::SYS_io_uring_register,
+                ring.as_raw_fd(),
+                REGISTER_RESTRICTIONS,
+                rules.as_ptr(),
+                rules.len(),
+            )
+        });
+        match result {
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) && rules.len() > fixed => drop(rules.pop()),
+            result => return result.map(drop),
+        }
+    }
+}
