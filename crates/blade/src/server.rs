@@ -125,10 +125,8 @@ impl<S: Store> Server<S> {
                 self.visits.remove(&(link, call.group));
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
-                    if call.serial & Call::ASKS_FOR_FOREBEARS != 0 {
-                        say(FromBlade::Heir { call, forebears: copy.forebears.clone() })?;
-                    }
-                    say(FromBlade::Opened { call, position: copy.position(), ledger: copy.ledger.clone() })
+                    let (ledger, forebears) = (copy.ledger.clone(), copy.forebears.clone());
+                    say(FromBlade::Opened { call, position: copy.position(), ledger, forebears })
                 })
             }
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {

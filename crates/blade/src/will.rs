@@ -6,14 +6,17 @@
 use crate::replica::Replica;
 use crate::store::Pages;
 use fatewire_wire::blade::Forebear;
-use fatewire_wire::ledger::Ledger;
+use fatewire_wire::ledger::{Ledger, LedgerV1};
 use fatewire_wire::{GroupId, Position, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The layout's version. It seeds the checksum, so a will in any other layout counts as none.
-const FORMAT_VERSION: u64 = 1;
+/// The layout's version. It seeds the checksum, so a will in an unknown layout counts as none.
+const FORMAT_VERSION: u64 = 2;
+
+/// The layout of version 1, which differs only in its ledgers.
+type WillV1 = BTreeMap<GroupId, (Position, LedgerV1, Vec<Forebear>)>;
 
 /// How many lives a copy remembers. The one that matters is the last to have been made a member.
 const FOREBEARS_MAX: usize = 16;
@@ -57,7 +60,14 @@ impl Will {
     /// The will in `bytes`, if they are whole.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (body, sum) = bytes.split_last_chunk()?;
-        (xxh3_64_with_seed(body, FORMAT_VERSION).to_le_bytes() == *sum).then(|| decode(body).ok())?
+        let has_format = |version| xxh3_64_with_seed(body, version).to_le_bytes() == *sum;
+        if has_format(1) {
+            let bequests = decode::<WillV1>(body).ok()?.into_iter().map(|(group, (position, ledger, forebears))| {
+                (group, Bequest { position, ledger: ledger.into(), forebears })
+            });
+            return Some(Self(bequests.collect()));
+        }
+        has_format(FORMAT_VERSION).then(|| decode(body).ok())?
     }
 }
 
@@ -67,7 +77,8 @@ mod tests {
     use crate::memory::MemoryPages;
     use crate::{MemoryStore, Store};
     use fatewire_wire::blade::Patch;
-    use fatewire_wire::{Epoch, Version};
+    use fatewire_wire::ledger::Gap;
+    use fatewire_wire::{Epoch, Generation, MapId, PortId, TaskId, Version};
 
     const LIFE: Forebear = Forebear { epoch: Epoch(4), opened: Version(9) };
 
@@ -83,6 +94,26 @@ mod tests {
         bequest.clone().pass_to(&mut same);
         bequest.pass_to(&mut older);
         assert_eq!((same.forebears, older.forebears), (vec![LIFE], vec![]));
+    }
+
+    /// Two copies as the code of format 1 stored them. Each has one write, and the second also has a gap.
+    const FORMAT_1: [u8; 57] = [
+        0, 2, 1, 2, 25, 1, 7, 1, 3, 0, 0, 42, 1, 9, 3, 1, 4, 9, 2, 2, 25, 2, 7, 1, 3, 0, 0, 42, 255, 255, 255, 255,
+        255, 255, 255, 255, 255, 1, 0, 3, 20, 8, 3, 1, 9, 3, 1, 4, 9, 95, 200, 210, 144, 71, 40, 215, 236,
+    ];
+
+    #[test]
+    fn a_will_of_format_1_opens_whole_with_or_without_a_gap() {
+        let will = Will::from_bytes(&FORMAT_1).unwrap();
+        let gap = Gap { seq: 20, last_mapping: MapId(8), generation: Generation(3) };
+        for (group, gap) in [(1, None), (2, Some(gap))] {
+            let Bequest { position, ledger, forebears } = &will.0[&GroupId(group)];
+            assert_eq!((*position, &forebears[..], ledger.gap()), (Position { term: 2, seq: 25 }, &[LIFE][..], gap));
+            let port = PortId { task: TaskId(7), index: 1 };
+            assert!(ledger.tasks().eq([port.task]) && ledger.has(port, 2, 41) && !ledger.has(port, 2, 42));
+            assert!(ledger.writers().map(|it| (it.mapping, it.generation)).eq([(MapId(9), Generation(3))]));
+        }
+        assert_eq!(Will::from_bytes(&will.to_bytes()), Some(will));
     }
 
     #[test]

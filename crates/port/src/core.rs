@@ -6,7 +6,7 @@ use crate::marks::Marks;
 use crate::op::{Completion, Error, Op};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{self, Greeting, Mark, Reply, Request, SLOTS_PER_PORT, Serials, Status};
+use fatewire_wire::page::{self, Greeting, Mark, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::view::Extent;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
@@ -80,6 +80,18 @@ struct Slot {
     reason: Option<String>,
 }
 
+/// The last serial that a port has used. It starts at the clock's nanoseconds, which rise faster than any port begins
+/// requests, so it is above the serials of an earlier port with the same index.
+struct Serials(u64);
+
+impl Serials {
+    #[inline]
+    fn next(&mut self) -> u64 {
+        self.0 += 1;
+        self.0
+    }
+}
+
 impl Slot {
     /// Begins its write again in `generation`, unless an earlier sending may have been applied, and seen, at or before
     /// the `mark` up to which the switch has no records.
@@ -87,11 +99,13 @@ impl Slot {
         self.marking.iter().for_each(|it| it.marks.date(it.extent, generation));
         let cause = match &self.marking {
             None if self.sendings > 1 => "the region was reset",
-            Some(marking) if self.sendings > 1 && !(mark..Mark::UNKNOWN).contains(&marking.before) => {
+            Some(marking) if self.sendings > 1 && marking.before < mark => {
                 "the switch and every copy of the volume were lost"
             }
             _ => {
-                (self.request.serial, self.sendings) = (serials.next(generation), 0);
+                self.request.serial = serials.next().into();
+                self.request.generation = generation.0.into();
+                self.sendings = 0;
                 return Ok(());
             }
         };
@@ -129,7 +143,7 @@ impl Core {
             slots: Vec::new(),
             free: Vec::new(),
             any_unsent: false,
-            serials: Serials::new(now),
+            serials: Serials(now.0),
             links: Links::default(),
             next_review: now,
             waiting: None,
@@ -212,8 +226,9 @@ impl Core {
         let marking = marks.clone().map(|marks| Marking { marks, extent, before });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
-        let (serial, mapping) = (self.serials.next(generation), mapping.0.into());
-        let request = Request { op, slot: number.into(), serial, mapping, page: page.into(), arg: arg.into() };
+        let (serial, generation, mapping) = (self.serials.next().into(), generation.0.into(), mapping.0.into());
+        let request =
+            Request { op, slot: number.into(), serial, generation, mapping, page: page.into(), arg: arg.into() };
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
@@ -346,19 +361,13 @@ impl Core {
         let asked = |slot: &&mut Slot| slot.stage == Stage::Sent(link) && slot.request.serial == reply.serial;
         let Some(slot) = self.slots.get_mut(index).filter(asked) else { return Ok(None) };
         self.links.answered();
-        let (mark, body) = match reply.status {
-            Status::Marked => Mark::split(body)?,
-            Status::Outdated if slot.marking.is_some() => Mark::split(body)?,
-            _ => (Mark::UNKNOWN, body),
-        };
+        let mark = Mark(reply.mark.get());
         let text = || String::from_utf8_lossy(body).into_owned();
         let result = match reply.status {
-            Status::Ok | Status::Marked
-                if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) =>
-            {
+            Status::Ok if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) => {
                 return Err(Malformed);
             }
-            Status::Ok | Status::Marked => Ok(body),
+            Status::Ok => Ok(body),
             Status::Retry => {
                 self.send(now, index, io);
                 return Ok(None);
@@ -370,7 +379,8 @@ impl Core {
                 }
                 Err(error) => Err(error),
             },
-            Status::Waiting if let Some(owner) = reply.owner(body) => {
+            Status::Moved => {
+                let owner = PipelineId(u16::from_le_bytes(body.try_into().map_err(|_| Malformed)?));
                 self.learn_owner(index, owner, io);
                 return Ok(None);
             }

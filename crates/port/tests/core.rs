@@ -101,9 +101,13 @@ impl Scene {
 
     /// Answers the frame that was sent `nth`.
     fn answer(&mut self, nth: usize, status: Status, body: &[u8]) {
+        self.answer_at(nth, status, Mark::default(), body);
+    }
+
+    fn answer_at(&mut self, nth: usize, status: Status, mark: Mark, body: &[u8]) {
         let (link, frame) = &self.io.sent[nth];
         let Request { slot, serial, .. } = Request::parse(frame).unwrap().0;
-        let reply = Reply { status, slot, serial, generation: 0.into() };
+        let reply = Reply { status, slot, serial, generation: 0.into(), mark: mark.0.into() };
         self.event(Event::Frame(*link, &[reply.as_bytes(), body].concat()));
     }
 
@@ -116,7 +120,7 @@ impl Scene {
 }
 
 #[test]
-fn an_older_switch_s_answer_leaves_a_mark_that_shows_nothing_until_a_newer_one_answers() {
+fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_from_the_gap_s_end() {
     let (mut scene, marks) = (Scene::new(Options::default()), Marks::on_heap(3));
     scene.gate.keep_marks(CELL.mapping, marks.clone());
     scene.port.detach(CELL.mapping);
@@ -124,17 +128,16 @@ fn an_older_switch_s_answer_leaves_a_mark_that_shows_nothing_until_a_newer_one_a
     scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: true, extents }).unwrap();
     let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::at(7));
 
-    scene.submit(1, WRITE).unwrap();
+    [1, 2].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());
     scene.greet(1);
-    scene.answer(0, Status::Ok, b"");
-    assert_eq!(all(), Mark::UNKNOWN);
-    [2, 3].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());
-    scene.answer(1, Status::Marked, &mark.0.to_le_bytes());
+    scene.answer_at(0, Status::Ok, mark, b"");
     assert_eq!(all(), mark);
+    scene.submit(3, WRITE).unwrap();
 
-    scene.answer(2, Status::Retry, b"");
-    scene.answer(3, Status::Outdated, &mark.0.to_le_bytes());
-    assert!(matches!(scene.done[..], [(1, Ok(_)), (2, Ok(_)), (3, Err(Error::Broken(_)))]), "{:?}", scene.done);
+    [1, 2].into_iter().for_each(|nth| scene.answer(nth, Status::Retry, b""));
+    [3, 4].into_iter().for_each(|nth| scene.answer_at(nth, Status::Outdated, mark, b""));
+    scene.answer_at(5, Status::Ok, Mark::at(8), b"");
+    assert!(matches!(scene.done[..], [(1, Ok(_)), (2, Err(Error::Broken(_))), (3, Ok(_))]), "{:?}", scene.done);
 }
 
 #[test]
@@ -236,7 +239,7 @@ fn a_wait_for_room_counts_only_if_another_request_passed_its_deadline_meanwhile(
 fn a_reason_to_wait_is_no_word_of_a_move_whatever_the_regions_generation() {
     let mut scene = Scene::writing(Options::default());
     let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
-    let reply = Reply { status: Status::Waiting, slot, serial, generation: 9.into() };
+    let reply = Reply { status: Status::Waiting, slot, serial, generation: 9.into(), mark: 0.into() };
     scene.event(Event::Frame(LinkId(1), &[reply.as_bytes(), b"m0 is silent"].concat()));
     scene.pass(1000);
     assert_eq!((scene.port.waiting(), scene.io.dialled.len()), (Some("m0 is silent"), 1));
@@ -279,12 +282,12 @@ fn noise_from_the_switch_completes_each_request_at_most_once() {
         let mut scene = Scene::new(Options::default());
         scene.submit(1, Op::Read { page: 0 }).unwrap();
         scene.greet(1);
-        let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
+        let (request, head) = (Request::parse(&scene.io.sent[0].1).unwrap().0, size_of::<Reply>());
         for _ in 0..4 {
-            let mut frame = Reply { status: Status::Ok, slot, serial, generation: 0.into() }.as_bytes().to_vec();
-            frame.resize([15, 15 + PAGE_SIZE, random.random_range(1..40)][random.random_range(0..3)], 0);
-            let at = random.random_range(0..frame.len().min(16));
-            frame[at] = random.next_u32().to_le_bytes()[0] % 9;
+            let mut frame = Reply::to(&request, Status::Ok, Generation(0)).as_bytes().to_vec();
+            frame.resize([head, head + PAGE_SIZE, random.random_range(1..48)][random.random_range(0..3)], 0);
+            let at = random.random_range(0..frame.len().min(head + 1));
+            frame[at] = random.next_u32().to_le_bytes()[0] % 11;
             scene.event(Event::Frame(LinkId(1), &frame));
         }
         assert_eq!(scene.done.len() + scene.port.outstanding(), 1);
@@ -315,9 +318,7 @@ fn pieces_cover_their_range_exactly() {
 #[test]
 fn a_port_follows_an_extent_to_its_new_pipeline_whatever_it_is_attached_with() {
     let mut scene = Scene::writing(Options::default());
-    let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
-    let hint = Reply::crossing(slot, serial, PipelineId(7));
-    scene.event(Event::Frame(LinkId(1), hint.as_bytes()));
+    scene.answer(0, Status::Moved, &7_u16.to_le_bytes());
     scene.pass(0);
     let (mapping, region) = (CELL.mapping, RegionId(4));
     scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: false, extents: extents() }).unwrap();

@@ -125,11 +125,6 @@ pub struct Call {
     pub serial: u64,
 }
 
-impl Call {
-    /// A bit of the serial, with which an `Open` also asks for [`FromBlade::Heir`]. Older blades only echo it.
-    pub const ASKS_FOR_FOREBEARS: u64 = 1 << 63;
-}
-
 /// An earlier life of a storage blade, which left a copy with nothing lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forebear {
@@ -190,8 +185,8 @@ pub enum FromBlade<'a> {
     Groups(Vec<GroupId>),
     /// Its store has failed, and it is about to exit.
     Failed(String),
-    /// Where the copy stands. All of that is durable.
-    Opened { call: Call, position: Position, ledger: Ledger },
+    /// Where the copy stands. All of that is durable. It has the writes and the ledger that its `forebears` left.
+    Opened { call: Call, position: Position, ledger: Ledger, forebears: Vec<Forebear> },
     /// The patch covers pages up to `end`; a next chunk from there to `next_end` would be about full.
     Patch {
         call: Call,
@@ -204,19 +199,15 @@ pub enum FromBlade<'a> {
     Digests { call: Call, end: u32, digests: Vec<Digest> },
     /// An `Adopt` or `Import` has been applied.
     Done { call: Call },
-    /// Comes before `Opened`, if asked for. The copy has the writes and the ledger that each of these lives left.
-    Heir { call: Call, forebears: Vec<Forebear> },
 }
 
 impl FromBlade<'_> {
     /// The call that this answers, if any.
     pub fn call(&self) -> Option<Call> {
         match self {
-            Self::Opened { call, .. }
-            | Self::Patch { call, .. }
-            | Self::Digests { call, .. }
-            | Self::Done { call }
-            | Self::Heir { call, .. } => Some(*call),
+            Self::Opened { call, .. } | Self::Patch { call, .. } | Self::Digests { call, .. } | Self::Done { call } => {
+                Some(*call)
+            }
             Self::Pong | Self::Groups(_) | Self::Failed(_) => None,
         }
     }

@@ -15,11 +15,8 @@ const SERIALS_MAX: usize = 4 << 20;
 /// What a port's name and count take, in serials.
 const PORT_WEIGHT: usize = 2;
 
-/// The name under which a [`Gap`] travels among the serials, where older parts carry it along and never drop it.
-const GAP: PortId = PortId { task: TaskId(u64::MAX), index: 0 };
-
 /// Writes that a volume's copies have, and whose records were lost with the switch and every copy's memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// The last of them has this number.
     pub seq: u64,
@@ -29,7 +26,7 @@ pub struct Gap {
     pub generation: Generation,
 }
 
-/// A group's retry records and writer set.
+/// A group's retry records and writer set. A storage blade's will stores it, so its encoding is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Sent")]
 pub struct Ledger {
@@ -37,17 +34,32 @@ pub struct Ledger {
     /// once it has the answer, so one number a slot names every write that may still come again.
     serials: BTreeMap<PortId, Vec<u64>>,
     writers: BTreeMap<MapId, Generation>,
+    gap: Option<Gap>,
     /// What `serials` counts for against [`SERIALS_MAX`].
     #[serde(skip)]
     weight: usize,
 }
 
 #[derive(Deserialize)]
-struct Sent(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>);
+struct Sent(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>, Option<Gap>);
 
 impl From<Sent> for Ledger {
-    fn from(Sent(serials, writers): Sent) -> Self {
-        Self { weight: weigh(&serials), serials, writers }
+    fn from(Sent(serials, writers, gap): Sent) -> Self {
+        Self { weight: weigh(&serials), serials, writers, gap }
+    }
+}
+
+/// A ledger as a will of format 1 stores it. Its gap is the three serials of a port that no task can have.
+#[derive(Deserialize)]
+pub struct LedgerV1(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>);
+
+impl From<LedgerV1> for Ledger {
+    fn from(LedgerV1(mut serials, writers): LedgerV1) -> Self {
+        let gap = serials.remove(&PortId { task: TaskId(u64::MAX), index: 0 }).and_then(|fields| {
+            let [seq, last_mapping, generation] = fields[..] else { return None };
+            Some(Gap { seq, last_mapping: MapId(last_mapping), generation: Generation(generation.try_into().ok()?) })
+        });
+        Sent(serials, writers, gap).into()
     }
 }
 
@@ -57,14 +69,13 @@ fn weigh(serials: &BTreeMap<PortId, Vec<u64>>) -> usize {
 
 impl Ledger {
     /// A ledger that starts after `gap`.
-    pub fn after(Gap { seq, last_mapping, generation }: Gap) -> Self {
-        Sent([(GAP, vec![seq, last_mapping.0, generation.0.into()])].into(), BTreeMap::new()).into()
+    pub fn after(gap: Gap) -> Self {
+        Self { gap: Some(gap), ..Self::default() }
     }
 
     /// What it has no record of.
     pub fn gap(&self) -> Option<Gap> {
-        let [seq, last_mapping, generation] = self.serials.get(&GAP)?[..] else { return None };
-        Some(Gap { seq, last_mapping: MapId(last_mapping), generation: Generation(generation.try_into().ok()?) })
+        self.gap
     }
 
     /// Whether a write from this slot can be recorded. A full ledger still takes those that it has a place for.
@@ -98,7 +109,7 @@ impl Ledger {
 
     /// The tasks that have retry records, once for each of their ports.
     pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
-        self.serials.keys().filter(|port| **port != GAP).map(|port| port.task)
+        self.serials.keys().map(|port| port.task)
     }
 
     /// The mappings that have written.

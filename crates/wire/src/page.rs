@@ -5,10 +5,10 @@
 //!
 //! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
 //! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
-//! A reset forgets those names, and so does a volume's [gap](crate::ledger::Gap). So a serial also says which generation
-//! its port knew: see [`Serials`].
+//! A reset forgets those names, and so does a volume's [gap](crate::ledger::Gap). So a request also says which generation
+//! its port knew: see [`Request::predates`].
 
-use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, PipelineId, SwitchEpoch, Time};
+use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, SwitchEpoch};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -48,44 +48,6 @@ pub enum Op {
     Probe,
 }
 
-/// Makes a port's serials. From the top, each has two set bits, a count, and a digest of the region's generation.
-///
-/// Older ports set the first bit or neither, and older switches need only the order.
-#[derive(Clone, Copy, Debug)]
-pub struct Serials(u64);
-
-impl Serials {
-    const DATED: u64 = 1 << 63;
-    const TAKES_MARKS: u64 = 1 << 62;
-    const DIGEST_BITS: u32 = 11;
-
-    /// No port starts a request this often, so the count stays behind the clock. It lasts for four years of uptime.
-    const NANOS_PER_COUNT: u64 = 64;
-
-    /// Serials above those of any port that ended before `now`.
-    pub fn new(now: Time) -> Self {
-        Self(now.0 / Self::NANOS_PER_COUNT)
-    }
-
-    /// The next serial, for a request to a region that is known to have reached `generation`.
-    #[inline]
-    pub fn next(&mut self, generation: Generation) -> U64 {
-        self.0 += 1;
-        (Self::DATED | Self::TAKES_MARKS | self.0 << Self::DIGEST_BITS | Self::digest(generation)).into()
-    }
-
-    /// Whether the port that made `serial` understands [`Status::Marked`].
-    #[inline]
-    pub fn takes_marks(serial: U64) -> bool {
-        serial.get() & Self::TAKES_MARKS != 0
-    }
-
-    /// The modulus is a prime, since a forced recovery makes generations leap by a power of two.
-    fn digest(generation: Generation) -> u64 {
-        (generation.0 % 2039).into()
-    }
-}
-
 /// The head of a request. Only a write has a body.
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -96,6 +58,8 @@ pub struct Request {
     pub slot: U16,
     /// Greater than every serial that this port has used in this slot.
     pub serial: U64,
+    /// The [`Generation`] of the region that the port knew when it began the request.
+    pub generation: U32,
     /// The [`crate::MapId`] to go through.
     pub mapping: U64,
     /// The first page, counted from the start of the region.
@@ -120,16 +84,7 @@ impl Request {
 
     /// Whether it is a change that was begun by a port that did not know of `generation`.
     pub fn predates(&self, generation: Generation) -> bool {
-        let serial = self.serial.get();
-        matches!(self.op, Op::Write | Op::Discard)
-            && serial & Serials::DATED != 0
-            && serial % (1 << Serials::DIGEST_BITS) != Serials::digest(generation)
-    }
-
-    /// A number that rises by one with each request of its port.
-    pub fn count(&self) -> u64 {
-        let serial = self.serial.get();
-        if serial & Serials::DATED == 0 { serial } else { serial >> Serials::DIGEST_BITS }
+        matches!(self.op, Op::Write | Op::Discard) && self.generation.get() != generation.0
     }
 
     /// How many pages it covers.
@@ -161,10 +116,18 @@ pub enum Status {
     Corrupt,
     /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
     /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
-    /// From a volume it tells of a [gap](crate::ledger::Gap), and the body is that gap's [`Mark`].
+    /// From a volume it tells of a [gap](crate::ledger::Gap), and the reply's mark is the end of that gap.
     Outdated,
-    /// Done, by a volume. The body starts with a [`Mark`].
-    Marked,
+    /// Not final: the request is crossing to the pipeline that owns its extent, in case the port has not heard of a
+    /// move. The body is that pipeline's number, in two bytes with the lower first.
+    Moved,
+}
+
+impl Status {
+    /// Whether the switch has finished with this sending of the request, which returns its credit.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Waiting | Self::Moved)
+    }
 }
 
 /// The head of a reply.
@@ -177,27 +140,16 @@ pub struct Reply {
     pub slot: U16,
     /// The request's serial.
     pub serial: U64,
-    /// The region's [`crate::Generation`] in which the switch counted the touch. But see [`Reply::crossing`].
+    /// The region's [`crate::Generation`] in which the switch counted the touch.
     pub generation: U32,
+    /// A volume's [`Mark`], if it has done anything but a flush or is [`Status::Outdated`]. Otherwise zero.
+    pub mark: U64,
 }
 
 impl Reply {
     /// A reply to `request`.
     pub fn to(request: &Request, status: Status, generation: Generation) -> Self {
-        Self { status, slot: request.slot, serial: request.serial, generation: generation.0.into() }
-    }
-
-    /// Says that a request is crossing to the pipeline that owns its extent, in case its port has not heard of a move.
-    /// It has the form of a wait with no reason, which does no harm to a port of the first release.
-    pub fn crossing(slot: U16, serial: U64, owner: PipelineId) -> Self {
-        Self { status: Status::Waiting, slot, serial, generation: (u32::from(owner.0) + 1).into() }
-    }
-
-    /// The pipeline that a [`Reply::crossing`] names. A wait that has a reason in its `body` carries a true generation.
-    pub fn owner(&self, body: &[u8]) -> Option<PipelineId> {
-        let crossing = self.status == Status::Waiting && body.is_empty();
-        let number = self.generation.get().checked_sub(1).filter(|_| crossing)?;
-        number.try_into().ok().map(PipelineId)
+        Self { status, slot: request.slot, serial: request.serial, generation: generation.0.into(), mark: 0.into() }
     }
 
     /// Splits a frame into head and body.
@@ -213,9 +165,6 @@ impl Reply {
 pub struct Mark(pub u64);
 
 impl Mark {
-    /// For an answer from a switch that gives none. It is past every copy.
-    pub const UNKNOWN: Self = Self(u64::MAX);
-
     const MEMBER_BITS: u32 = 16;
     const ANY_MEMBERS: u64 = (1 << Self::MEMBER_BITS) - 1;
 
@@ -244,7 +193,7 @@ impl Mark {
     #[inline]
     pub fn and(self, answer: Self, before: Self) -> Self {
         let (least, most) = (self.min(answer), self.max(answer));
-        if self == before || self == answer || self == Self::UNKNOWN {
+        if self == before || self == answer {
             answer
         } else if least > Self::at(most.seq()) {
             // Two absences with no write between them, in an order that is not known.
@@ -253,12 +202,6 @@ impl Mark {
             most
         }
     }
-
-    /// Splits a body that starts with one.
-    #[inline]
-    pub fn split(body: &[u8]) -> Result<(Self, &[u8]), Malformed> {
-        body.split_first_chunk().map(|(mark, rest)| (Self(u64::from_le_bytes(*mark)), rest)).ok_or(Malformed)
-    }
 }
 
-const _: () = assert!(size_of::<Request>() == 31 && size_of::<Reply>() == 15);
+const _: () = assert!(size_of::<Request>() == 35 && size_of::<Reply>() == 23);

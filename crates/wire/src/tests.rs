@@ -89,8 +89,15 @@ fn a_diff_turns_one_view_into_the_other() {
 #[test]
 fn a_request_must_fit_its_page_and_its_slots() {
     let parses = |op, slot: u16, arg: u32, body: usize| {
-        let head =
-            Request { op, slot: slot.into(), serial: 1.into(), mapping: 1.into(), page: 0.into(), arg: arg.into() };
+        let head = Request {
+            op,
+            slot: slot.into(),
+            serial: 1.into(),
+            generation: 0.into(),
+            mapping: 1.into(),
+            page: 0.into(),
+            arg: arg.into(),
+        };
         Request::parse(&[head.as_bytes(), &vec![0; body]].concat()).is_ok()
     };
     assert!(parses(Op::Write, 255, 4095, 1) && parses(Op::Write, 0, 0, 4096) && parses(Op::Discard, 0, 1, 0));

@@ -193,7 +193,7 @@ fn no_task_fails_when_every_copy_is_fenced_and_the_switch_is_lost() {
 
 #[test]
 fn no_task_fails_when_the_switch_is_lost_while_it_gathers_the_heirs() {
-    for step in ["Heir", "Adopt", "Done"] {
+    for step in ["Opened", "Adopt", "Done"] {
         play(|it| {
             it.complete(it.t0, Write, 1);
             fence_and_fail_over(it, &[it.a, it.b]).iter().for_each(|pause| it.lift(pause));

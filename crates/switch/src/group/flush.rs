@@ -5,7 +5,7 @@ use crate::mail::{Commit, Letter, Mail};
 use crate::pipeline::batch::Body;
 use crate::pipeline::{Caller, Turn};
 use fatewire_wire::blade::{Mark, Tag};
-use fatewire_wire::{Io, Position, Version};
+use fatewire_wire::{Io, Position, Version, page};
 use zerocopy::IntoBytes;
 
 /// What is known of the disks of members that are away.
@@ -30,7 +30,7 @@ impl Group {
     pub(super) fn flush(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller) {
         turn.shared.counters.flushes += 1;
         if !self.durable() {
-            return turn.acknowledge(&caller, Body::Own(&[]));
+            return turn.acknowledge(&caller, page::Mark::default(), Body::Own(&[]));
         }
         self.stream.flushes.push_back((self.stream.confirmed, caller));
         self.sync(turn, self.stream.confirmed);
@@ -62,7 +62,7 @@ impl Group {
         if self.stream.flushes.front().is_some_and(|(seq, _)| *seq <= flushed) && self.settled(turn) {
             self.stalled_rounds = 0;
             while let Some((_, caller)) = self.stream.flushes.pop_front_if(|(seq, _)| *seq <= flushed) {
-                turn.acknowledge(&caller, Body::Own(&[]));
+                turn.acknowledge(&caller, page::Mark::default(), Body::Own(&[]));
             }
         }
         let Some((version, _)) = self.departed.filter(|(_, seq)| *seq <= flushed) else { return };

@@ -85,10 +85,7 @@ impl Group {
         let from_disks = self.intact().next().is_none() || self.assignment.row.floor == Some(Position::default());
         let holders: Vec<_> =
             if from_disks { self.assignment.members.iter().collect() } else { self.intact().collect() };
-        let mut call = turn.call(self.id);
-        if from_disks {
-            call.serial |= Call::ASKS_FOR_FOREBEARS;
-        }
+        let call = turn.call(self.id);
         let candidate = |holder: &Holder| Candidate {
             life: holder.life,
             link: self.ask_to_open(turn, holder, call),
@@ -112,10 +109,8 @@ impl Group {
         let Phase::Opening(opening) = &mut self.phase else { return };
         let Some(sender) = opening.candidates.iter_mut().find(|candidate| candidate.life == from) else { return };
         match (answer, &mut opening.goal) {
-            (FromBlade::Opened { position, ledger, .. }, None) => {
+            (FromBlade::Opened { position, ledger, forebears, .. }, None) => {
                 (sender.answer, sender.owes) = (Some((position, ledger)), false);
-            }
-            (FromBlade::Heir { forebears, .. }, None) => {
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
                 sender.heir = forebears.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }

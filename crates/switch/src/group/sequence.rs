@@ -51,11 +51,13 @@ impl Audience {
         std::iter::once(&self.first).chain(&self.others)
     }
 
-    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, body: Body<'_>) {
-        match body {
-            _ if self.others.is_empty() => turn.acknowledge(&self.first, body),
-            Body::Own(bytes) => self.acknowledge(turn, Body::Common(&bytes.into())),
-            Body::Common(_) | Body::Marked(..) => self.iter().for_each(|caller| turn.acknowledge(caller, body)),
+    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, mark: page::Mark, body: &[u8]) {
+        if self.others.is_empty() {
+            return turn.acknowledge(&self.first, mark, Body::Own(body));
+        }
+        let common = body.into();
+        for caller in self.iter() {
+            turn.acknowledge(caller, mark, Body::Common(&common));
         }
     }
 }
@@ -293,16 +295,19 @@ impl Group {
     }
 
     /// What a volume's answers carry, once it has `confirmed` this much.
-    fn mark(&self, confirmed: u64) -> Option<page::Mark> {
-        self.durable().then(|| match self.is_complete() {
-            true => page::Mark::at(confirmed),
-            false => page::Mark::short_handed(confirmed, &self.assignment.row.members),
-        })
+    fn mark(&self, confirmed: u64) -> page::Mark {
+        if !self.durable() {
+            page::Mark::default()
+        } else if self.is_complete() {
+            page::Mark::at(confirmed)
+        } else {
+            page::Mark::short_handed(confirmed, &self.assignment.row.members)
+        }
     }
 
     fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {
         if gate <= self.stream.confirmed {
-            audience.acknowledge(turn, Body::answer(self.mark(self.stream.confirmed), body));
+            audience.acknowledge(turn, self.mark(self.stream.confirmed), body);
         } else {
             self.stream.gated.push((gate, audience, body.to_vec()));
         }
@@ -357,10 +362,10 @@ impl Group {
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }
-                turn.acknowledge(&write.caller, Body::answer(mark, &[]));
+                turn.acknowledge(&write.caller, mark, Body::Own(&[]));
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
-                audience.acknowledge(turn, Body::answer(mark, &body));
+                audience.acknowledge(turn, mark, &body);
             }
         }
         self.synced(turn, synced);

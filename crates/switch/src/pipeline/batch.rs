@@ -1,7 +1,6 @@
 //! Frames that cross between two pipelines together.
 
 use crate::Map;
-use fatewire_wire::page::Mark;
 use fatewire_wire::{PAGE_SIZE, PipelineId};
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -20,14 +19,6 @@ pub enum Body<'a> {
     Own(&'a [u8]),
     /// An answer that many get. The pipeline of a hot page so copies it once, and not once for each reader.
     Common(&'a Arc<[u8]>),
-    /// A volume's answer, behind its mark.
-    Marked(Mark, &'a [u8]),
-}
-
-impl<'a> Body<'a> {
-    pub fn answer(mark: Option<Mark>, bytes: &'a [u8]) -> Self {
-        mark.map_or(Self::Own(bytes), |mark| Self::Marked(mark, bytes))
-    }
 }
 
 #[derive(Debug)]
@@ -82,10 +73,6 @@ impl<Head> Batches<Head> {
             Body::Own(bytes) => {
                 batch.heads.push((head, Stored::Within(bytes.len())));
                 batch.bodies.extend_from_slice(bytes);
-            }
-            Body::Marked(Mark(mark), bytes) => {
-                batch.heads.push((head, Stored::Within(size_of_val(&mark) + bytes.len())));
-                [&mark.to_le_bytes(), bytes].into_iter().for_each(|part| batch.bodies.extend_from_slice(part));
             }
             Body::Common(bytes) => batch.heads.push((head, Stored::Common(bytes.clone()))),
         }

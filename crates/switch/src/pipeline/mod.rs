@@ -18,7 +18,7 @@ use crate::{Map, Tables};
 use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Mark, Op, Reply, Request, Serials, Status};
+use fatewire_wire::page::{Mark, Op, Reply, Request, Status};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
     Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, Time,
@@ -89,15 +89,11 @@ impl<I: Io<Mail>> Turn<'_, I> {
     }
 
     /// Acknowledges, if the lease and the task still allow it. Otherwise the port asks again, and admission decides.
-    pub fn acknowledge(&mut self, caller: &Caller, body: Body<'_>) {
+    pub fn acknowledge(&mut self, caller: &Caller, mark: Mark, body: Body<'_>) {
         let tables = &self.shared.tables;
         if tables.leased(self.now) && tables.standing(caller.task) == crate::tables::Standing::Admitted {
-            let (status, body) = match body {
-                Body::Marked(..) if Serials::takes_marks(caller.serial) => (Status::Marked, body),
-                Body::Marked(_, bytes) => (Status::Ok, Body::Own(bytes)),
-                Body::Own(_) | Body::Common(_) => (Status::Ok, body),
-            };
-            self.shared.ports.reply(caller.origin, caller.reply(status), body, self.io);
+            let reply = Reply { mark: mark.0.into(), ..caller.reply(Status::Ok) };
+            self.shared.ports.reply(caller.origin, reply, body, self.io);
         } else {
             self.answer(caller, Status::Retry, &[]);
         }
@@ -202,8 +198,9 @@ impl Pipeline {
             return Some(Wait::Group(extent.group));
         }
         if let Some(gap) = group.gap_around(request) {
-            let reply = Reply::to(request, Status::Outdated, gap.generation);
-            self.shared.ports.reply(origin, reply, Body::Marked(Mark::at(gap.seq), &[]), io);
+            let reply =
+                Reply { mark: Mark::at(gap.seq).0.into(), ..Reply::to(request, Status::Outdated, gap.generation) };
+            self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
             return None;
         }
         let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;

@@ -9,8 +9,8 @@ use fatewire_wire::{
     Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch,
 };
 use std::collections::BTreeSet;
+use zerocopy::IntoBytes;
 use zerocopy::little_endian::{U16, U64};
-use zerocopy::{Immutable, IntoBytes};
 
 /// A port is told the owner of about one in this many requests that cross. A prime keeps out of step with its loops.
 const CROSSINGS_PER_HINT: u64 = 61;
@@ -27,13 +27,9 @@ pub struct Caller {
 
 impl Caller {
     pub fn reply(&self, status: Status) -> Reply {
-        Reply { status, slot: self.slot, serial: self.serial, generation: self.generation.0.into() }
+        Reply { status, slot: self.slot, serial: self.serial, generation: self.generation.0.into(), mark: 0.into() }
     }
 }
-
-#[derive(IntoBytes, Immutable)]
-#[repr(C)]
-struct MarkedReply(Reply, U64);
 
 struct Link {
     port: PortId,
@@ -89,8 +85,8 @@ impl Ports {
 
     /// Passes a request to the pipeline that owns its group.
     pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8], io: &mut impl Io<Mail>) {
-        if request.count().is_multiple_of(CROSSINGS_PER_HINT) {
-            self.reply(origin, Reply::crossing(request.slot, request.serial, owner), Body::Own(&[]), io);
+        if request.serial.get().is_multiple_of(CROSSINGS_PER_HINT) {
+            self.reply(origin, Reply::to(request, Status::Moved, Generation(0)), Body::Own(&owner.0.to_le_bytes()), io);
         }
         self.requests.push(owner, (origin, *request), Body::Own(body));
     }
@@ -112,13 +108,12 @@ impl Ports {
     /// Sends a reply on one of this pipeline's own links, and returns its credit.
     pub fn deliver(&mut self, link: LinkId, reply: Reply, body: Body<'_>, io: &mut impl Io<Mail>) {
         let Some(to) = self.links.get_mut(&link) else { return };
-        if reply.status != Status::Waiting {
+        if reply.status.is_final() {
             to.unanswered = to.unanswered.checked_sub(1).expect("a request has one final reply");
         }
         match body {
             Body::Own(bytes) => io.send(link, reply.as_bytes(), bytes),
             Body::Common(bytes) => io.send(link, reply.as_bytes(), bytes),
-            Body::Marked(mark, bytes) => io.send(link, MarkedReply(reply, mark.0.into()).as_bytes(), bytes),
         }
     }
 
