@@ -31,11 +31,11 @@ pub fn widen(socket: &Socket) -> io::Result<()> {
     socket.set_send_buffer_size(SEND_BUFFER_BYTES)
 }
 
-/// A connection to the part at `address`, if it is on this host and takes one now. Otherwise TCP gives the verdict.
-pub fn connect(address: SocketAddr) -> Option<Socket> {
-    // Any user could take the name of a part that is elsewhere.
-    let socket = is_here(address).then(socket)?.ok()?;
-    socket.connect(&name(address).ok()?).and_then(|()| widen(&socket)).ok().map(|()| socket)
+/// Connects to the part at `address`, which [is here](is_here). Any user could take the name of a part that is elsewhere.
+pub fn connect(address: SocketAddr) -> io::Result<Socket> {
+    let socket = socket()?;
+    socket.connect(&name(address)?)?;
+    widen(&socket).map(|()| socket)
 }
 
 /// Whether traffic from `own` to `peer` never leaves this host.
@@ -43,8 +43,8 @@ pub fn stays(own: IpAddr, peer: IpAddr) -> bool {
     peer.to_canonical().is_loopback() || own == peer
 }
 
-/// Asks the routing table. Connecting a datagram socket sends nothing.
-fn is_here(address: SocketAddr) -> bool {
+/// Whether `address` is on this host. This asks the routing table: connecting a datagram socket sends nothing.
+pub fn is_here(address: SocketAddr) -> bool {
     let any = if address.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
     let source = || UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(address).and(probe.local_addr()));
     stays(any, address.ip()) || source().is_ok_and(|source| stays(source.ip(), address.ip()))

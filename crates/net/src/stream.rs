@@ -90,8 +90,8 @@ impl Stream {
         Ok((Self::new(socket, from.is_none()), from))
     }
 
-    /// Connects by Unix socket, if that can be done.
-    pub fn connect_local(address: SocketAddr) -> Option<Self> {
+    /// Connects by Unix socket to a part on this host.
+    pub fn connect_local(address: SocketAddr) -> io::Result<Self> {
         local::connect(address).map(|socket| Self::new(LinkSocket::new(socket, false), true))
     }
 

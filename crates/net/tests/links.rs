@@ -43,10 +43,9 @@ impl Machine for Echo {
     }
 }
 
-/// The best that a part has for callers on its host. The first release had only TCP.
+/// What carries the pages of callers on a part's host.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Near {
-    Tcp,
     Unix,
     Shared,
 }
@@ -69,7 +68,7 @@ impl Part {
     fn with(near: Near) -> Self {
         let (authority, listener, (sender, closed)) = (Authority::generate(), listener(), mpsc::channel());
         let (address, credentials) = (listener.address(), authority.part("echo"));
-        let listener = if near == Near::Tcp { listener } else { listener.with_local(address).unwrap() };
+        let listener = listener.with_local(address).unwrap();
         let echo = move |lane| Echo { lane, closed: sender.clone() };
         let options =
             Options { lane_cores: vec![None; 2], spin: true, shared_memory: near == Near::Shared, descriptors: 256 };
@@ -121,7 +120,7 @@ fn failure(credentials: &Credentials, to: &Endpoint, encrypt: bool) -> LinkError
 
 #[test]
 fn frames_of_every_size_cross_lanes_whole_and_in_order() {
-    let plain = [Near::Tcp, Near::Unix, Near::Shared].map(|near| (near, false, DATA));
+    let plain = [Near::Unix, Near::Shared].map(|near| (near, false, DATA));
     for (near, encrypt, lane) in
         [&plain[..], &[(Near::Shared, true, DATA), (Near::Shared, false, Lane::Control)]].concat()
     {
@@ -263,6 +262,7 @@ fn only_an_absent_part_counts_as_refused() {
     bound.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
     let nobody = Endpoint { address: bound.local_addr().unwrap().as_socket().unwrap(), ..here.clone() };
     assert!(failure(&operator, &nobody, false).refused());
+    assert!(failure(&part.port(), &Endpoint { lane: DATA, ..nobody }, false).refused());
 
     let stranger = Authority::generate().operator();
     assert!(matches!(failure(&stranger, &here, false), LinkError::Untrusted));
@@ -285,7 +285,7 @@ fn an_oversized_frame_closes_its_link_and_no_other() {
 
 #[test]
 fn a_peer_that_never_reads_is_dropped() {
-    [Near::Tcp, Near::Unix, Near::Shared].map(Part::with).iter().for_each(stop_reading);
+    [Near::Unix, Near::Shared].map(Part::with).iter().for_each(stop_reading);
 }
 
 fn stop_reading(part: &Part) {

@@ -379,8 +379,8 @@ impl<Mail> Driver<Mail> {
     }
 
     fn start_dial(&mut self, to: &Endpoint) -> Result<LinkId, LinkError> {
-        let local = (to.lane != Lane::Control && !self.encrypt_local).then(|| Stream::connect_local(to.address));
-        let mut stream = local.flatten().map_or_else(|| Stream::connect(to.address), Ok)?;
+        let local = to.lane != Lane::Control && !self.encrypt_local && crate::local::is_here(to.address);
+        let mut stream = if local { Stream::connect_local(to.address) } else { Stream::connect(to.address) }?;
         if self.encrypt_local || !stream.is_local(to.address)? {
             let config = self.tls.get_or_insert_with(|| tls::client(self.credentials.public));
             stream.encrypt(rustls::ClientConnection::new(config.clone(), to.address.ip().into())?)?;
