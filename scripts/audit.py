@@ -54,7 +54,7 @@ SCENARIOS: dict[str, Scenario] = {
     "rot": rot.play,
     "resets": resets.play,
 }
-UPGRADES = {"upgrade": upgrade.play, "mixed-gaps": gaps.upgrade}
+UPGRADES = {"upgrade": upgrade.play}
 
 
 def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str, library: Path | None) -> Ledger:

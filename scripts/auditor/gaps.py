@@ -18,7 +18,7 @@ from .clients import Client, Export, Puppet
 from .history import Op, late_acks, stamp, unlinearizable, value_of
 from .ledger import Ledger
 from .nbd import PAGE, Refused
-from .rack import EDGES, MEMORY, PROCESSORS, SIZE, Rack, send, wait_for
+from .rack import EDGES, PROCESSORS, SIZE, Rack, send, wait_for
 
 VOLUMES = ["left", "right"]
 RACED = [page + 2 for page in EDGES[::2]]  # Only these are written during and after an outage, which may hide a gap.
@@ -93,8 +93,6 @@ class Stage:
         self.clients: list[Client] = []
         self.holes: dict[tuple[str, int], int] = {}  # The value that stands for a page's last trim.
         self.errors: list[tuple[str, str, str]] = []
-        self.previous, self.mixed = "", False  # An earlier release, and whether any part still runs it.
-        self.elders: dict[str, list[str]] = {}  # Tasks that began on it, or beside it.
         self.pending: list[Future[bool]] = []
         self.storage = [name for name, part in rack.rows("parts").items() if part["kind"] == "storage"]
         for volume in VOLUMES:
@@ -106,8 +104,6 @@ class Stage:
 
     def admit(self, volumes: list[str], kind: str, home: str = PROCESSORS[0], fate: str = "mirrored") -> Client:
         name = f"{kind}{next(self.serial)}"
-        if self.mixed or self.rack.command[0] == self.previous:
-            self.elders[name] = volumes
         if kind == "export":
             return Export(self.rack, name, volumes, home, fate)
         return Puppet(self.rack, name, volumes, home, fate, self.rack.library if kind == "library" else None)
@@ -326,7 +322,7 @@ class Stage:
             if "lost writes" in event["cause"]:
                 record.admitted |= dict.fromkeys(event["regions"], event["unix_ns"])
         switch_lost = it["switch"] != "never" or it["again"]
-        record.unheard = {volume for task in record.holders for volume in self.elders.get(task, [])}
+        record.unheard = set()
         for each in cast:
             homeless = each.home in homes and each.home == writer.home and it["writer"].startswith("processor")
             if homeless and switch_lost and homes[each.home] > struck - FLUSH_TIME:
@@ -399,21 +395,3 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
     with contextlib.closing(Stage(rack, ledger, draw)) as stage:
         while time.monotonic() < deadline:
             stage.scene()
-
-
-def upgrade(rack: Rack, ledger: Ledger, draw: random.Random, binary: str) -> None:
-    """Scenes between the steps of a rolling upgrade. The earlier release may end too many tasks, but never too few."""
-    previous, rack.library = rack.command[0], None
-    with contextlib.closing(Stage(rack, ledger, draw)) as stage:
-        stage.previous, stage.mixed = previous, True
-        rack.upgraded = dict.fromkeys(rack.pids, previous)
-        for part in [*draw.sample(sorted(rack.pids), len(rack.pids)), *[""] * 6]:
-            if part:
-                rack.command[0] = rack.upgraded[part] = binary
-                rack.must("restart", part)
-                stage.clients = [each for each in stage.clients if each.home != part]
-                rack.heal()
-            stage.mixed = previous in rack.upgraded.values()
-            rack.command[0] = draw.choice([previous, binary, binary])
-            if part not in MEMORY:
-                stage.scene()

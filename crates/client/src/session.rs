@@ -147,11 +147,15 @@ impl Session {
                 Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.gate(), file) {
-                        // Marks that are not kept are safe: nobody vouches for their mapping.
-                        (Ok(Answer::Marks(mapping, extents)), Some(gate), Some(file)) => {
-                            Marks::open(file, *extents).into_iter().for_each(|marks| gate.keep_marks(*mapping, marks));
+                        (Ok(Answer::Welcome(welcome)), None, Some(file)) => {
+                            drop(self.gate.set(Gate::open(file, &welcome.admission.maps)?));
                         }
-                        (_, None, Some(file)) => drop(self.gate.set(Gate::open(file)?)),
+                        // If the marks cannot be mapped, the caller finds none and gives the volume back.
+                        (Ok(Answer::Attached(volume)), Some(gate), Some(file)) => {
+                            if let Ok(marks) = Marks::open(file, volume.extents.len()) {
+                                gate.keep_marks(volume.mapping, marks);
+                            }
+                        }
                         _ => {}
                     }
                     inbox.answer = Some(answer);

@@ -60,9 +60,7 @@ impl Task {
             return Err(garbled(&session));
         };
         let (session, welcome, seats) = (Arc::new(session), *welcome, Mutex::default());
-        let task = Self(Arc::new(Shared { session, gate, welcome, kind: options.kind, seats }));
-        task.maps().iter().try_for_each(|attachment| task.fetch_marks(attachment))?;
-        Ok(task)
+        Ok(Self(Arc::new(Shared { session, gate, welcome, kind: options.kind, seats })))
     }
 
     /// Its name.
@@ -209,18 +207,17 @@ impl Task {
     }
 
     fn attach(&self, call: Call) -> Result<Attachment, Error> {
-        match self.session().call(call)? {
-            Answer::Attached(attachment) => self.fetch_marks(&attachment).map(|()| attachment),
-            _ => Err(garbled(self.session())),
+        let Answer::Attached(attachment) = self.session().call(call)? else { return Err(garbled(self.session())) };
+        if attachment.durable && self.gate().marks(attachment.mapping).is_none() {
+            self.unmap(&attachment)?;
+            let text = format!(
+                "there is no room to map another volume: the tenant has its share on {}, or that blade or this \
+                process is out of descriptors; unmap one first",
+                self.processor()
+            );
+            return Err(Refusal::Full(text).into());
         }
-    }
-
-    /// Gets a volume's marks, before any port can use it. A task that has failed meanwhile is refused, and needs none.
-    fn fetch_marks(&self, attachment: &Attachment) -> Result<(), Error> {
-        if attachment.durable && self.gate().offers_marks() {
-            let _ = self.session().ask(Call::Marks(attachment.mapping))?;
-        }
-        Ok(())
+        Ok(attachment)
     }
 }
 

@@ -158,6 +158,10 @@ impl Core {
             let cell = self.gate.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
             let (attached, extents) = (attachment.extents.clone(), attachment.extents.clone());
             let marks = self.gate.marks(attachment.mapping).map(Arc::new);
+            // The processor blade speaks for a volume by its marks, so no request may pass them by.
+            if attachment.durable && marks.is_none() {
+                return Err(unmapped(attachment.mapping));
+            }
             self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents, marks });
         }
         Ok(())

@@ -8,8 +8,9 @@
 //! So each answer from an old switch is either in the report to the new one, or is never handed over.
 //! The task can write anything here, so the processor keeps its own copy of all that it decides by.
 
-use crate::Marks;
+use crate::marks::{self, Marks};
 use fatewire_sys::shared::SharedWords;
+use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
 use fatewire_wire::{Generation, MapId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
@@ -30,7 +31,6 @@ const LEASE: usize = 2;
 const STOP: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
-const OFFERS_MARKS: usize = 6;
 const GAUGES: usize = 8;
 const SWITCH: Range<usize> = 16..48;
 const CAUSE: Range<usize> = 48..144;
@@ -122,29 +122,39 @@ pub(crate) fn on_heap(words: usize) -> Words {
 #[derive(Clone)]
 pub struct Gate {
     words: Words,
-    /// In the task's process, the marks of its volumes.
+    /// The marks of the task's volumes, as far as this process has mapped them.
     marks: Arc<Mutex<BTreeMap<MapId, Marks>>>,
 }
 
+/// The words of a gate that is followed by the marks of the volumes among `maps`.
+fn words_with(maps: &[Attachment]) -> usize {
+    WORDS + maps.iter().filter(|it| it.durable).map(|volume| marks::words(volume.extents.len())).sum::<usize>()
+}
+
 impl Gate {
-    fn of(words: Words) -> Self {
-        Self { words, marks: Arc::default() }
+    fn of(words: Words, maps: &[Attachment]) -> Self {
+        let (mut all, mut first) = (BTreeMap::new(), WORDS);
+        for volume in maps.iter().filter(|it| it.durable) {
+            all.insert(volume.mapping, Marks::within(words.clone(), first));
+            first += marks::words(volume.extents.len());
+        }
+        Self { words, marks: Arc::new(Mutex::new(all)) }
     }
 
     /// An open gate for one process, as in the simulator.
-    pub fn on_heap() -> Self {
-        Self::of(on_heap(WORDS))
+    pub fn on_heap(maps: &[Attachment]) -> Self {
+        Self::of(on_heap(words_with(maps)), maps)
     }
 
-    /// An open gate, and the descriptor to pass to its task.
-    pub fn create() -> io::Result<(Self, OwnedFd)> {
-        let (words, file) = SharedWords::create("fatewire-gate", WORDS)?;
-        Ok((Self::of(Arc::new(words)), file))
+    /// An open gate for a task that was admitted with `maps`, and the descriptor to pass to that task.
+    pub fn create(maps: &[Attachment]) -> io::Result<(Self, OwnedFd)> {
+        let (words, file) = SharedWords::create("fatewire-gate", words_with(maps))?;
+        Ok((Self::of(Arc::new(words), maps), file))
     }
 
-    /// The gate that a processor blade has passed.
-    pub fn open(file: impl AsFd) -> io::Result<Self> {
-        Ok(Self::of(Arc::new(SharedWords::open(file, WORDS)?)))
+    /// The gate that a processor blade has passed along with an admission that has `maps`.
+    pub fn open(file: impl AsFd, maps: &[Attachment]) -> io::Result<Self> {
+        Ok(Self::of(Arc::new(SharedWords::open(file, words_with(maps))?), maps))
     }
 
     /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `reign`.
@@ -267,19 +277,8 @@ impl Gate {
         (Generation(halves(word >> GENERATION_SHIFT).1), Edge(word.to_le_bytes()[0] & Edge::TOUCHED.0))
     }
 
-    /// Whether the processor blade can be asked for [`Marks`]. An older one would hang up.
-    pub fn offers_marks(&self) -> bool {
-        self.word(OFFERS_MARKS).load(SeqCst) != 0
-    }
-
-    /// Says that it can.
-    pub fn offer_marks(&self) {
-        self.word(OFFERS_MARKS).store(1, SeqCst);
-    }
-
-    /// Has the task's ports keep these marks. None of them may have attached the mapping yet.
+    /// Adds the marks of a volume that was mapped after the admission. No port can attach it before that.
     pub fn keep_marks(&self, mapping: MapId, marks: Marks) {
-        marks.keep();
         self.kept_marks().insert(mapping, marks);
     }
 
@@ -288,7 +287,8 @@ impl Gate {
         self.kept_marks().remove(&mapping);
     }
 
-    pub(crate) fn marks(&self, mapping: MapId) -> Option<Marks> {
+    /// The marks of a volume's mapping.
+    pub fn marks(&self, mapping: MapId) -> Option<Marks> {
         self.kept_marks().get(&mapping).cloned()
     }
 
@@ -365,8 +365,8 @@ mod tests {
 
     #[test]
     fn both_ends_of_a_shared_gate_see_the_same() {
-        let (processor, file) = Gate::create().unwrap();
-        let task = Gate::open(&file).unwrap();
+        let (processor, file) = Gate::create(&[]).unwrap();
+        let task = Gate::open(&file, &[]).unwrap();
         processor.set_switch(&switch(2));
         processor.assign(CELL);
         assert_eq!((task.switch(), task.cell(MapId(77)), task.cell(MapId(78))), (Some(switch(2)), Some(CELL), None));
@@ -377,8 +377,25 @@ mod tests {
     }
 
     #[test]
+    fn each_volume_of_an_admission_has_marks_of_its_own_that_both_ends_see() {
+        use fatewire_wire::{GroupId, PipelineId, RegionId, page::Mark, view::Extent};
+        let maps = [(1, true, 2), (2, false, 5), (3, true, 1)].map(|(id, durable, extents)| {
+            let extents = vec![Extent { first: 0, pages: 1, group: GroupId(1), pipeline: PipelineId(0) }; extents];
+            Attachment { mapping: MapId(id), region: RegionId(id), bytes: 4096, durable, extents }
+        });
+        let (processor, file) = Gate::create(&maps).unwrap();
+        let (task, places) = (Gate::open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);
+        for (seq, (id, extent)) in (1..).zip(places) {
+            task.marks(MapId(id)).unwrap().raise(extent, Mark::at(seq), Mark(0));
+        }
+        let seen = places.map(|(id, extent)| processor.marks(MapId(id)).unwrap().get(extent));
+        assert_eq!(seen, [1, 2, 3].map(|seq| (Mark::at(seq), Generation(0))));
+        assert!(task.marks(MapId(2)).is_none());
+    }
+
+    #[test]
     fn a_cell_keeps_only_its_own_mapping_in_the_latest_generation() {
-        let gate = Gate::on_heap();
+        let gate = Gate::on_heap(&[]);
         gate.assign(CELL);
         gate.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
         gate.pass(CELL, Generation(2), Edge::READ, SwitchEpoch(0));
@@ -393,7 +410,7 @@ mod tests {
 
     #[test]
     fn the_first_failure_is_final_and_a_long_cause_is_cut_between_characters() {
-        let gate = Gate::on_heap();
+        let gate = Gate::on_heap(&[]);
         gate.set_state(State::Held(9));
         assert_eq!(gate.state(), State::Held(9));
         let cause = format!("a{}", "é".repeat(2000));

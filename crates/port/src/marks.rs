@@ -4,6 +4,9 @@
 //! Like the [gate](crate::gate), they are memory that the processor blade shares, so they can be read while the task is
 //! paused and after it has ended. They rely on the gate's two orders as well: a port raises a mark and *then* passes the
 //! gate, and the processor writes the reign and *then* reads the marks.
+//!
+//! The marks of the volumes that a task is admitted with follow its gate, in the same file. A volume that it maps later
+//! comes with a file of its own.
 
 use crate::gate::Words;
 use fatewire_sys::shared::SharedWords;
@@ -14,42 +17,38 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-// The layout, in words. Each extent has its mark and then its generation.
-const KEPT: usize = 0;
-const EXTENTS: usize = 1;
-
 /// A handle to the marks of one mapping.
 #[derive(Clone)]
-pub struct Marks(Words);
+pub struct Marks {
+    words: Words,
+    /// Where they start in `words`.
+    first: usize,
+}
 
-const fn words(extents: usize) -> usize {
-    EXTENTS + 2 * extents
+/// The words for so many extents. Each has its mark and then its generation.
+pub(crate) const fn words(extents: usize) -> usize {
+    2 * extents
 }
 
 impl Marks {
+    pub(crate) fn within(words: Words, first: usize) -> Self {
+        Self { words, first }
+    }
+
     /// Marks for one process, as in the simulator.
     pub fn on_heap(extents: usize) -> Self {
-        Self(crate::gate::on_heap(words(extents)))
+        Self::within(crate::gate::on_heap(words(extents)), 0)
     }
 
     /// New marks, and the descriptor to pass to their task.
     pub fn create(extents: usize) -> io::Result<(Self, OwnedFd)> {
         let (words, file) = SharedWords::create("fatewire-marks", words(extents))?;
-        Ok((Self(Arc::new(words)), file))
+        Ok((Self::within(Arc::new(words), 0), file))
     }
 
     /// The marks that a processor blade has passed.
     pub fn open(file: impl AsFd, extents: usize) -> io::Result<Self> {
-        Ok(Self(Arc::new(SharedWords::open(file, words(extents))?)))
-    }
-
-    /// Whether the task's ports keep them. If not, they show nothing.
-    pub fn are_kept(&self) -> bool {
-        self.word(KEPT).load(SeqCst) != 0
-    }
-
-    pub(crate) fn keep(&self) {
-        self.word(KEPT).store(1, SeqCst);
+        Ok(Self::within(Arc::new(SharedWords::open(file, words(extents))?), 0))
     }
 
     /// An extent's mark, and the generation for its writes: see [`fatewire_wire::ledger::Gap`].
@@ -73,12 +72,12 @@ impl Marks {
 
     #[inline]
     fn word(&self, index: usize) -> &AtomicU64 {
-        &(*self.0).as_ref()[index]
+        &(*self.words).as_ref()[self.first + index]
     }
 }
 
 impl std::fmt::Debug for Marks {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Marks").field("kept", &self.are_kept()).finish_non_exhaustive()
+        f.debug_struct("Marks").finish_non_exhaustive()
     }
 }

@@ -51,7 +51,7 @@ fn extents() -> Vec<Extent> {
 
 impl Scene {
     fn new(options: Options) -> Self {
-        let (gate, now) = (Gate::on_heap(), Time(1000));
+        let (gate, now) = (Gate::on_heap(&[]), Time(1000));
         gate.assign(CELL);
         let mut port = Core::new(now, gate.clone(), options);
         let attachment = Attachment {
@@ -122,10 +122,12 @@ impl Scene {
 #[test]
 fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_from_the_gap_s_end() {
     let (mut scene, marks) = (Scene::new(Options::default()), Marks::on_heap(3));
-    scene.gate.keep_marks(CELL.mapping, marks.clone());
     scene.port.detach(CELL.mapping);
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
-    scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: true, extents }).unwrap();
+    let volume = Attachment { mapping, region, bytes: 30 << 12, durable: true, extents };
+    assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its marks");
+    scene.gate.keep_marks(CELL.mapping, marks.clone());
+    scene.port.attach(&volume).unwrap();
     let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::at(7));
 
     [1, 2].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());

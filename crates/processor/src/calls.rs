@@ -4,7 +4,7 @@ use crate::Processor;
 use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
 use crate::task::{Stage, Task};
-use fatewire_port::gate::{Gate, MAPPINGS_PER_TASK_MAX, State};
+use fatewire_port::gate::{MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::command::{Command, FAILED_STATUS, NewTask, Outcome, Refusal, Reply};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
@@ -19,7 +19,6 @@ const CAUSE_CHARACTERS_MAX: usize = 300;
 pub(crate) struct Admitting {
     client: ClientId,
     task: NewTask,
-    gate: Gate,
 }
 
 impl<H: Host> Processor<H> {
@@ -89,14 +88,6 @@ impl<H: Host> Processor<H> {
                 self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
             }
             Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
-            Call::Marks(mapping) if !self.tasks[&id].cells.contains(&Some(mapping)) => {
-                return Err(Refusal::Invalid(format!("the task has no mapping {mapping}")));
-            }
-            Call::Marks(mapping) => {
-                let extents =
-                    self.volumes.mark(&self.tasks[&id].tenant, mapping, |extents| self.host.new_marks(client, extents));
-                self.answer(client, extents.map(|extents| Answer::Marks(mapping, extents)).map_err(Refusal::Invalid));
-            }
             Call::Close(status) => {
                 self.closers.insert(client);
                 self.close(now, id, status);
@@ -147,15 +138,14 @@ impl<H: Host> Processor<H> {
         if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
             return Err(too_many_mappings());
         }
-        let gate = self.host.new_gate(client).map_err(Refusal::Fenced)?;
         let request = self.uplink.propose(now, Command::AddTask { processor, task: task.clone() });
         self.strays.admission_opened(request.serial);
-        self.errands.insert(request, Errand::Admit(Box::new(Admitting { client, task: task.clone(), gate })));
+        self.errands.insert(request, Errand::Admit(Box::new(Admitting { client, task: task.clone() })));
         Ok(())
     }
 
     pub(crate) fn admission_answered(&mut self, now: Time, admitting: Admitting, outcome: Outcome) {
-        let Admitting { client, task: asked, gate } = admitting;
+        let Admitting { client, task: asked } = admitting;
         let admission = match outcome {
             Ok(Reply::Admitted(admission)) => admission,
             other => return self.answer(client, Err(refusal_in(other))),
@@ -166,6 +156,13 @@ impl<H: Host> Processor<H> {
             // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
             return self.ends.add(now, (id, FAILED_STATUS));
         }
+        let gate = match self.host.new_gate(client, &admission.maps) {
+            Ok(gate) => gate,
+            Err(reason) => {
+                self.ends.add(now, (id, FAILED_STATUS));
+                return self.answer(client, Err(Refusal::Fenced(reason)));
+            }
+        };
         let withdrawn = self.services.adopt(id, &asked);
         let mut task = Task {
             client: Some(client),
@@ -183,8 +180,11 @@ impl<H: Host> Processor<H> {
             stoppers: Vec::new(),
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
-        admission.maps.iter().for_each(|attachment| self.volumes.attach(&task.tenant, attachment));
-        task.gate.offer_marks();
+        for attachment in &admission.maps {
+            if let Some(marks) = task.gate.marks(attachment.mapping) {
+                self.volumes.attach(&task.tenant, attachment, marks);
+            }
+        }
         self.link.switch().into_iter().for_each(|switch| task.gate.set_switch(switch));
         task.gate.set_lease(self.lease);
         self.tasks.insert(id, task);
@@ -207,7 +207,13 @@ impl<H: Host> Processor<H> {
         let answer = match (outcome, unmapped) {
             (Ok(Reply::Attached(attachment)), None) => {
                 task.attach(attachment.mapping);
-                self.volumes.attach(&task.tenant, &attachment);
+                if attachment.durable
+                    && self.volumes.has_room(&task.tenant)
+                    && let Some(client) = task.client
+                    && let Ok(marks) = self.host.new_marks(client, attachment.extents.len())
+                {
+                    self.volumes.attach(&task.tenant, &attachment, marks);
+                }
                 Ok(Answer::Attached(attachment))
             }
             (Ok(Reply::Done(_)), Some(mapping)) => {

@@ -40,7 +40,8 @@ pub enum Verb {
 #[derive(Debug)]
 pub enum Order {
     Processor(FromProcessor, Option<Gate>),
-    Marks(MapId, Marks),
+    /// The answer to a call that mapped a volume.
+    Volume(Attachment, Marks),
     ProcessorGone,
     /// Makes this many random requests.
     Burst(u32),
@@ -70,8 +71,8 @@ impl Host for SimulatedHost {
         Ok(())
     }
 
-    fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
-        Ok(self.gates.entry(client).insert_entry(Gate::on_heap()).get().clone())
+    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String> {
+        Ok(self.gates.entry(client).insert_entry(Gate::on_heap(maps)).get().clone())
     }
 
     fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
@@ -88,7 +89,7 @@ impl Host for SimulatedHost {
 
     fn send(&mut self, client: ClientId, message: FromProcessor) {
         let order = match (message, self.marks.take()) {
-            (FromProcessor::Answer(Ok(Answer::Marks(mapping, _))), Some(marks)) => Order::Marks(mapping, marks),
+            (FromProcessor::Answer(Ok(Answer::Attached(volume))), Some(marks)) => Order::Volume(volume, marks),
             (message, _) => Order::Processor(message, self.gates.remove(&client)),
         };
         self.porter.post(process_of(client), order);
@@ -102,7 +103,6 @@ impl Host for SimulatedHost {
 enum Asked {
     Open,
     Map(usize),
-    Marks,
     Unmap(usize),
     Close,
 }
@@ -128,8 +128,6 @@ pub struct Client {
     random: SmallRng,
     port: Option<(Core, Gate)>,
     attached: BTreeMap<RegionIndex, Attachment>,
-    /// Mappings that wait for their marks, or behind one that does, each with its index in the record.
-    arriving: VecDeque<(usize, Attachment)>,
     asked: Option<Asked>,
     orders: VecDeque<Order>,
     /// Orders that have been posted and have yet to arrive.
@@ -157,7 +155,6 @@ impl Client {
             random,
             port: None,
             attached: BTreeMap::new(),
-            arriving: VecDeque::new(),
             asked: None,
             orders: VecDeque::new(),
             expected: 0,
@@ -198,7 +195,7 @@ impl Client {
     }
 
     fn is_mapping(&self) -> bool {
-        matches!(self.asked, Some(Asked::Open | Asked::Map(_) | Asked::Marks))
+        matches!(self.asked, Some(Asked::Open | Asked::Map(_)))
     }
 
     pub fn expect_order(&mut self) {
@@ -237,12 +234,7 @@ impl Client {
             (Asked::Open, Ok(Answer::Welcome(welcome))) => self.welcomed(now, *welcome, gate.expect("with a gate")),
             (Asked::Map(index), Ok(Answer::Attached(attachment))) => {
                 self.note(|task, now| task.mappings[index].attached.end = now);
-                self.arriving.push_back((index, attachment));
-                self.attach_arrivals();
-            }
-            (Asked::Marks, _) => {
-                self.attach_first();
-                self.attach_arrivals();
+                self.attach(index, attachment);
             }
             (Asked::Map(index), Err(Refusal::Full(_) | Refusal::Invalid(_))) => {
                 self.note(|task, _| task.mappings[index].attached = Span::NEVER);
@@ -274,22 +266,13 @@ impl Client {
             task.admitted.end = now;
             task.mappings.iter_mut().for_each(|mapping| mapping.attached.end = now);
         });
-        self.arriving.extend(admission.private.into_iter().chain(admission.maps).enumerate());
-        self.attach_arrivals();
-    }
-
-    /// Attaches mappings in order, up to a volume, whose marks it asks for.
-    fn attach_arrivals(&mut self) {
-        while let Some((_, attachment)) = self.arriving.front() {
-            if attachment.durable {
-                return self.call(Asked::Marks, Call::Marks(attachment.mapping));
-            }
-            self.attach_first();
+        for (index, attachment) in admission.private.into_iter().chain(admission.maps).enumerate() {
+            self.attach(index, attachment);
         }
     }
 
-    fn attach_first(&mut self) {
-        let (index, attachment) = self.arriving.pop_front().expect("a mapping has arrived");
+    /// Lets its port use the mapping that has this index in the record.
+    fn attach(&mut self, index: usize, attachment: Attachment) {
         let region = self.diary.borrow().record.tasks[self.setup.task].mappings[index].region;
         if self.port.as_mut().is_some_and(|(core, _)| core.attach(&attachment).is_ok()) {
             self.attached.insert(region, attachment);
@@ -406,7 +389,7 @@ impl Client {
     }
 
     fn obey(&mut self, now: Time, io: &mut impl Io<Order>) {
-        while self.port.is_some() && self.arriving.is_empty() && self.in_flight.len() < self.setup.depth && !self.over {
+        while self.port.is_some() && self.in_flight.len() < self.setup.depth && !self.over {
             let calls = matches!(self.orders.front(), Some(Order::Toggle(_) | Order::Close));
             let order = self.orders.pop_front_if(|_| !calls || self.asked.is_none()).or_else(|| {
                 self.burst = self.burst.checked_sub(1)?;
@@ -426,7 +409,7 @@ impl Client {
                     self.call(Asked::Close, Call::Close(0));
                 }
                 Some(
-                    Order::Burst(_) | Order::Rest | Order::Processor(..) | Order::Marks(..) | Order::ProcessorGone,
+                    Order::Burst(_) | Order::Rest | Order::Processor(..) | Order::Volume(..) | Order::ProcessorGone,
                 ) => {}
             }
         }
@@ -439,9 +422,9 @@ impl Machine for Client {
     fn handle(&mut self, now: Time, event: Event<'_, Order>, io: &mut impl Io<Order>) {
         match event {
             Event::Mail(Order::Processor(FromProcessor::Answer(answer), gate)) => self.answered(now, answer, gate),
-            Event::Mail(Order::Marks(mapping, marks)) => {
-                self.port.iter().for_each(|(_, gate)| gate.keep_marks(mapping, marks.clone()));
-                self.answered(now, Ok(Answer::Done), None);
+            Event::Mail(Order::Volume(volume, marks)) => {
+                self.port.iter().for_each(|(_, gate)| gate.keep_marks(volume.mapping, marks.clone()));
+                self.answered(now, Ok(Answer::Attached(volume)), None);
             }
             Event::Mail(Order::Processor(..)) => {}
             Event::Mail(Order::ProcessorGone) => match &self.port {

@@ -64,8 +64,6 @@ pub enum Call {
     Grow { pages: u64, lanes: u16 },
     /// Ends the task cleanly, with this exit status. Answered by `Done` once that is committed.
     Close(i32),
-    /// Asks for the marks of a volume's mapping, once, if the gate says that they are offered. Answered by `Marks`.
-    Marks(MapId),
 }
 
 /// To a task.
@@ -84,16 +82,15 @@ pub enum FromProcessor {
 /// What a call yields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The task has been admitted. The packet carries the descriptor of its gate.
+    /// The task has been admitted. The packet carries the descriptor of its gate, with its volumes' marks.
     Welcome(Box<Welcome>),
-    /// The mapping as it is now. It has a cell in the gate.
+    /// The mapping as it is now. It has a cell in the gate. For a volume, the packet carries the descriptor of its
+    /// marks. If the processor blade had no room for those, the task must not use the mapping.
     Attached(Attachment),
     /// Where the service went.
     Placed(Placed),
     /// It took effect.
     Done,
-    /// The packet carries the descriptor of this mapping's marks, for so many extents.
-    Marks(MapId, usize),
 }
 
 /// All that a new task needs to reach its memory.

@@ -7,7 +7,7 @@ use fatewire_port::gate::Gate;
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::uffd::{Uffd, open_device};
-use fatewire_wire::command::Refusal;
+use fatewire_wire::command::{Attachment, Refusal};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
 use fatewire_wire::service::Account;
 use fatewire_wire::{Identity, RackId, TaskId, Time, decode, encode};
@@ -160,8 +160,8 @@ impl Host for Clients {
         Ok(())
     }
 
-    fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
-        self.share(client, Gate::create())
+    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String> {
+        self.share(client, Gate::create(maps))
     }
 
     fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String> {
@@ -184,7 +184,7 @@ impl Host for Clients {
             let text = "those regions have too many extents for one answer; map them one at a time";
             packet = encode(&FromProcessor::Answer(Err(Refusal::Full(text.into()))));
         }
-        let shares = welcomes || matches!(message, FromProcessor::Answer(Ok(Answer::Marks(..))));
+        let shares = welcomes || matches!(message, FromProcessor::Answer(Ok(Answer::Attached(_))));
         let sent = client.socket.send(&packet, client.shared.as_ref().filter(|_| shares).map(AsFd::as_fd));
         match (sent, &message) {
             (Err(error), FromProcessor::Answer(_)) if error.kind() != io::ErrorKind::BrokenPipe => {

@@ -29,8 +29,8 @@ impl Host for Machinery {
         if credential == tenant.as_bytes() { Ok(()) } else { Err("wrong credential".into()) }
     }
 
-    fn new_gate(&mut self, client: ClientId) -> Result<Gate, String> {
-        Ok(self.gates.entry(client).or_insert_with(Gate::on_heap).clone())
+    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String> {
+        Ok(self.gates.entry(client).or_insert_with(|| Gate::on_heap(maps)).clone())
     }
 
     fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {

@@ -4,7 +4,7 @@
 //! end more tasks, never spare one.
 
 use super::groups::Groups;
-use super::processors::{Processors, living};
+use super::processors::living;
 use crate::mail::{Letter, Mail, Testimony};
 use fatewire_wire::processor::{Answer, Question, Told};
 use fatewire_wire::view::View;
@@ -14,14 +14,10 @@ use std::time::Duration;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 
-/// A processor blade that hangs up this often, while its own link stands, is of a release that has no marks.
-const HANGUPS_MAX: u32 = 20;
-
 #[derive(Default)]
 struct Witness {
     link: Option<LinkId>,
     dial_at: Time,
-    hangups: u32,
 }
 
 #[derive(Default)]
@@ -38,26 +34,20 @@ impl Inquest {
     }
 
     /// Takes the event if it is on one of its links, and says whether it was.
-    pub fn handle(
-        &mut self,
-        now: Time,
-        processors: &Processors,
-        event: &Event<'_, Mail>,
-        io: &mut impl Io<Mail>,
-    ) -> bool {
+    pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
         let Some((&life, witness)) = self.awaited.iter_mut().find(|(_, it)| it.link == Some(link)) else {
             return false;
         };
         io.close(link);
         (witness.link, witness.dial_at) = (None, now + REDIAL_DELAY);
-        match event {
-            Event::Frame(_, frame) if let Ok(Answer::Told(all)) = decode(frame) => {
-                self.awaited.remove(&life);
-                all.into_iter().for_each(|told| _ = self.heard.entry(told.group).and_modify(|heard| heard.push(told)));
+        if let Event::Frame(_, frame) = event
+            && let Ok(Answer::Told(all)) = decode(frame)
+        {
+            self.awaited.remove(&life);
+            for told in all {
+                self.heard.entry(told.group).and_modify(|heard| heard.push(told));
             }
-            Event::Closed { .. } if processors.is_linked(life) => witness.hangups += 1,
-            _ => {}
         }
         true
     }
@@ -71,7 +61,7 @@ impl Inquest {
         groups: &Groups,
         io: &mut impl Io<Mail>,
     ) -> Time {
-        let lost = self.awaited.extract_if(.., |life, it| view.alive(*life).is_none() || it.hangups >= HANGUPS_MAX);
+        let lost = self.awaited.extract_if(.., |life, _| view.alive(*life).is_none());
         lost.filter_map(|(_, witness)| witness.link).for_each(|link| io.close(link));
         while self.awaited.is_empty() && !(self.heard.is_empty() && self.next.is_empty()) {
             for (group, told) in std::mem::take(&mut self.heard) {

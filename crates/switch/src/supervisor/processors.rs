@@ -63,10 +63,6 @@ impl Processors {
         self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(life, _)| *life)
     }
 
-    pub fn is_linked(&self, life: Incarnation) -> bool {
-        self.processors.get(&life).is_some_and(|processor| processor.link.is_some())
-    }
-
     /// Takes a processor's new link. Notices go first, then what is held, and only then any lease.
     /// Returns the link that this one replaces.
     pub fn report(&mut self, view: &View, life: Incarnation, link: LinkId, io: &mut impl Io<Mail>) -> Option<LinkId> {

@@ -126,7 +126,7 @@ impl Reign {
     ) -> bool {
         self.lease.handle(now, base, event, io)
             || self.herald.handle(base, event, io)
-            || self.inquest.handle(now, &self.processors, event, io)
+            || self.inquest.handle(now, event, io)
     }
 
     pub fn visitor_left(&mut self, link: LinkId) {
