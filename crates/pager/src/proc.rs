@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use fatewire_sys::ptrace::Tracee;
 
-fn read(id: Tracee, file: &str) -> io::Result<String> {
+pub fn read(id: Tracee, file: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())
 }
 
@@ -46,13 +46,14 @@ pub fn heap_start(id: Tracee) -> io::Result<u64> {
 
 /// Whether the thread is exiting, or has a SIGKILL pending.
 pub fn is_dying(id: Tracee) -> bool {
-    const EXITING: u64 = 4;
+    // PF_EXITING, and the two flags that come before a thread's exit stop: PF_POSTCOREDUMP and PF_SIGNALED.
+    const EXITING: u64 = 0x4 | 0x8 | 0x400;
     let has = |number, bit: u64| stat_field(id, number).map_or(true, |field: u64| field & bit != 0);
     has(31, 1 << (libc::SIGKILL - 1)) || has(9, EXITING)
 }
 
 /// The first word of a line of `status`.
-fn status_field(id: Tracee, name: &str) -> Option<String> {
+pub fn status_field(id: Tracee, name: &str) -> Option<String> {
     word_after(&read(id, "status").ok()?, &format!("{name}:")).map(String::from)
 }
 
@@ -95,7 +96,7 @@ pub fn ignores(id: Tracee, signal: i32) -> bool {
 }
 
 /// The first word after `label` at the start of a line.
-fn word_after<'a>(text: &'a str, label: &str) -> Option<&'a str> {
+pub fn word_after<'a>(text: &'a str, label: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next())
 }
 
