@@ -16,8 +16,12 @@ const AFTERMATH: u64 = 400 * MILLISECOND;
 pub enum Fault {
     /// The part's process is killed, and later started again.
     Crash(PartIndex),
-    /// These parts' hosts go silent and lose unsynced writes, and later start again.
+    /// These parts go silent and lose unsynced writes, and later start again.
     PowerLoss(Vec<PartIndex>),
+    /// The same, but their links close first.
+    Reboot(Vec<PartIndex>),
+    /// These parts lose power, and the storage blades among them come back with empty disks.
+    DisksLost(Vec<PartIndex>),
     /// A storage blade crashes, and comes back with an empty disk.
     Wipe(PartIndex),
     /// A storage blade crashes, and comes back with its disk as of [`Rig::back_up`].
@@ -55,7 +59,7 @@ impl Fault {
             Crash(it) | Wipe(it) | OldDisk(it) | DiskFails(it) | Pause(it) | PauseHost(it) | DeclareDead(it) => {
                 vec![*it]
             }
-            PowerLoss(parts) => parts.clone(),
+            PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
             Cut(a, b) | Split(a, b) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
             Rot(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
@@ -92,6 +96,21 @@ impl Rig {
         match *fault {
             Fault::Crash(part) => self.kill(part),
             Fault::PowerLoss(ref parts) => parts.iter().for_each(|part| self.cut_power(*part)),
+            Fault::Reboot(ref parts) => {
+                for part in parts {
+                    self.kill(*part);
+                    self.cut_power(*part);
+                }
+            }
+            Fault::DisksLost(ref parts) => {
+                for part in parts {
+                    self.cut_power(*part);
+                    if self.parts[*part].kind == PartKind::Storage {
+                        self.witness.disk_damaged = true;
+                        self.parts[*part].disk.wipe();
+                    }
+                }
+            }
             Fault::Wipe(part) | Fault::OldDisk(part) => {
                 self.kill(part);
                 self.witness.disk_damaged = true;
@@ -132,7 +151,9 @@ impl Rig {
         fault.cuts().into_iter().for_each(|(from, to)| self.world.mend(self.parts[from].site, self.parts[to].site));
         match *fault {
             Fault::Crash(part) | Fault::Wipe(part) | Fault::OldDisk(part) => self.revive(part),
-            Fault::PowerLoss(ref parts) => parts.iter().for_each(|part| self.revive(*part)),
+            Fault::PowerLoss(ref parts) | Fault::Reboot(ref parts) | Fault::DisksLost(ref parts) => {
+                parts.iter().for_each(|part| self.revive(*part));
+            }
             Fault::DiskFails(part) => {
                 self.parts[part].disk.set_failing(false);
                 self.revive(part);
@@ -190,6 +211,8 @@ impl Rig {
                         fault,
                         Fault::Crash(_)
                             | Fault::PowerLoss(_)
+                            | Fault::Reboot(_)
+                            | Fault::DisksLost(_)
                             | Fault::Wipe(_)
                             | Fault::OldDisk(_)
                             | Fault::DiskFails(_)

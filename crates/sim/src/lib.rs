@@ -8,6 +8,7 @@ mod consensus;
 mod diary;
 mod disk;
 mod fault;
+mod hosts;
 mod parts;
 mod recovery;
 mod rig;
@@ -18,6 +19,7 @@ mod world;
 
 pub use client::Verb;
 pub use fault::Fault;
+pub use hosts::Layout;
 pub use parts::{PartIndex, Shape};
 pub use recovery::Report;
 pub use rig::{Rig, TaskWish};

@@ -3,7 +3,7 @@
 use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
-use crate::{RACK, Rig};
+use crate::{Layout, RACK, Rig};
 use fatewire_blade::{Blade, Keeper, Server, Will};
 use fatewire_check::record::Nanos;
 use fatewire_controller::front::Front;
@@ -32,6 +32,7 @@ pub struct Shape {
     pub processors: usize,
     pub memory: usize,
     pub storage: usize,
+    pub layout: Layout,
     pub pipelines: u16,
     pub tables: TableSizes,
     pub timing: Timing,
@@ -52,6 +53,7 @@ impl Default for Shape {
             processors: 2,
             memory: 3,
             storage: 0,
+            layout: Layout::PartPerHost,
             pipelines: 2,
             tables: TableSizes { tasks: 64, regions: 128, mappings: 512, groups: 512, ..TableSizes::default() },
             timing: Timing::LOOPBACK,
@@ -64,7 +66,8 @@ impl Default for Shape {
 }
 
 impl Shape {
-    pub(crate) fn parts(&self) -> impl Iterator<Item = (String, PartKind)> + use<> {
+    /// Each part's name, kind and host.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (String, PartKind, String)> + use<> {
         let counts = [
             ("ctl", PartKind::Controller, self.controllers),
             ("switch", PartKind::Switch, 2),
@@ -72,13 +75,19 @@ impl Shape {
             ("mem", PartKind::Memory, self.memory),
             ("disk", PartKind::Storage, self.storage),
         ];
-        counts.into_iter().flat_map(|(stem, kind, count)| (0..count).map(move |index| (format!("{stem}{index}"), kind)))
+        let layout = self.layout;
+        let part = move |stem, kind, number| {
+            let name = format!("{stem}{number}");
+            (name.clone(), kind, layout.host(&name, kind, number))
+        };
+        counts.into_iter().flat_map(move |(stem, kind, count)| (0..count).map(move |number| part(stem, kind, number)))
     }
 }
 
 pub(crate) struct Part {
     pub name: String,
     pub kind: PartKind,
+    pub host: String,
     pub site: SiteId,
     /// Its latest process, which may have ended.
     pub process: ProcessId,
@@ -96,10 +105,24 @@ pub(crate) struct Part {
 }
 
 impl Part {
-    pub fn new(name: String, kind: PartKind, site: SiteId) -> Self {
+    pub fn new(name: String, kind: PartKind, host: String, site: SiteId) -> Self {
         let (disk, boot) = (Disk::new(kind == PartKind::Storage), Boot(0));
         let (blade, will, backup, processor) = Default::default();
-        Self { name, kind, site, process: 0, boot, blade, will, disk, backup, processor, faults: 0, troubled: false }
+        Self {
+            name,
+            kind,
+            host,
+            site,
+            process: 0,
+            boot,
+            blade,
+            will,
+            disk,
+            backup,
+            processor,
+            faults: 0,
+            troubled: false,
+        }
     }
 
     fn address(&self, port: u16) -> SocketAddr {
@@ -163,7 +186,7 @@ impl Rig {
             name: name.clone(),
             kind,
             boot,
-            host: name.clone(),
+            host: part.host.clone(),
             address,
             pid: 0,
             data_dir: String::new(),
@@ -207,7 +230,7 @@ impl Rig {
     /// Real replicas join the rack. One stands for all here.
     pub(crate) fn replica_joining(&self) -> Join {
         let part = &self.parts[self.leader()];
-        let (name, host) = (part.name.clone(), part.name.clone());
+        let (name, host) = (part.name.clone(), part.host.clone());
         let (kind, boot, address, capacity) = (part.kind, part.boot, part.address(1), 0);
         Join { name, kind, boot, host, address, pid: 0, data_dir: String::new(), capacity }
     }

@@ -3,7 +3,7 @@
 use crate::client::{Order, Verb};
 use crate::rig::{PATIENCE, TaskWish};
 use crate::world::{Launch, Weather, share};
-use crate::{MILLISECOND, Rig, SECOND};
+use crate::{Layout, MILLISECOND, Rig, SECOND};
 use fatewire_blade::Store;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, Nanos, Outcome, RegionIndex};
@@ -148,6 +148,12 @@ impl Rig {
         self.run_for(SECOND / 5);
         (0..self.parts.len()).for_each(|part| self.revive(part));
         self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
+        if self.shape.layout != Layout::PartPerHost {
+            self.check_copies_apart();
+            self.lose_a_host();
+            self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
+            self.check_copies_apart();
+        }
 
         tracing::info!("READ-BACK");
         self.order_all(|| Order::ReadAll)?;

@@ -102,7 +102,7 @@ impl Rig {
         let mut rig = Self {
             shape,
             consensus: Consensus::new(rack, world.porter(), SmallRng::from_rng(&mut random)),
-            parts: shape.parts().map(|(name, kind)| Part::new(name, kind, world.add_site())).collect(),
+            parts: shape.parts().map(|(name, kind, host)| Part::new(name, kind, host, world.add_site())).collect(),
             world,
             random,
             tasks: Vec::new(),

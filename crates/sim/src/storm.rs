@@ -7,7 +7,7 @@
 use crate::client::{Order, Verb};
 use crate::rig::{READER, TRIPLE};
 use crate::world::Weather;
-use crate::{Fault, MILLISECOND, PartIndex, Report, Rig, SECOND, Shape, TaskWish, log_uniform};
+use crate::{Fault, Layout, MILLISECOND, PartIndex, Report, Rig, SECOND, Shape, TaskWish, log_uniform};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Nanos, RegionIndex};
 use fatewire_wire::Timing;
@@ -42,6 +42,10 @@ enum Incident {
     Operator,
     CrashTask,
     Churn,
+    /// All the parts of one host lose power or reboot.
+    HostDown,
+    /// One host is cut off from another, or from all others.
+    HostCut,
 }
 
 const ALL: [Incident; 17] = {
@@ -89,11 +93,15 @@ struct Storm {
     faults: Vec<(Nanos, Fault)>,
 }
 
-/// Runs one seed. Every fourth is a crowded graph of tasks and regions with full tables.
+/// Runs one seed. Every fourth is a crowded graph of tasks and regions with full tables, and in every third the parts
+/// share hosts.
 pub fn storm(seed: u64) -> Report {
     let mut random = SmallRng::seed_from_u64(seed);
     let theme = THEMES[usize::try_from(seed % 4).expect("below four")];
-    let shape = shape(&mut random, theme);
+    let mut shape = shape(&mut random, theme);
+    if seed % 3 == 2 {
+        share_hosts(&mut random, &mut shape);
+    }
     tracing::info!("{theme:?} on {shape:?}");
     let mut storm =
         Storm { rig: Rig::new(shape, random.random()), random, regions: Vec::new(), theme, faults: Vec::new() };
@@ -117,6 +125,7 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
             Theme::Blades(_) => 0,
             Theme::Anything | Theme::Crowd => *[0, 2, 3].choose(random).expect("not empty"),
         },
+        layout: Layout::PartPerHost,
         pipelines: random.random_range(1..=3),
         tables: if crowded { full } else { usual.tables },
         timing: Timing { round_trip: ms(*[0, 2, 8].choose(random).expect("not empty")) },
@@ -124,6 +133,16 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
         rebuild_rate: if random.random() { usual.rebuild_rate } else { 1 << 20 },
         fixed_addresses: random.random(),
         touchy: random.random(),
+    }
+}
+
+/// Puts the parts on a few hosts, with enough blades that a copy can be rebuilt beside its mirror.
+fn share_hosts(random: &mut SmallRng, shape: &mut Shape) {
+    let hosts = *[2, 2, 3].choose(random).expect("not empty");
+    shape.layout = if random.random() { Layout::Mixed(hosts) } else { Layout::Dedicated(hosts) };
+    shape.memory = random.random_range(hosts + 1..=hosts + 2);
+    if shape.storage > 0 {
+        shape.storage = random.random_range(hosts + 1..=hosts + 2);
     }
 }
 
@@ -220,6 +239,9 @@ impl Storm {
                 .iter()
                 .filter(|_| matches!(self.theme, Theme::Blades(_))),
         );
+        if self.rig.shape.layout != Layout::PartPerHost {
+            kinds.extend([Incident::HostDown, Incident::HostDown, Incident::HostCut]);
+        }
         let longest = self.pick(&[100, 2500]) * MILLISECOND;
         for _ in 0..self.random.random_range(1..16) {
             let suspect = self.wait();
@@ -343,6 +365,17 @@ impl Storm {
                 Fault::Split(inside, outside)
             }
             Incident::Reset => self.pick(&[Fault::Reset(victim, other), Fault::ResetPageLinks(victim, other)]),
+            Incident::HostDown => return self.take_host_down(victim),
+            Incident::HostCut => {
+                let host = self.rig.host_of(victim);
+                let mut others = if self.random.random() { all } else { self.rig.host_of(other) };
+                others.retain(|part| !host.contains(part));
+                self.pick(&[
+                    Fault::Split(host.clone(), others.clone()),
+                    Fault::Cut(host.clone(), others.clone()),
+                    Fault::Cut(others, host),
+                ])
+            }
             Incident::Election => Fault::Election,
             Incident::DamageDisk => return self.damage_disk(),
             Incident::Operator if kind == PartKind::Controller || self.random.random_ratio(1, 3) => {
@@ -358,6 +391,20 @@ impl Storm {
                 return None;
             }
         })
+    }
+
+    /// Now and then the host stays away until even its volumes are rebuilt, so that later faults meet the moves back.
+    fn take_host_down(&mut self, victim: PartIndex) -> Option<Fault> {
+        let host = self.rig.host_of(victim);
+        let fault = self.pick(&[Fault::PowerLoss(host.clone()), Fault::Reboot(host)]);
+        self.rig.cover("hosts taken down");
+        if self.random.random_ratio(2, 3) {
+            return Some(fault);
+        }
+        self.rig.inject(&fault);
+        self.pass(7 * SECOND, None);
+        self.rig.lift(&fault);
+        None
     }
 
     /// Nothing can save a volume whose only good disk is destroyed, so that happens once, and while all are whole.

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub(crate) struct Witness {
     /// The rows before the commit that is being looked at.
-    before: View,
+    pub before: View,
     last_event: u64,
     pub regions: BTreeMap<RegionIndex, RegionId>,
     /// Volumes that have lost unflushed writes.
@@ -108,6 +108,7 @@ impl Rig {
             }
             _ => {}
         }
+        self.witness_hosts(commit);
         self.witness_deaths(commit);
         self.witness.before.apply(update);
     }

@@ -23,7 +23,7 @@ use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-/// A host. Partitions and power act on these.
+/// The place of one part and its clients. Partitions and power act on these, and a host is a set of them.
 pub type SiteId = usize;
 
 /// One run of one program. A restart makes a new one.

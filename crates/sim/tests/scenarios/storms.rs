@@ -21,6 +21,8 @@ fn two_thousand_storms_break_no_promise_and_reach_the_hard_cases() {
         "regions tainted",
         "regions moved off a busy pipeline",
         "stale proposals",
+        "hosts taken down",
+        "commits with copies on one host",
         "refusals for want of room",
         "volumes restarted from their disks",
         "inquests that ended none",

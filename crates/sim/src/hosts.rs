@@ -1,0 +1,135 @@
+//! Hosts: which parts share one, and the checks that copies end up on separate ones and outlive the loss of any.
+//!
+//! A host is a named set of parts. A fault on a host, or on the network between two, is the same fault on their parts.
+
+use crate::consensus::Commit;
+use crate::{Fault, MILLISECOND, PartIndex, Rig, SECOND, log_uniform};
+use fatewire_check::Promise;
+use fatewire_wire::Identity;
+use fatewire_wire::command::Command;
+use fatewire_wire::view::{Change, GroupRow, PartKind, RegionState, View};
+use rand::prelude::*;
+use std::collections::BTreeSet;
+
+/// How the parts of a simulated rack are spread over hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// Each part has a host of its own, with the part's name.
+    PartPerHost,
+    /// The parts of each kind are dealt out over this many hosts, `host0…`.
+    Mixed(usize),
+    /// The blades are dealt out over this many hosts, `blades0…`. Each switch shares a host, `front0…`, with the
+    /// controller replica of the same number, and each processor has its own.
+    Dedicated(usize),
+}
+
+impl Layout {
+    /// The host of the part that has this name and number.
+    pub(crate) fn host(self, name: &str, kind: PartKind, number: usize) -> String {
+        match (self, kind) {
+            (Self::PartPerHost, _) | (Self::Dedicated(_), PartKind::Processor) => name.to_owned(),
+            (Self::Mixed(hosts), _) => format!("host{}", number % hosts),
+            (Self::Dedicated(hosts), PartKind::Memory | PartKind::Storage) => format!("blades{}", number % hosts),
+            (Self::Dedicated(_), PartKind::Switch | PartKind::Controller) => format!("front{number}"),
+        }
+    }
+}
+
+/// The promise that keeps this group's data.
+fn promise_for(row: &GroupRow) -> Promise {
+    if row.floor.is_some() { Promise::FlushesSurvive } else { Promise::WritesSurvive }
+}
+
+/// The group's copies on blades that have not been declared dead, by the blades' names.
+fn copies<'v>(view: &'v View, row: &GroupRow) -> Vec<&'v str> {
+    row.members.iter().filter_map(|life| Some(&*view.alive(*life)?.name)).collect()
+}
+
+impl Rig {
+    /// The parts of the host of this name.
+    pub fn host(&self, name: &str) -> Vec<PartIndex> {
+        let parts: Vec<_> = (0..self.parts.len()).filter(|part| self.parts[*part].host == name).collect();
+        assert!(!parts.is_empty(), "the rack has no host {name}");
+        parts
+    }
+
+    /// The parts of the host that this part is on.
+    pub fn host_of(&self, part: PartIndex) -> Vec<PartIndex> {
+        self.host(&self.parts[part].host)
+    }
+
+    /// Whether the group's copies lie on fewer hosts than they could. It asks the rack nothing about hosts.
+    fn is_colocated(&self, row: &GroupRow) -> bool {
+        let holders: Vec<_> = copies(self.view(), row).into_iter().map(|name| &self.parts[self.part(name)]).collect();
+        let peers = self.parts.iter().filter(|part| holders.iter().any(|holder| holder.kind == part.kind));
+        let possible: BTreeSet<_> = peers.map(|part| &part.host).collect();
+        let used: BTreeSet<_> = holders.iter().map(|part| &part.host).collect();
+        used.len() < holders.len().min(possible.len())
+    }
+
+    /// The mirror groups whose copies lie on fewer hosts than they could.
+    pub fn colocated_groups(&self) -> usize {
+        self.view().groups.values().filter(|row| self.is_colocated(row)).count()
+    }
+
+    /// Checks that no move costs a copy, and that the rack counts every colocated group as degraded.
+    pub(crate) fn witness_hosts(&mut self, commit: &Commit) {
+        // Only a death, or a volume's finding that a disk has fallen behind, may take a copy from a group.
+        if !matches!(commit.command, Command::Declare { .. } | Command::Settle { .. } | Command::Resume { .. }) {
+            let (before, view) = (&self.witness.before, self.view());
+            for change in &commit.update.changes {
+                let Change::Group(id, Some(row)) = change else { continue };
+                let had = before.groups.get(id).map_or(0, |row| copies(before, row).len());
+                let has = copies(view, row).len();
+                let complaint = || format!("group {id} went from {had} copies to {has}, and no blade died");
+                self.diary.borrow_mut().record.expect(promise_for(row), has >= had, complaint);
+            }
+        }
+        if self.shape.layout == Layout::PartPerHost {
+            return;
+        }
+        let colocated = self.colocated_groups();
+        if colocated > 0 {
+            self.cover("commits with copies on one host");
+            let view = self.view();
+            let is_degraded = |row: &&GroupRow| copies(view, row).len() < row.replicas.into() || self.is_colocated(row);
+            let degraded = view.groups.values().filter(is_degraded).count() as u64;
+            let told = self.consensus.rack.status(&Identity::Operator, false).racks[0].degraded_groups;
+            let complaint = || format!("{degraded} groups are short or colocated, and the rack calls {told} degraded");
+            self.diary.borrow_mut().record.expect(Promise::Resumes, told == degraded, complaint);
+        }
+    }
+
+    /// Checks that a rack that has come to rest has its copies on separate hosts.
+    pub(crate) fn check_copies_apart(&mut self) {
+        for (id, row) in &self.view().groups {
+            let complaint = || format!("group {id} rests on {:?}, which share a host", copies(self.view(), row));
+            self.diary.borrow_mut().record.expect(promise_for(row), !self.is_colocated(row), complaint);
+        }
+    }
+
+    /// Takes one host of blades from a rack that is at rest, with its disks, and gives it back empty. No mirrored
+    /// region may be lost. The read-back that follows shows that the data is right, that of volumes included.
+    pub(crate) fn lose_a_host(&mut self) {
+        let blades = [self.parts(PartKind::Memory), self.parts(PartKind::Storage)].concat();
+        let blade = *blades.choose(&mut self.random).expect("a rack has blades");
+        let host = self.host_of(blade);
+        let view = self.view();
+        let mirrored: BTreeSet<_> = view.groups.values().filter(|row| row.replicas > 1).map(|row| row.region).collect();
+        // Nothing can save a volume that has one copy, or whose other copy has a rotten page.
+        let fragile = self.witness.rotted || view.groups.values().any(|row| row.floor.is_some() && row.replicas == 1);
+        let fault = if fragile { Fault::PowerLoss(host) } else { Fault::DisksLost(host) };
+        self.cover("hosts lost at the end");
+        self.inject(&fault);
+        let absence = log_uniform(&mut self.random, 10 * MILLISECOND, 3 * SECOND);
+        self.run_for(absence);
+        self.lift(&fault);
+        // A rack that does not recover is reported by the caller's own wait.
+        self.run_until(crate::rig::PATIENCE, |rig| rig.unwell().is_none());
+        for id in &mirrored {
+            let lost = self.view().regions.get(id).is_some_and(|row| matches!(row.state, RegionState::Lost(_)));
+            let complaint = || format!("mirrored region {id} was lost with one host");
+            self.diary.borrow_mut().record.expect(Promise::WritesSurvive, !lost, complaint);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Whole hosts go away and come back. Each of two blade hosts has two memory blades and two storage blades.
+
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
+use fatewire_sim::{Fault, Layout, PartIndex, Rig, SECOND, Shape, TaskWish, Verb};
+
+const PAGES: u64 = 80;
+
+/// A mirrored program that uses a region and a volume.
+struct Story {
+    rig: Rig,
+    task: TaskIndex,
+    stores: [RegionIndex; 2],
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let shape = Shape { memory: 4, storage: 4, layout: Layout::Dedicated(2), ..Shape::default() };
+        let mut rig = Rig::new(shape, seed);
+        let mut create =
+            |durable| rig.create(Class::MIRRORED, (0..PAGES).collect(), |it| it.durable = durable).unwrap();
+        let stores = [create(false), create(true)];
+        let task = rig.start_task(TaskWish { program: true, ..TaskWish::on(rig.part("proc0"), &stores) });
+        let mut story = Self { rig, task, stores };
+        story.use_everything();
+        story
+    }
+
+    /// Reads, writes and flushes every page.
+    #[track_caller]
+    fn use_everything(&mut self) {
+        for store in self.stores {
+            for verb in [Verb::Read, Verb::Write] {
+                (0..PAGES).for_each(|page| self.rig.request(self.task, verb, store, page));
+            }
+            self.rig.request(self.task, Verb::Flush, store, 0);
+        }
+        self.rig.require("the program's requests", |rig| rig.task_idle(self.task));
+        assert!(self.rig.task_was_served(self.task) && self.rig.task(self.task).noticed == NEVER);
+    }
+
+    /// Keeps the second host away until all three groups have been rebuilt inside the first.
+    fn rebuild_on_one_host(&mut self, fault: fn(Vec<PartIndex>) -> Fault) {
+        let away = fault(self.rig.host("blades1"));
+        self.rig.inject(&away);
+        self.rig.require("the rebuilds", |rig| rig.colocated_groups() == 3);
+        self.use_everything();
+        self.rig.lift(&away);
+    }
+
+    #[track_caller]
+    fn finish(self) {
+        let tally = self.rig.finish().tally;
+        assert_eq!(tally.broken(), [], "{tally}");
+    }
+}
+
+#[test]
+fn one_host_s_absence_and_then_the_other_s_destruction_lose_nothing() {
+    for (seed, fault) in (0..).zip([Fault::PowerLoss, Fault::Reboot, Fault::DisksLost]) {
+        let mut story = Story::new(seed);
+        story.rebuild_on_one_host(fault);
+        story.rig.run_for(60 * SECOND);
+        let destroyed = Fault::DisksLost(story.rig.host("blades0"));
+        story.rig.inject(&destroyed);
+        story.use_everything();
+        story.rig.lift(&destroyed);
+        story.finish();
+    }
+}
+
+#[test]
+fn a_move_to_another_host_outlives_a_second_fault_on_any_part_that_it_needs() {
+    for (seed, victim) in (0..).zip(["mem0", "mem1", "mem2", "mem3", "disk0", "disk1", "disk2", "disk3", "switch0"]) {
+        let mut story = Story::new(seed);
+        story.rebuild_on_one_host(Fault::PowerLoss);
+        story.rig.run_until_sent(30 * SECOND, "Export").expect("a copy starts to move");
+        let second = Fault::PowerLoss(vec![story.rig.part(victim)]);
+        story.rig.inject(&second);
+        story.use_everything();
+        story.rig.lift(&second);
+        story.finish();
+    }
+}
