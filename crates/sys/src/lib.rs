@@ -3,6 +3,7 @@
 
 pub mod account;
 pub mod inherit;
+pub mod kernel;
 pub mod lifeline;
 pub mod mount;
 pub mod packet;
