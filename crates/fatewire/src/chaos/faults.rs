@@ -5,7 +5,8 @@ use super::{library, now, stage};
 use crate::launch::process::Running;
 use anyhow::Context;
 use fatewire_check::Promise;
-use fatewire_check::record::{Outage, Span};
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{Nanos, Outage, Span};
 use fatewire_client::{Error, Refusal, Task};
 use fatewire_rack::status::{PartStatus, Role, Status};
 use fatewire_wire::view::PartKind;
@@ -17,6 +18,23 @@ use std::time::{Duration, Instant};
 
 /// Long enough to be taken for a death.
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// How long a host may stay away: until its parts are declared dead, or until even its volumes are rebuilt elsewhere.
+const ABSENCES: [Duration; 2] = [PAUSE, Duration::from_secs(8)];
+
+/// What happens to all the parts of one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum HostFault {
+    /// Its processes end, which closes their links.
+    Reboot,
+    /// It goes silent and closes nothing.
+    PowerCut,
+    /// It goes silent, and comes back with empty disks.
+    DisksLost,
+}
+
+const HOST_PLANS: [Plan; 3] =
+    [Plan::Host(HostFault::Reboot), Plan::Host(HostFault::PowerCut), Plan::Host(HostFault::DisksLost)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Plan {
@@ -32,6 +50,8 @@ enum Plan {
     Minority,
     /// Every part dies.
     Blackout,
+    /// A host other than the clients' goes down.
+    Host(HostFault),
 }
 
 const PLANS: [Plan; 21] = {
@@ -72,19 +92,25 @@ struct Round<'a> {
 }
 
 /// Injects faults for as long as `goes_on`, and leaves none behind.
-pub fn inject(scene: &Scene, goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
+pub fn inject(scene: &Scene, only_hosts: bool, goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
     let (mut random, mut controller, mut plans) = (StdRng::seed_from_u64(scene.seed), scene.controller()?, Vec::new());
     while goes_on() && scene.await_health(true)? {
         std::thread::sleep(Duration::from_millis(random.random_range(200..1200)));
         // Dealing the plans like cards makes even a short run varied.
         if plans.is_empty() {
-            plans.extend(PLANS.choose_multiple(&mut random, PLANS.len()).copied());
+            plans.extend(PLANS.into_iter().filter(|_| !only_hosts));
+            plans.extend(HOST_PLANS.into_iter().filter(|_| scene.hosts.len() > 1));
+            plans.shuffle(&mut random);
         }
         let (plan, status) = (plans.pop().expect("just filled"), controller.status(&[scene.rack], false)?);
         let mut round =
             Round { scene, random: &mut random, status, killed: Vec::new(), paused: Vec::new(), outages: Vec::new() };
+        let began = now();
         let played = round.play(plan);
         round.lift().and(played)?;
+        if let Plan::Host(fault) = plan {
+            check_survival(scene, fault, began)?;
+        }
         if matches!(plan, Plan::OldFolder(_)) && scene.await_health(true)? {
             scene.scrub(Promise::OldDisksCatchUp);
         }
@@ -92,7 +118,24 @@ pub fn inject(scene: &Scene, goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Promises 1 and 2 for a host that a healthy rack has just lost. The clients' record shows that the data is right.
+fn check_survival(scene: &Scene, fault: HostFault, began: Nanos) -> anyhow::Result<()> {
+    let healed = scene.await_health(true)?;
+    let record = &mut *scene.record();
+    record.expect(Promise::FlushesSurvive, healed, || format!("the rack did not recover from a host's {fault:?}"));
+    // A mirrored region that cannot be tainted breaks only by losing both copies.
+    let broken = record.deaths.iter().filter(|death| death.declared.start >= began).flat_map(|death| &death.regions);
+    let lost = broken.map(|region| &scene.regions[*region]).find(|region| region.class == Class::MIRRORED);
+    let lost = lost.map(|region| &region.name);
+    record.expect(Promise::WritesSurvive, lost.is_none(), || format!("one host's {fault:?} destroyed {lost:?}"));
+    Ok(())
+}
+
 impl<'a> Round<'a> {
+    fn find<'n>(&self, name: &'n str) -> anyhow::Result<Option<Running<'n>>> {
+        Running::find(self.scene.folder_of(name).context("faults need every host on this machine")?, name)
+    }
+
     /// A part of this kind, and most often the one that is in charge.
     fn pick(&mut self, kind: PartKind) -> Option<PartStatus> {
         let parts = self.status.parts.iter().filter(|part| part.kind == kind && !self.killed.contains(&part.name));
@@ -106,7 +149,7 @@ impl<'a> Round<'a> {
 
     fn strike(&mut self, name: &str, signal: Signal) -> anyhow::Result<()> {
         let part = self.scene.config.part(name)?;
-        let Some(process) = Running::find(&self.scene.config.folder, &part.name)? else { return Ok(()) };
+        let Some(process) = self.find(&part.name)? else { return Ok(()) };
         if matches!(part.kind, PartKind::Processor | PartKind::Controller) {
             let processor = (part.kind == PartKind::Processor).then(|| name.to_owned());
             let outages = &mut self.scene.record().outages;
@@ -152,6 +195,7 @@ impl<'a> Round<'a> {
                 }
             }
             Plan::OldFolder(kind) => self.swap_folder(kind)?,
+            Plan::Host(fault) => return self.take_host(fault),
             Plan::Minority => self.take_majority()?,
             Plan::Blackout => {
                 self.scene.count("blackouts");
@@ -166,9 +210,35 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
+    fn take_host(&mut self, fault: HostFault) -> anyhow::Result<()> {
+        let servers = self.scene.hosts.iter().filter(|host| host.host != self.scene.config.host);
+        let host = servers.choose(self.random).context("there are several hosts")?;
+        let absence = *ABSENCES.choose(self.random).context("there is a choice")?;
+        self.scene.say(&format!("host {}: {fault:?}, for {absence:?}", host.host));
+        self.scene.count(match fault {
+            HostFault::Reboot => "hosts rebooted",
+            HostFault::PowerCut => "hosts without power",
+            HostFault::DisksLost => "hosts that lost their disks",
+        });
+        // Stopped processes keep their links open and say nothing, as a host without power does.
+        let first = if fault == HostFault::Reboot { Signal::KILL } else { Signal::STOP };
+        host.local().try_for_each(|part| self.strike(&part.name, first))?;
+        std::thread::sleep(absence);
+        if fault != HostFault::Reboot {
+            host.local().try_for_each(|part| self.strike(&part.name, Signal::KILL))?;
+        }
+        self.await_deaths()?;
+        if fault == HostFault::DisksLost {
+            for part in host.local().filter(|part| matches!(part.kind, PartKind::Storage | PartKind::Controller)) {
+                std::fs::remove_dir_all(host.data_dir(part))?;
+            }
+        }
+        Ok(())
+    }
+
     fn await_deaths(&self) -> anyhow::Result<()> {
         for name in &self.killed {
-            while Running::find(&self.scene.config.folder, name)?.is_some() {
+            while self.find(name)?.is_some() {
                 std::thread::sleep(Duration::from_millis(1));
             }
         }

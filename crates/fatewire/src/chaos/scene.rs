@@ -1,14 +1,14 @@
 //! What the threads of a run share: the record, the regions, and the rack's health. Also how a run ends.
 
 use super::stage::{self, Stage};
-use super::{library, now, worker};
+use super::{hosts, library, now, worker};
 use crate::cli::complain;
 use crate::launch::process;
 use crate::part::lock;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Clock, NEVER, Op, Region, RegionIndex, Span};
 use fatewire_check::{Promise, Record};
-use fatewire_config::Config;
+use fatewire_config::{Config, Folder};
 use fatewire_controller::Client;
 use fatewire_rack::status::{PartHealth, RegionHealth, Status, TaskHealth};
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
@@ -46,6 +46,8 @@ const REGIONS: [(&str, Class, bool); 8] = [
 
 pub struct Scene {
     pub config: Config,
+    /// The cluster as each host on this machine sees it.
+    pub hosts: Vec<Config>,
     pub rack: RackId,
     pub tenant: String,
     pub seed: u64,
@@ -88,6 +90,7 @@ impl Scene {
             record: Mutex::new(Record { regions: regions.clone(), ops, ..Record::default() }),
             scratch: tempfile::Builder::new().prefix("fatewire-chaos-").tempdir()?,
             tenant: stage.tenant.clone(),
+            hosts: stage.hosts.clone(),
             closing: AtomicBool::new(false),
             counts: Mutex::default(),
             last_value: AtomicU64::new(0),
@@ -144,6 +147,11 @@ impl Scene {
         command
     }
 
+    /// The folder of the part's host, if that is on this machine.
+    pub fn folder_of(&self, part: &str) -> Option<&Folder> {
+        self.hosts.iter().find(|host| host.local().any(|local| local.name == part)).map(|host| &host.folder)
+    }
+
     pub fn region_name(&self, region: RegionIndex) -> RegionName {
         RegionName { tenant: self.tenant.clone(), name: self.regions[region].name.clone() }
     }
@@ -188,9 +196,10 @@ impl Scene {
             }
         };
         for part in &status.parts {
-            let holder = if own_parts { lock::holder(&self.config.folder, &part.name)? } else { None };
-            if own_parts && holder.is_none() {
-                let why = process::last_words(&self.config.folder, &part.name);
+            let folder = self.folder_of(&part.name).filter(|_| own_parts);
+            let holder = folder.map_or(Ok(None), |folder| lock::holder(folder, &part.name))?;
+            if let Some(folder) = folder.filter(|_| holder.is_none()) {
+                let why = process::last_words(folder, &part.name);
                 self.record().expect(Promise::Resumes, false, || format!("{} exited by itself: {why}", part.name));
                 self.start(&[&part.name])?;
             }
@@ -200,10 +209,24 @@ impl Scene {
                 return Ok(Some(format!("{} has not rejoined", part.name)));
             }
         }
+        self.check_hosts(&status);
         let mut regions = status.regions.iter().chain(&status.volumes).filter(|it| it.name.starts_with(&self.prefix));
         let short = regions.find(|it| matches!(it.state, RegionHealth::Degraded | RegionHealth::Unavailable));
         let rebuilding = status.racks.iter().any(|rack| !rack.serving || rack.degraded_groups > 0);
-        Ok(short.map(|it| format!("{}: {:?}", it.name, it.cause)).or(rebuilding.then(|| "a copy is missing".into())))
+        Ok(short.map(|it| format!("{}: {:?}", it.name, it.cause)).or(rebuilding.then(|| "a group is degraded".into())))
+    }
+
+    /// What the rack calls healthy must be able to survive the loss of a host.
+    fn check_hosts(&self, status: &Status) {
+        for (promise, regions) in
+            [(Promise::WritesSurvive, &status.regions), (Promise::FlushesSurvive, &status.volumes)]
+        {
+            for region in regions.iter().filter(|region| region.state == RegionHealth::Healthy) {
+                let blades = hosts::colocated(status, region);
+                let complaint = || format!("{} is called healthy, and {blades:?} share a host", region.name);
+                self.record().expect(promise, blades.is_none(), complaint);
+            }
+        }
     }
 
     /// Waits for the rack to be whole, as it must become once no fault is on it, and says whether it did.
@@ -221,7 +244,13 @@ impl Scene {
     }
 
     pub fn start(&self, parts: &[&String]) -> anyhow::Result<()> {
-        stage::output(stage::fatewire(self.config.folder.root()).args(["start", "--no-wait"]).args(parts)).map(drop)
+        for host in &self.hosts {
+            let local: Vec<_> = parts.iter().filter(|name| host.local().any(|part| part.name == ***name)).collect();
+            if !local.is_empty() {
+                stage::output(stage::fatewire(host.folder.root()).args(["start", "--no-wait"]).args(local))?;
+            }
+        }
+        Ok(())
     }
 
     /// Has the switch compare every page's copies.

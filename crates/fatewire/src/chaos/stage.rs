@@ -1,25 +1,29 @@
 //! The cluster that a run uses: the user's, or a scratch rack.
 
+use super::hosts;
 use super::scene::Scene;
 use crate::cli::{Global, complain};
 use crate::launch::{down, ready};
 use anyhow::{Context, ensure};
-use fatewire_config::Config;
+use fatewire_config::{Config, Folder};
 use fatewire_rack::status::TaskHealth;
 use fatewire_wire::RackId;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use tempfile::TempDir;
 
-/// Few pipelines are enough to make requests cross between them, and leave cores for the clients.
-const SCRATCH_RACK: [&str; 4] = ["up", "--detach", "--pipelines", "3"];
-
 pub struct Stage {
+    /// The cluster as the clients' host sees it.
     pub config: Config,
+    /// The cluster as each host on this machine sees it, the clients' host included.
+    pub hosts: Vec<Config>,
     pub rack: RackId,
     pub tenant: String,
-    scratch: Option<TempDir>,
+    scratch: Option<Scratch>,
 }
+
+/// The folder of a scratch rack, whose parts are stopped when this is dropped.
+struct Scratch(TempDir);
 
 /// A `fatewire` command for the cluster in `dir`.
 pub fn fatewire(dir: &Path) -> Command {
@@ -52,38 +56,48 @@ fn is_expendable(config: &Config) -> bool {
 }
 
 impl Stage {
-    pub fn choose(global: &Global, no_faults: bool) -> anyhow::Result<Self> {
+    pub fn choose(global: &Global, no_faults: bool, needs_hosts: bool) -> anyhow::Result<Self> {
         let tenant = global.tenant().to_owned();
-        if no_faults || global.config().is_ok_and(|config| is_expendable(&config)) {
+        if no_faults || !needs_hosts && global.config().is_ok_and(|config| is_expendable(&config)) {
             let config = global.config()?;
-            return Ok(Self { rack: config.rack(global.rack)?, config, tenant, scratch: None });
+            return Ok(Self {
+                rack: config.rack(global.rack)?,
+                hosts: vec![config.clone()],
+                config,
+                tenant,
+                scratch: None,
+            });
         }
-        complain(&format!(
-            "{:?} has no empty cluster running on this host alone, so this uses a scratch rack",
-            global.dir
-        ));
-        let scratch = tempfile::Builder::new().prefix("fatewire-chaos-").tempdir()?;
-        output(fatewire(scratch.path()).args(SCRATCH_RACK))?;
-        Ok(Self { config: Config::load(scratch.path())?, rack: RackId(0), tenant, scratch: Some(scratch) })
+        if !needs_hosts {
+            let dir = &global.dir;
+            complain(&format!("{dir:?} has no empty cluster running on this host alone, so this uses a scratch rack"));
+        }
+        let scratch = Scratch(tempfile::Builder::new().prefix("fatewire-chaos-").tempdir()?);
+        let hosts = hosts::start(scratch.0.path())?;
+        Ok(Self { config: hosts[0].clone(), hosts, rack: RackId(0), tenant, scratch: Some(scratch) })
     }
 
     /// Removes what the run made, unless it is evidence.
     pub fn leave(mut self, scene: &Scene, keep: bool) {
         match &mut self.scratch {
-            Some(scratch) => scratch.disable_cleanup(keep),
+            Some(scratch) => scratch.0.disable_cleanup(keep),
             None if keep => {}
             None => scene.delete_regions(),
         }
         if keep {
-            complain(&format!("the parts' logs and data stay in {:?}", self.config.folder.root()));
+            let root = self.scratch.as_ref().map_or(self.config.folder.root(), |scratch| scratch.0.path());
+            complain(&format!("the parts' logs and data stay in {root:?}"));
         }
     }
 }
 
-impl Drop for Stage {
+impl Drop for Scratch {
     fn drop(&mut self) {
-        if let Some(Err(error)) = self.scratch.as_ref().map(|_| down::stop_everything(&self.config.folder)) {
-            complain(&format!("cannot stop the scratch rack: {error:#}"));
+        let stop = |dir: &Path| down::stop_everything(&Folder::at(dir)?);
+        for dir in hosts::folders(self.0.path()) {
+            if let Err(error) = stop(&dir) {
+                complain(&format!("cannot stop the scratch rack: {error:#}"));
+            }
         }
     }
 }

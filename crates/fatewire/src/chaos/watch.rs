@@ -70,7 +70,7 @@ pub fn start(scene: Arc<Scene>) -> anyhow::Result<Watcher> {
         last_event: 0,
         looked: 0,
         copies: BTreeMap::new(),
-        offset: scene.config.parts.iter().all(|part| part.host == scene.config.host).then(wall_offset),
+        offset: scene.config.parts.iter().all(|part| scene.folder_of(&part.name).is_some()).then(wall_offset),
         promoted: 0,
         storage_deaths: BTreeMap::new(),
         rolled_back: BTreeSet::new(),

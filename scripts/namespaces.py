@@ -1,0 +1,145 @@
+"""One rack on several hosts, each of which is a network namespace of this machine. Needs root, iproute2 and nftables."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+PATIENCE_SECONDS = 90
+
+Status = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Host:
+    """A host's share of the rack, in the words of a topology file, and its controller replica if it has one."""
+
+    share: str
+    controller: str | None = None
+
+
+def namespace(host: str) -> str:
+    return f"fatewire-{os.getpid()}-{host}"
+
+
+def inside(host: str, *argv: str) -> list[str]:
+    return ["nsenter", f"--net=/run/netns/{namespace(host)}", *argv]
+
+
+def run(argv: list[str], text: str | None = None) -> str:
+    return subprocess.run(argv, input=text, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def signal_host(host: str, number: int) -> None:
+    for pid in run(["ip", "netns", "pids", namespace(host)]).split():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(pid), number)
+
+
+def both_ways(side: list[str], others: list[str]) -> list[tuple[str, str]]:
+    return [pair for one in side for other in others for pair in [(one, other), (other, one)]]
+
+
+def is_healthy(status: Status) -> bool:
+    stores = [*status["regions"], *status["volumes"]]
+    whole = all(store["state"] not in ("degraded", "unavailable") for store in stores)
+    idle = all(rack["degraded_groups"] == 0 for rack in status["racks"])
+    return whole and idle and all(part["state"] == "live" for part in status["parts"])
+
+
+class Rack:
+    """The hosts' shares of a rack, and the faults that a host or the network can have. Commands run on `client`."""
+
+    def __init__(self, binary: str, folder: Path, hosts: dict[str, Host], client: str) -> None:
+        self.binary, self.folder, self.client = binary, folder, client
+        self.address = {name: f"192.0.2.{number}" for number, name in enumerate(hosts, 1)}
+        self.topology = folder / "topology.toml"
+        lines = ["pipelines = 2"]
+        for name, host in hosts.items():
+            lines += [f"[hosts.{name}]", f'address = "{self.address[name]}"', f"racks.0 = {{ {host.share} }}"]
+            lines += [f'controllers = ["{host.controller}"]'] if host.controller else []
+        self.topology.write_text("\n".join(lines))
+        run([binary, "credentials", "--topology", str(self.topology)])
+
+    def others(self, host: str) -> list[str]:
+        return [other for other in self.address if other != host]
+
+    def command(self, host: str, *args: str) -> list[str]:
+        return inside(host, self.binary, "--dir", str(self.folder / host), *args)
+
+    def ask(self, *args: str) -> str:
+        return run(self.command(self.client, *args))
+
+    def up(self, *hosts: str) -> None:
+        starts = [self.command(host, "up", "--detach", f"--topology={self.topology}", "--host", host) for host in hosts]
+        for start in [subprocess.Popen(argv, stdout=subprocess.DEVNULL) for argv in starts]:
+            if start.wait():
+                sys.exit("a host did not come up")
+
+    def wait_until(self, what: str, holds: Callable[[Status], bool]) -> Status:
+        """The first status that a controller majority confirms and for which `holds` is true."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            argv = self.command(self.client, "status", "--json")
+            answer = subprocess.run(argv, check=False, capture_output=True, text=True)
+            status: Status = json.loads(answer.stdout or '{"stale": true}')
+            if not status.get("stale") and holds(status):
+                return status
+            if time.monotonic() > deadline:
+                sys.exit(f"waited in vain for {what}:\n{answer.stdout}{answer.stderr}")
+            time.sleep(0.3)
+
+    def await_health(self) -> Status:
+        return self.wait_until("the rack to heal", is_healthy)
+
+    @contextlib.contextmanager
+    def dropping(self, pairs: list[tuple[str, str]]) -> Iterator[None]:
+        """Loses every packet from the first of a pair to the second."""
+        for to in {to for _, to in pairs}:
+            sources = ", ".join(self.address[source] for source, other in pairs if other == to)
+            rule = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
+            run(inside(to, "nft", "-f", "-"), f"table ip cut {{\nchain cut {{\n{rule}\n}}\n}}\n")
+        yield
+        for to in {to for _, to in pairs}:
+            run(inside(to, "nft", "delete", "table", "ip", "cut"))
+
+    @contextlib.contextmanager
+    def without_power(self, host: str, disk_too: bool = False) -> Iterator[None]:
+        """The host goes silent and closes nothing. Afterwards it starts again, with an empty disk if that was lost."""
+        with self.dropping(both_ways([host], self.others(host))):
+            signal_host(host, signal.SIGKILL)
+            yield
+        if disk_too:
+            shutil.rmtree(self.folder / host)
+        self.up(host)
+
+
+@contextlib.contextmanager
+def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None) -> Iterator[Rack]:
+    """A healthy rack. Each host has a namespace, on a bridge in one more, and nothing leaves them."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    with contextlib.ExitStack() as stack:
+        folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")))
+        folder.mkdir(exist_ok=True)
+        rack = Rack(binary, folder, hosts, client)
+        for host in ["hub", *hosts]:
+            run(["ip", "netns", "add", namespace(host)])
+            stack.callback(run, ["ip", "netns", "delete", namespace(host)])
+            stack.callback(signal_host, host, signal.SIGKILL)
+        run(inside("hub", "ip", "link", "add", "hub", "up", "type", "bridge"))
+        for host, address in rack.address.items():
+            wire = f"link add to-{host} up master hub type veth peer name wire netns {namespace(host)}"
+            run(inside("hub", "ip", "-batch", "-"), wire)
+            run(inside(host, "ip", "-batch", "-"), f"link set lo up\naddr add {address}/24 dev wire\nlink set wire up")
+        rack.up(*hosts)
+        rack.await_health()
+        yield rack
