@@ -143,7 +143,7 @@ impl Tenant {
 
     /// Kills every process, and begins to free their memory once `wait` has returned.
     pub fn kill_quietly(&mut self, wait: impl FnOnce()) {
-        self.tracer.put_off_teardown();
+        // Each thread keeps its memory until its exit stop is handled.
         self.tracer.signal_all(libc::SIGKILL);
         wait();
         // The first thread of an address space must be its last. Otherwise the kernel looks for an heir among all the

@@ -19,6 +19,7 @@ pub struct Tracee(pub i32);
 const OPTIONS: libc::c_int = libc::PTRACE_O_EXITKILL
     | libc::PTRACE_O_TRACECLONE
     | libc::PTRACE_O_TRACEEXEC
+    | libc::PTRACE_O_TRACEEXIT
     | libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACESECCOMP
     | libc::PTRACE_O_TRACESYSGOOD
@@ -31,7 +32,7 @@ pub enum Stop {
     Exited(u8),
     /// It was killed by this signal.
     Killed(i32),
-    /// It has ended and has yet to free anything, as [`Tracee::stop_at_exit`] asked.
+    /// It has ended, even by SIGKILL, and still has its memory. A thread that is killed while it exits may skip this.
     Exiting,
     /// It is about to make a call that the seccomp filter selects.
     CallEntry,
@@ -103,11 +104,6 @@ impl Tracee {
         self.command(libc::PTRACE_SEIZE, 0, OPTIONS.cast_unsigned().into())
     }
 
-    /// Makes a stopped thread stop once more when it ends, even by SIGKILL, while it still has its memory.
-    pub fn stop_at_exit(self) -> io::Result<()> {
-        self.command(libc::PTRACE_SETOPTIONS, 0, (OPTIONS | libc::PTRACE_O_TRACEEXIT).cast_unsigned().into())
-    }
-
     /// Lets a stopped thread go on.
     pub fn resume(self, how: Resume) -> io::Result<()> {
         match how {
@@ -161,10 +157,20 @@ impl Tracee {
             .is_ok_and(|words| faults.contains(&words[0].cast_signed()) && words[2].cast_signed() > 0)
     }
 
+    /// Whether a kill has taken the thread out of the stop that it reported, perhaps into a [`Stop::Exiting`].
+    pub fn has_left_stop(self) -> bool {
+        let exiting = libc::PTRACE_EVENT_EXIT << 8 | libc::SIGTRAP;
+        self.signal_information().map_or(true, |words| words[2] == exiting.cast_unsigned())
+    }
+
     /// The other thread in a [`Stop::Spawned`] (the new one) or a [`Stop::Exec`] (this one's former id).
     pub fn other(self) -> io::Result<Self> {
         // SAFETY: this request fills an unsigned long.
         let id: u64 = unsafe { self.fetch(libc::PTRACE_GETEVENTMSG, 0) }?;
+        // A kill replaces the id with the exit status.
+        if self.has_left_stop() {
+            return Err(rustix::io::Errno::SRCH.into());
+        }
         i32::try_from(id).map(Self).map_err(io::Error::other)
     }
 
@@ -188,8 +194,7 @@ impl Tracee {
 
     /// Replaces an aligned word of memory, even of code, and returns the former one.
     pub fn swap_word(self, address: u64, word: u64) -> io::Result<u64> {
-        // SAFETY: as a raw call, this request stores the word that it reads.
-        let former = unsafe { self.fetch(libc::PTRACE_PEEKTEXT, address) }?;
+        let former = self.read_word(address)?;
         self.command(libc::PTRACE_POKETEXT, address, word)?;
         Ok(former)
     }
@@ -203,10 +208,10 @@ impl Tracee {
         usize::try_from(check(length as i64)?).map_err(io::Error::other)
     }
 
-    /// The same for one word.
+    /// Reads a word of a stopped thread's memory. It fails where [`Tracee::read`] would wait for a userfaultfd.
     pub fn read_word(self, address: u64) -> io::Result<u64> {
-        let mut word = [0; 8];
-        self.read(address, &mut word).map(|_| u64::from_ne_bytes(word))
+        // SAFETY: as a raw call, this request stores the word that it reads.
+        unsafe { self.fetch(libc::PTRACE_PEEKDATA, address) }
     }
 
     /// Writes to memory that the thread could write to.

@@ -113,9 +113,8 @@ impl Tracer {
                 })
             }
             libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
-            libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity | libc::SYS_execve | libc::SYS_execveat => {
-                Some(Call::Affinity)
-            }
+            libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => Some(Call::Affinity),
+            libc::SYS_execve | libc::SYS_execveat => self.prepare_exit(id, &space).map(|()| Some(Call::Affinity))?,
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
             libc::SYS_mlockall => {
                 if let Some(image) = self.image(id) {

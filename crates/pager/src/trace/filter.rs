@@ -2,6 +2,7 @@
 
 use fatewire_sys::tenant::Instruction;
 
+use super::kept::{FUTEX_OPERATION, FUTEX_WRITES};
 use crate::abi::UNTRACED;
 
 pub const MADV_GUARD_INSTALL: i32 = 102;
@@ -110,6 +111,13 @@ pub fn program() -> Vec<Instruction> {
         branch(IF_AT_LEAST, X32_CALLS, 0, 1),
         unknown,
     ];
+    // Waits and wakes are among the most frequent calls, so they get their verdict first.
+    let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
+    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 2), step(LOAD, argument(1)), step(AND, FUTEX_OPERATION)]);
+    for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {
+        program.push(branch(IF_EQUAL, operation.cast_unsigned(), FUTEX_WRITES.len() - index, 0));
+    }
+    program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE)]);
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
     for (number, tests) in TRACED {
         let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;

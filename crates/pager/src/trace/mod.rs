@@ -9,6 +9,7 @@ pub mod debug;
 mod direct;
 pub mod filter;
 mod inject;
+mod kept;
 mod mappings;
 mod memory_file;
 mod rings;
@@ -83,6 +84,8 @@ struct Thread {
     exit_word: u64,
     /// The pages kept local on its behalf.
     kept: Vec<u64>,
+    /// Since when its stop has waited for pages that may never come.
+    waits_since: Option<Instant>,
 }
 
 enum Phase {
@@ -150,7 +153,15 @@ impl From<io::Error> for Hitch {
 
 impl Thread {
     fn new(id: Tracee, phase: Phase) -> Self {
-        Self { leads_process: id.leads_process(), image: None, phase, parked: None, exit_word: 0, kept: Vec::new() }
+        Self {
+            leads_process: id.leads_process(),
+            image: None,
+            phase,
+            parked: None,
+            exit_word: 0,
+            kept: Vec::new(),
+            waits_since: None,
+        }
     }
 }
 
@@ -218,11 +229,6 @@ impl Tracer {
         }
     }
 
-    /// Makes the threads that are frozen keep their memory after a SIGKILL, until their stops are handled.
-    pub fn put_off_teardown(&mut self) {
-        self.threads.keys().for_each(|id| drop(id.stop_at_exit()));
-    }
-
     /// Kills the evictors of a killed tenant, whose threads then exit after them.
     pub fn begin_teardown(&mut self) {
         let evictors = self.threads.iter().filter(|(_, thread)| matches!(thread.phase, Phase::Evictor(_)));
@@ -244,7 +250,7 @@ impl Tracer {
         match self.dispatch(id, stop) {
             Ok(()) => {}
             Err(Hitch::Wait) => self.waiting.push_back((id, stop)),
-            Err(Hitch::Step(..)) if id.registers().is_err() => {}
+            Err(Hitch::Step(..)) if id.has_left_stop() => {}
             Err(Hitch::Step(step, error)) => self.pager.fail(Failure::step(step)(error)),
             Err(Hitch::Fatal(failure)) => self.pager.fail(failure),
         }
@@ -270,7 +276,7 @@ impl Tracer {
         }
         if stop == Stop::Exiting {
             let waits = !self.first_to_go.is_empty() && !self.first_to_go.contains(&id);
-            return if waits { Err(Hitch::Wait) } else { Ok(id.resume(Resume::Run(0))?) };
+            return if waits { Err(Hitch::Wait) } else { self.see_off(id) };
         }
         let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
         let is_held_back = self.is_held_back(id);
@@ -294,7 +300,7 @@ impl Tracer {
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::Borrowed(_), _) => self.follow_stub(id, stop),
             (&Phase::Newborn { forked }, _) => self.admit(id, stop, forked),
-            (_, Stop::CallEntry) => self.enter_call(id),
+            (_, Stop::CallEntry) => self.enter_futex(id).unwrap_or_else(|| self.enter_call(id)),
             (_, Stop::CallExit) => self.exit_call(id),
             (_, Stop::Spawned) => self.claim_child(id),
             (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),

@@ -1,17 +1,12 @@
-//! The start and end of threads, and the pages that the kernel touches then without waiting for the pager.
+//! The start and end of threads.
 
 use std::sync::Arc;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use super::calls::{Call, has, is_present, refuse, span};
+use super::calls::{Call, has, refuse};
 use super::{Handled, Hitch, Phase, Thread, Tracer};
-use crate::abi::PAGE;
 use crate::space::Space;
-use crate::table::State;
-
-/// The most robust mutexes that are brought in for an exiting thread, which is the kernel's own limit.
-const ROBUST_LIST_MAX: usize = 2048;
 
 impl Tracer {
     pub(super) fn enter_clone3(
@@ -38,60 +33,11 @@ impl Tracer {
         Ok(call)
     }
 
-    /// An exiting thread cannot wait for a page, and the kernel would skip waking its joiner and its mutexes' waiters.
-    pub(super) fn prepare_exit(&mut self, id: Tracee, space: &Arc<Space>) -> Handled {
-        let exit_word = self.thread(id).exit_word;
-        self.read_kept(id, space, exit_word)?;
-        let head = id.robust_list().unwrap_or(0);
-        let Some(lock_offset) = self.read_kept(id, space, head.saturating_add(8))? else { return Ok(()) };
-        let mut link = head;
-        for _ in 0..ROBUST_LIST_MAX {
-            match self.read_kept(id, space, link)?.map(|next| next & !1) {
-                Some(next) if next != head => link = next,
-                _ => break,
-            }
-            self.read_kept(id, space, link.wrapping_add(lock_offset) & !7)?;
-        }
-        Ok(())
-    }
-
-    /// Reads a word of the tenant's without blocking, and keeps its page local. `None` if it cannot be read.
-    fn read_kept(&mut self, id: Tracee, space: &Arc<Space>, address: u64) -> Result<Option<u64>, Hitch> {
-        for page in span(address, 8) {
-            let mut table = space.table();
-            let kept = &mut self.thread(id).kept;
-            if !kept.contains(&page) {
-                kept.push(page);
-                table.keep(page);
-            }
-            let entry = table.get(page);
-            match entry.state() {
-                State::Resident | State::Pinned => {}
-                State::Absent if entry.slot.is_some() => {
-                    self.pager.request(space, page);
-                    return Err(Hitch::Wait);
-                }
-                State::Absent if table.mapped.contains(&page) && !is_present(space, page) => return Ok(Some(0)),
-                State::Absent => {}
-                _ => return Err(Hitch::Wait),
-            }
-        }
-        Ok(id.read_word(address).ok())
-    }
-
-    /// With glibc, the page of the exit word also has the list of robust mutexes, which a SIGKILL must find there.
+    /// With glibc, the page of the exit word also has the list of robust mutexes, which the kernel must find even when
+    /// the task has failed and no page can be fetched.
     pub(super) fn set_exit_word(&mut self, id: Tracee, address: u64) {
         self.thread(id).exit_word = address;
         self.keep_only_exit_word(id);
-    }
-
-    fn keep_only_exit_word(&mut self, id: Tracee) {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
-        let (mut table, thread) = (space.table(), self.thread(id));
-        table.keep(thread.exit_word / PAGE);
-        std::mem::replace(&mut thread.kept, vec![thread.exit_word / PAGE])
-            .into_iter()
-            .for_each(|page| table.let_go(page));
     }
 
     /// The thread has made another.
