@@ -1,9 +1,11 @@
 /* Random memory calls from several threads, with every page checked against a model.
  * Usage: model SEED THREADS STEPS FILE. FILE is scratch space for direct I/O. */
 #include "check.h"
+#include "advise.h"
 #include <spawn.h>
 
 enum { REGIONS = 6, PAGES_MAX = 384, RUN_MAX = 48 };
+enum { GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
 enum { WIPED = 1, NOT_INHERITED = 2, LOCKED = 4, FREED = 8 };
 
 typedef struct { uint64_t tag; int protection, flags; } Page;
@@ -98,26 +100,46 @@ static void remap(Model *model, Region *region) {
     region->base = moved, region->count = count;
 }
 
+/* Gives advice by a random route. A route that refuses it must change nothing, and `madvise` must not refuse. */
+static int give(Model *model, char *start, size_t bytes, int advice) {
+    int route = below(model, 2) ? BY_MADVISE : below(model, ROUTES), applied = !advise_by(route, start, bytes, advice);
+    MUST(applied || ((route != BY_MADVISE || advice == GUARD_INSTALL) && (errno == EINVAL || errno == EACCES)));
+    return applied;
+}
+
 static void advise(Model *model, Region *region, int from, int to) {
     static const int harmless[] = {MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_POPULATE_READ, MADV_POPULATE_WRITE};
     char *start = at(region, from);
     size_t bytes = (to - from) * PAGE;
-    int on = below(model, 2), kind = below(model, 8);
-    if (kind < 4 && any(region, from, to, LOCKED)) return;
-    if (kind < 3) {
-        MUST(!madvise(start, bytes, MADV_DONTNEED));
+    int on = below(model, 2), kind = below(model, 9);
+    if (kind < 5 && any(region, from, to, LOCKED)) return;
+    if (kind < 4) {
+        if (!give(model, start, bytes, kind < 3 ? MADV_DONTNEED : GUARD_INSTALL)) return;
+        MUST(kind < 3 || !madvise(start, bytes, GUARD_REMOVE));
         for (int i = from; i < to; i++) region->pages[i].tag = 0;
-    } else if (kind == 3) {
-        MUST(!madvise(start, bytes, MADV_FREE));
-        mark(region, from, to, FREED, 1);
     } else if (kind == 4) {
-        MUST(!madvise(start, bytes, on ? MADV_WIPEONFORK : MADV_KEEPONFORK));
-        mark(region, from, to, WIPED, on);
+        if (give(model, start, bytes, MADV_FREE)) mark(region, from, to, FREED, 1);
     } else if (kind == 5) {
-        MUST(!madvise(start, bytes, on ? MADV_DONTFORK : MADV_DOFORK));
-        mark(region, from, to, NOT_INHERITED, on);
+        if (give(model, start, bytes, on ? MADV_WIPEONFORK : MADV_KEEPONFORK)) mark(region, from, to, WIPED, on);
+    } else if (kind == 6) {
+        if (give(model, start, bytes, on ? MADV_DONTFORK : MADV_DOFORK)) mark(region, from, to, NOT_INHERITED, on);
     } else {
-        madvise(start, bytes, harmless[below(model, 5)]);
+        advise_by(below(model, ROUTES), start, bytes, harmless[below(model, 5)]);
+    }
+}
+
+/* Calls that the kernel refuses, some only after it has reported them. None may change a page. */
+static void fail(Model *model, Region *region, int from, int to) {
+    char *start = at(region, from);
+    size_t bytes = (to - from) * PAGE, too_many = (size_t)1 << 47;
+    switch (below(model, 7)) {
+    case 0: return MUST(munmap(start + 1, bytes));
+    case 1: return MUST(mmap(start, bytes, RW, MAP_PRIVATE | MAP_FIXED, model->pipe[0], 0) == MAP_FAILED);
+    case 2: return MUST(mmap(start, bytes, RW, ANON | MAP_FIXED_NOREPLACE, -1, 0) == MAP_FAILED);
+    case 3: return MUST(mremap(start, PAGE, too_many, MREMAP_MAYMOVE) == MAP_FAILED);
+    case 4: return MUST(to == region->count || mremap(start, bytes, bytes + PAGE, 0) == MAP_FAILED);
+    case 5: return MUST(madvise(start, bytes, MADV_REMOVE));
+    default: return MUST(madvise(start + 1, bytes, MADV_FREE));
     }
 }
 
@@ -190,6 +212,8 @@ static void step(Model *model) {
         for (int i = 0; i < region->count; i++) rewrite(model, region, i);
     } else if (choice < 110) {
         for (int i = to; i-- > from;) check(region, i, "in a read");
+    } else if (choice < 118) {
+        fail(model, region, from, to);
     } else if (choice < 130) {
         for (int i = 0; i < 16; i++) check(region, below(model, region->count), "in a scattered read");
     } else if (choice < 140) {
