@@ -76,7 +76,7 @@ impl Anchor {
         let start = lap + u64::from(JOURNAL_BLOCKS) + 1;
         index.store_leaves(medium)?;
         let root = postcard::to_stdvec(&(&index.directory, index.space.settled())).expect("a vector takes any root");
-        let slots = root.chunks(PIECE_BYTES).map(|_| index.space.take()).collect::<Result<Vec<_>, _>>()?;
+        let slots = root.chunks(PIECE_BYTES).map(|_| index.space.take(medium)).collect::<Result<Vec<_>, _>>()?;
         for (at, piece) in root.chunks(PIECE_BYTES).enumerate() {
             let block = RootBlock { start, next: slots.get(at + 1).copied(), piece: piece.into() };
             write_twinned(medium, slots[at], &block)?;

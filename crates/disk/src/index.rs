@@ -54,6 +54,12 @@ impl Index {
         self.dirty.len()
     }
 
+    /// About how many slots the next checkpoint will take, for the changed leaves and the root.
+    pub fn checkpoint_slots(&self) -> usize {
+        const ROOT_ENTRIES_PER_SLOT: usize = 32;
+        self.dirty.len() + (self.directory.leaves.len() + self.directory.positions.len()) / ROOT_ENTRIES_PER_SLOT
+    }
+
     /// Where a page is.
     pub fn find(&mut self, medium: &impl Medium, group: GroupId, page: u32) -> io::Result<Link> {
         let leaf = self.leaf(medium, (group, page / LEAF_PAGES))?;
@@ -94,7 +100,7 @@ impl Index {
     /// Writes every changed leaf to a free slot.
     pub fn store_leaves(&mut self, medium: &impl Medium) -> Result<(), Error> {
         for (id, leaf) in std::mem::take(&mut self.dirty) {
-            self.directory.leaves.insert(id, Link::store(medium, self.space.take()?, transmute_ref!(&*leaf))?);
+            self.directory.leaves.insert(id, Link::store(medium, self.space.take(medium)?, transmute_ref!(&*leaf))?);
             self.clean.put(id, leaf);
         }
         Ok(())

@@ -52,6 +52,8 @@ pub struct Journal {
     start: u64,
     used: u32,
     primed: u32,
+    /// So many of its blocks have room on the disk.
+    reserved: u32,
     waiting: Vec<u8>,
 }
 
@@ -64,6 +66,16 @@ impl Journal {
     /// How many blocks it will hold after the next batch.
     pub fn blocks(&self) -> usize {
         self.used as usize + self.waiting.len().div_ceil(PIECE_BYTES)
+    }
+
+    /// Sets room aside for the anchors and the next batches, and says whether there is enough for one more commit.
+    pub fn make_room(&mut self, medium: &impl Medium) -> bool {
+        let ahead = |blocks| JOURNAL_BLOCKS.min(u32::try_from(self.blocks()).unwrap_or(JOURNAL_BLOCKS) + blocks);
+        let (needed, wanted) = (ahead(2 * PRIME_BLOCKS), ahead(4 * PRIME_BLOCKS).next_multiple_of(PRIME_BLOCKS));
+        if self.reserved < wanted && medium.reserve(0..JOURNAL_START + wanted) {
+            self.reserved = wanted;
+        }
+        self.reserved >= needed
     }
 
     /// Adds a record to the next batch.

@@ -12,6 +12,7 @@
 //!
 //! A second file, the *seal*, notes how much of the journal has been synced. It tells a damaged tail from a torn one.
 //! A third, the *will*, exists only between two lives of a blade that ended in good order.
+//! A block that the disk cannot write is replaced by a *spare*, which is a small file of its own.
 
 mod block;
 mod checkpoint;
@@ -21,6 +22,7 @@ mod journal;
 mod medium;
 mod recover;
 mod space;
+mod spares;
 mod store;
 mod will;
 

@@ -1,13 +1,19 @@
 //! The file layer.
 
+use crate::spares::{self, SPARES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page};
+use roaring::RoaringBitmap;
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
+use rustix::io::Errno;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, MutexGuard};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -25,12 +31,16 @@ const SCAN_BLOCKS: u32 = 4096;
 /// How far a scan may skip ahead, as it does over index leaves.
 const SCAN_GAP_MAX: u32 = 256;
 
+/// If this many reads fail before any succeeds, the whole disk is failing. Recovery would take it for an empty one.
+const FIRST_FAILURES_MAX: u32 = 8;
+
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
     /// How many whole blocks there are.
     fn blocks(&self) -> io::Result<u64>;
 
-    /// Reads a block. What was never written, or lies past the end, is zeros.
+    /// Reads a block. What was never written, or lies past the end, is zeros. So is a bad sector, which checksums
+    /// then treat like any other damage.
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()>;
 
     /// Writes a block.
@@ -39,7 +49,12 @@ pub trait Medium: Send + Sync + 'static {
     /// Hands what was written to the kernel, so that it outlives the process.
     fn submit(&self) -> io::Result<()>;
 
-    /// Turns blocks into zeros that take no room.
+    /// Sets room aside for blocks, and says whether the disk had it.
+    fn reserve(&self, _blocks: Range<u32>) -> bool {
+        true
+    }
+
+    /// Gives back the room of blocks whose contents are no longer needed.
     fn punch(&self, blocks: Range<u32>) -> io::Result<()>;
 
     /// Makes everything durable. After a failure, reads may show writes that no later sync will save.
@@ -52,11 +67,18 @@ pub trait Medium: Send + Sync + 'static {
 /// A real file, which one process uses at a time. It gathers writes to neighbouring blocks into one.
 #[derive(Debug)]
 pub struct FileMedium {
+    path: PathBuf,
     cached: File,
-    direct: File,
+    /// The same file without the page cache, if its file system allows that.
+    direct: Option<File>,
+    spares: BTreeMap<u32, File>,
     run: Mutex<Run>,
     /// The blocks that have lately been read in order.
     scan: Mutex<Range<u32>>,
+    /// The page cache could not be emptied, so reads go around it.
+    cache_is_suspect: AtomicBool,
+    has_read: AtomicBool,
+    first_failures: AtomicU32,
 }
 
 /// Writes that the kernel has not seen yet.
@@ -64,6 +86,8 @@ pub struct FileMedium {
 struct Run {
     first: u32,
     images: Vec<Aligned>,
+    /// The blocks that it has seen since the last sync began.
+    unsynced: RoaringBitmap,
 }
 
 #[derive(Debug, IntoBytes, Immutable)]
@@ -85,32 +109,102 @@ impl FileMedium {
             tracing::warn!(?path, "waiting for another process to let go of the file");
             cached.lock()?;
         }
-        let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path)?;
-        Ok(Self { cached, direct, run: Mutex::default(), scan: Mutex::default() })
+        let direct =
+            File::options().read(true).write(true).custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path);
+        Ok(Self {
+            path: path.into(),
+            cached,
+            direct: direct.inspect_err(|error| tracing::warn!(?path, "no direct I/O, so it is slower: {error}")).ok(),
+            spares: spares::open(path)?,
+            run: Mutex::default(),
+            scan: Mutex::default(),
+            cache_is_suspect: AtomicBool::new(false),
+            has_read: AtomicBool::new(false),
+            first_failures: AtomicU32::new(0),
+        })
     }
 
     fn run(&self) -> MutexGuard<'_, Run> {
         self.run.lock().expect("a panic ends the process")
     }
 
+    fn uncached(&self) -> &File {
+        self.direct.as_ref().unwrap_or(&self.cached)
+    }
+
     /// Notes that a block is about to be read, and drops what a long scan has left behind it.
-    fn follow_scan(&self, block: u32) -> io::Result<()> {
+    fn follow_scan(&self, block: u32) {
         let mut scan = self.scan.lock().expect("a panic ends the process");
         let start = if block.wrapping_sub(scan.end) <= SCAN_GAP_MAX { scan.start.min(block) } else { block };
         let long = block - start >= SCAN_BLOCKS;
         *scan = if long { block } else { start }..block;
         drop(scan);
         if long {
-            fadvise(&self.cached, bytes(start), NonZeroU64::new(bytes(block - start)), Advice::DontNeed)?;
+            // If this is refused, the kernel drops the pages later.
+            let _ = fadvise(&self.cached, bytes(start), NonZeroU64::new(bytes(block - start)), Advice::DontNeed);
+        }
+    }
+
+    fn end_run(&self, run: &mut Run) -> io::Result<()> {
+        let file = if run.images.len() >= DIRECT_BLOCKS_MIN { self.uncached() } else { &self.cached };
+        let blocks = run.first..run.first + u32::try_from(run.images.len()).expect("a run is short");
+        run.unsynced.insert_range(blocks.clone());
+        let written = file.write_all_at(run.images.as_bytes(), bytes(run.first));
+        written.inspect_err(|error| self.replace_bad_blocks(error, blocks))?;
+        run.images.clear();
+        Ok(())
+    }
+
+    fn read_uncached(&self, block: u32, into: &mut Page) -> io::Result<()> {
+        let mut image = Aligned([0; PAGE_SIZE]);
+        read_or_zeros(self.uncached(), bytes(block), &mut image.0).map(|()| *into = image.0)
+    }
+
+    /// Reads what is left of a block after a media error. The page cache fails as much as it reads at once, which may
+    /// be many blocks, and each half of a block of metadata is enough by itself.
+    fn salvage(&self, block: u32, into: &mut Page, error: io::Error) -> io::Result<()> {
+        if self.read_uncached(block, into).is_ok() {
+            return Ok(());
+        }
+        tracing::warn!(path = ?self.path, block, "cannot read a block, so it counts as damaged: {error}");
+        let mut image = Aligned([0; PAGE_SIZE]);
+        for (half, offset) in image.0.chunks_mut(PAGE_SIZE / 2).zip((bytes(block)..).step_by(PAGE_SIZE / 2)) {
+            if read_or_zeros(self.uncached(), offset, half).is_err() {
+                half.fill(0);
+            }
+        }
+        *into = image.0;
+        if !self.has_read.load(Relaxed) && self.first_failures.fetch_add(1, Relaxed) >= FIRST_FAILURES_MAX {
+            return Err(error);
         }
         Ok(())
     }
 
-    fn end_run(&self, run: &mut Run) -> io::Result<()> {
-        let file = if run.images.len() >= DIRECT_BLOCKS_MIN { &self.direct } else { &self.cached };
-        file.write_all_at(run.images.as_bytes(), bytes(run.first))?;
-        run.images.clear();
-        Ok(())
+    /// After a failed write or sync, finds the blocks that cannot be written and gives them spares. The store stops
+    /// all the same, but its next start does not meet those blocks again.
+    ///
+    /// The caller holds the lock on the run, so writing back what a block holds cannot undo another write.
+    fn replace_bad_blocks(&self, error: &io::Error, suspects: impl IntoIterator<Item = u32>) {
+        if !is_media_error(error) {
+            return;
+        }
+        let is_bad = |&block: &u32| {
+            let mut image = Aligned([0; PAGE_SIZE]);
+            let read = read_or_zeros(self.uncached(), bytes(block), &mut image.0);
+            let written = read.and_then(|()| self.uncached().write_all_at(&image.0, bytes(block)));
+            written.is_err_and(|error| is_media_error(&error))
+        };
+        let room = SPARES_MAX.saturating_sub(self.spares.len());
+        let bad: Vec<_> = suspects.into_iter().filter(is_bad).take(room + 1).collect();
+        if bad.len() > room {
+            return tracing::error!(path = ?self.path, "more than {SPARES_MAX} blocks are bad; replace the disk");
+        }
+        for block in bad {
+            match spares::add(&self.path, block) {
+                Ok(()) => tracing::warn!(path = ?self.path, block, "a spare replaces a block that cannot be written"),
+                Err(error) => tracing::error!(path = ?self.path, block, "a bad block gets no spare: {error}"),
+            }
+        }
     }
 }
 
@@ -118,30 +212,57 @@ fn bytes(blocks: u32) -> u64 {
     u64::from(blocks) * PAGE_SIZE as u64
 }
 
+/// Whether the device, or a file system's own checksum, failed the data.
+fn is_media_error(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG | Errno::UCLEAN)
+    )
+}
+
+fn read_or_zeros(file: &File, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    match file.read_exact_at(into, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            into.fill(0);
+            Ok(())
+        }
+        other => other,
+    }
+}
+
 impl Medium for FileMedium {
     fn blocks(&self) -> io::Result<u64> {
         self.submit()?;
-        Ok(self.cached.metadata()?.len() / PAGE_SIZE as u64)
+        let spared = self.spares.last_key_value().map_or(0, |(&block, _)| u64::from(block) + 1);
+        Ok(spared.max(self.cached.metadata()?.len() / PAGE_SIZE as u64))
     }
 
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()> {
+        if let Some(spare) = self.spares.get(&block) {
+            return read_or_zeros(spare, 0, into);
+        }
         let run = self.run();
         if let Some(image) = run.index(block).and_then(|index| run.images.get(index)) {
             *into = image.0;
             return Ok(());
         }
         drop(run);
-        self.follow_scan(block)?;
-        match self.cached.read_exact_at(into, bytes(block)) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                into.fill(0);
-                Ok(())
-            }
-            other => other,
+        self.follow_scan(block);
+        let read = if self.cache_is_suspect.load(Relaxed) {
+            self.read_uncached(block, into)
+        } else {
+            read_or_zeros(&self.cached, bytes(block), into)
+        };
+        match read {
+            Err(error) if is_media_error(&error) => self.salvage(block, into, error),
+            other => other.map(|()| self.has_read.store(true, Relaxed)),
         }
     }
 
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {
+        if let Some(spare) = self.spares.get(&block) {
+            return spare.write_all_at(image, 0).and_then(|()| spare.sync_data());
+        }
         let mut run = self.run();
         if run.index(block) != Some(run.images.len()) || run.images.len() == RUN_BLOCKS_MAX {
             self.end_run(&mut run)?;
@@ -155,18 +276,36 @@ impl Medium for FileMedium {
         self.end_run(&mut self.run())
     }
 
+    fn reserve(&self, blocks: Range<u32>) -> bool {
+        let (offset, length) = (bytes(blocks.start), bytes(blocks.end - blocks.start));
+        // Where the call is refused, each write finds its own room.
+        !matches!(fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length), Err(Errno::NOSPC | Errno::DQUOT))
+    }
+
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
         self.submit()?;
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Ok(fallocate(&self.cached, mode, bytes(blocks.start), bytes(blocks.end - blocks.start))?)
+        // Where the call is refused, the file keeps the room for later writes.
+        let _ = fallocate(&self.cached, mode, bytes(blocks.start), bytes(blocks.end - blocks.start));
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.submit()?;
-        self.cached.sync_data()
+        let mut run = self.run();
+        self.end_run(&mut run)?;
+        let unsynced = std::mem::take(&mut run.unsynced);
+        drop(run);
+        self.cached.sync_data().inspect_err(|error| {
+            let run = self.run();
+            self.replace_bad_blocks(error, unsynced | &run.unsynced);
+        })
     }
 
     fn uncache(&self) -> io::Result<()> {
-        Ok(fadvise(&self.cached, 0, None, Advice::DontNeed)?)
+        match fadvise(&self.cached, 0, None, Advice::DontNeed) {
+            Err(_) if self.direct.is_some() => self.cache_is_suspect.store(true, Relaxed),
+            other => other?,
+        }
+        Ok(())
     }
 }

@@ -10,6 +10,9 @@ use std::io;
 /// Room goes back to the file system, and is taken from it, in aligned runs of this many slots.
 const RUN_SLOTS: u32 = 64;
 
+/// Unused slots that keep their room on the disk, so that pages can still be overwritten when it is full.
+const RESERVE_SLOTS: u64 = 512;
+
 /// The allocator. It sweeps through the file, so that what is written together lies together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Space {
@@ -24,11 +27,15 @@ pub struct Space {
     /// The file has real blocks up to here.
     #[serde(skip)]
     primed: u32,
+    /// Slots that are free or past the end, and are known to have room on the disk.
+    #[serde(skip)]
+    reserved: RoaringBitmap,
 }
 
 impl Default for Space {
     fn default() -> Self {
-        Self { end: FIRST_SLOT, free: RoaringBitmap::new(), retired: RoaringBitmap::new(), cursor: 0, primed: 0 }
+        let (free, retired, reserved) = Default::default();
+        Self { end: FIRST_SLOT, free, retired, cursor: 0, primed: 0, reserved }
     }
 }
 
@@ -48,10 +55,35 @@ impl Space {
         (u64::from(self.end - FIRST_SLOT) - self.free.len()) / 4
     }
 
+    /// Sets room aside for the unused slots from `first` to the end of its run, and says whether the disk had it.
+    fn reserve(&mut self, medium: &impl Medium, first: u32) -> bool {
+        let slots = first..(first - first % RUN_SLOTS).saturating_add(RUN_SLOTS);
+        let granted = !slots.is_empty() && medium.reserve(slots.clone());
+        if granted {
+            self.reserved.extend(slots.filter(|&slot| slot >= self.end || self.free.contains(slot)));
+        }
+        granted
+    }
+
+    /// Tops up the reserve beyond `slots` that are about to be taken, and says whether enough of it will be left.
+    pub fn make_room(&mut self, medium: &impl Medium, slots: u64) -> bool {
+        while self.reserved.len() < slots + RESERVE_SLOTS {
+            let next = self.reserved.max().map_or(self.end, |last| self.end.max(last + 1));
+            if !self.reserve(medium, next) {
+                break;
+            }
+        }
+        self.reserved.len() >= slots + u64::from(RUN_SLOTS)
+    }
+
     /// Takes the next free slot. At the end of the file it starts a new sweep if that is worth it, or else grows.
-    pub fn take(&mut self) -> Result<u32, Error> {
+    /// If the disk has no room for that slot, it takes one from the reserve.
+    pub fn take(&mut self, medium: &impl Medium) -> Result<u32, Error> {
         let ahead = self.free.range(self.cursor..).next();
-        let slot = ahead.or_else(|| self.free.min().filter(|_| self.free.len() > self.slack())).unwrap_or(self.end);
+        let mut slot = ahead.or_else(|| self.free.min().filter(|_| self.free.len() > self.slack())).unwrap_or(self.end);
+        if !self.reserved.contains(slot) && !self.reserve(medium, slot) {
+            slot = self.reserved.min().or(self.free.min()).unwrap_or(slot);
+        }
         self.cursor = slot.checked_add(1).filter(|&next| next < u32::MAX - 2 * RUN_SLOTS).ok_or(Error::Full)?;
         self.claim(slot);
         Ok(slot)
@@ -59,6 +91,7 @@ impl Space {
 
     /// Notes that a slot is in use.
     pub fn claim(&mut self, slot: u32) {
+        self.reserved.remove(slot);
         if slot >= self.end {
             self.free.insert_range(self.end..slot);
             self.end = slot + 1;
@@ -83,6 +116,7 @@ impl Space {
     pub fn settle(&mut self, medium: &impl Medium, spare: u64) -> io::Result<()> {
         let retired = std::mem::take(&mut self.retired);
         self.free |= &retired;
+        self.reserved |= &retired;
         if self.free.len() <= 2 * (spare + self.slack()) {
             return Ok(());
         }
@@ -90,7 +124,12 @@ impl Space {
         runs = runs.iter().filter(|run| self.free.contains_range(run * RUN_SLOTS..(run + 1) * RUN_SLOTS)).collect();
         let mut runs = runs.iter();
         while let Some(span) = runs.next_range() {
-            medium.punch(span.start() * RUN_SLOTS..(span.end() + 1) * RUN_SLOTS)?;
+            // The reserve is kept, since the disk may not have the room to give again.
+            let excess = self.reserved.len().saturating_sub(2 * RESERVE_SLOTS);
+            let end = (span.end() + 1) * RUN_SLOTS;
+            let start = end.saturating_sub(u32::try_from(excess).unwrap_or(u32::MAX)).max(span.start() * RUN_SLOTS);
+            self.reserved.remove_range(start..end);
+            medium.punch(start..end)?;
         }
         Ok(())
     }
@@ -100,7 +139,7 @@ impl Space {
     pub fn prime(&mut self, medium: &impl Medium, batch_pages: usize) -> io::Result<()> {
         if self.end > self.primed && batch_pages < RUN_SLOTS as usize / 2 {
             self.primed = self.end + 2 * RUN_SLOTS;
-            (self.end..self.primed).try_for_each(|slot| medium.write(slot, &[0; PAGE_SIZE]))?;
+            self.reserved.range(self.end..self.primed).try_for_each(|slot| medium.write(slot, &[0; PAGE_SIZE]))?;
         }
         Ok(())
     }

@@ -101,8 +101,16 @@ impl DiskStore {
     /// Opens the store in a blade's folder, creating both if need be.
     pub fn open(data_dir: &Path) -> Result<Self, StoreError> {
         let name = data_dir.display().to_string();
-        let (medium, seal) = open_files(data_dir).map_err(|error| describe(&name, &error.into()))?;
-        Self::on(name, medium, seal, Limits::default())
+        let files = || fs::read_dir(data_dir).map_or(0, Iterator::count);
+        loop {
+            let (medium, seal) = open_files(data_dir).map_err(|error| describe(&name, &error.into()))?;
+            let before = files();
+            match Self::on(name.clone(), medium, seal, Limits::default()) {
+                // It met a bad block, which now has a spare. The number of spares is limited.
+                Err(_) if files() > before => {}
+                outcome => return outcome,
+            }
+        }
     }
 }
 
@@ -161,6 +169,10 @@ impl<M: Medium> Shared<M> {
         while self.needs_checkpoint(&state) {
             state = self.checkpoint(state)?;
         }
+        // On a full disk, a checkpoint frees the room that overwrites need.
+        if !self.make_room(&mut state, edits.len()) && state.journal.blocks() > 0 {
+            state = self.checkpoint(state)?;
+        }
         let committed = self.attempt(&mut state, |state| {
             let changes = edits.iter().map(|edit| self.stage(state, edit)).collect::<Result<_, _>>()?;
             let record = Record { group, position, changes };
@@ -179,7 +191,7 @@ impl<M: Medium> Shared<M> {
         Ok(match edit {
             Edit::Write(page, image) => {
                 state.unsynced_pages += 1;
-                Change::Put(*page, Link::store(&self.medium, state.index.space.take()?, image)?)
+                Change::Put(*page, Link::store(&self.medium, state.index.space.take(&self.medium)?, image)?)
             }
             Edit::Discard(pages) => Change::Discard(pages.clone()),
             Edit::Poison(page) => Change::Put(*page, Link::LOST),
@@ -215,6 +227,13 @@ impl<M: Medium> Shared<M> {
         state.index.dirty_leaves() > self.limits.dirty_leaves
             || state.journal.blocks() > self.limits.journal_blocks
             || state.index.space.retired() > self.limits.retired_slots
+    }
+
+    /// Sets room aside for a commit of so many edits and a checkpoint after it, and says whether there is enough.
+    fn make_room(&self, state: &mut State, edits: usize) -> bool {
+        // An edit takes a slot for its image, and may change one more leaf.
+        let slots = state.index.checkpoint_slots() + 2 * edits;
+        state.journal.make_room(&self.medium) & state.index.space.make_room(&self.medium, slots as u64)
     }
 
     /// Takes a checkpoint, unless another lane does so first.

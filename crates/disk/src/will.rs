@@ -24,6 +24,8 @@ pub fn leave_will(data_dir: &Path, will: &Will) {
 /// Takes the will out of the blade's folder, so that only one life inherits it.
 pub fn take_will(data_dir: &Path) -> Will {
     let path = data_dir.join(FILE);
-    let bytes = fs::read(&path).and_then(|bytes| fs::remove_file(&path).map(|()| bytes));
-    bytes.ok().and_then(|bytes| Will::from_bytes(&bytes)).unwrap_or_default()
+    let bytes = fs::read(&path);
+    // The removal is synced, or else a power cut could bring the will back.
+    let removed = fs::remove_file(&path).and_then(|()| File::open(data_dir)?.sync_all());
+    removed.and(bytes).ok().and_then(|bytes| Will::from_bytes(&bytes)).unwrap_or_default()
 }

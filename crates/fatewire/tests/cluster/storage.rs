@@ -1,5 +1,7 @@
 //! Volumes on disks that lose power, fill up, rot, or come back empty or old.
 
+mod bad_disks;
+
 use crate::drive::Drive;
 use crate::harness::{Cluster, output, signal, wait_until};
 use fatewire_client::{Attachment, Error, Options, PAGE_SIZE, Port, Task};
@@ -482,6 +484,9 @@ fn a_flush_that_fits_on_no_disk_is_not_acknowledged() {
     ballast.iter().for_each(|path| fs::write(path, vec![1; 12 << 20]).unwrap());
     let volume = Volume::create(&cluster);
     let errors = volume.under_load(|| {
+        // Overwrites alone would never fill a disk.
+        let mut filler = volume.client();
+        filler.port.write(&filler.map, 64 << 20, &vec![7; 32 << 20]).and_then(|()| filler.flush()).unwrap_err();
         wait_until("both blades to exit", || BLADES.iter().all(|blade| cluster.pid(blade).is_none()));
         cluster.wait_region("data", RegionHealth::Unavailable);
         ballast.iter().for_each(|path| fs::remove_file(path).unwrap());
