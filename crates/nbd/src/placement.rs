@@ -20,7 +20,8 @@ pub struct Placement<'a> {
 
 impl<'a> Placement<'a> {
     pub fn new(catalog: &'a Catalog, crowds: &'a [AtomicUsize]) -> Self {
-        let allowed = sched_getaffinity(None).expect("a thread may read its own affinity");
+        // If the call is refused, no core is allowed, and the thread never moves.
+        let allowed = sched_getaffinity(None).unwrap_or_default();
         Self { catalog, crowds, counted: Vec::new(), allowed, core: None }
     }
 

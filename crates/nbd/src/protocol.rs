@@ -101,6 +101,7 @@ pub enum Errno {
     NoSpace = 28,
     Overflow = 75,
     NotSupported = 95,
+    Shutdown = 108,
 }
 
 /// The head of an option.

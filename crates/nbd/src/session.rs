@@ -4,7 +4,8 @@ use crate::arrivals::Arrivals;
 use crate::catalog::Catalog;
 use crate::handshake::{Handshake, OPTION_BYTES_MAX, Step};
 use crate::job::{Pages, Tag};
-use crate::transmission::{BACKLOG_BYTES_MAX, Pause, Transmission};
+use crate::protocol::Errno;
+use crate::transmission::{BACKLOG_BYTES_MAX, Pause, STOPPING, Transmission};
 use fatewire_port::Error;
 use fatewire_wire::Time;
 
@@ -34,7 +35,9 @@ pub struct Session {
     arrivals: Arrivals,
     /// The client has closed its side.
     input_ended: bool,
-    /// No further command is taken.
+    /// The client can no longer be sent anything.
+    output_ended: bool,
+    /// The server is stopping.
     closing: bool,
     output: Vec<u8>,
     sent: usize,
@@ -51,6 +54,7 @@ impl Default for Session {
             unread: 0..0,
             arrivals: Arrivals::default(),
             input_ended: false,
+            output_ended: false,
             closing: false,
             output,
             sent: 0,
@@ -114,9 +118,12 @@ impl Session {
             }
         }
         if let Phase::Transmission(transmission) = &mut self.phase {
-            let pause = transmission.advance(!self.closing, &self.arrivals, &mut input, &mut self.output, pages);
+            // A client that has gone cannot hear of a refusal, so all that it sent is carried out.
+            let admit = !self.closing || self.output_ended;
+            let pause = transmission.advance(admit, &self.arrivals, &mut input, &mut self.output, pages);
             let starved = pause == Pause::Starved && self.input_ended;
-            if (starved || pause == Pause::Ended) && !transmission.is_busy(starved) {
+            let idle = pause == Pause::Starved && !admit && input.is_empty() && transmission.is_between_commands();
+            if (starved || idle || pause == Pause::Ended) && !transmission.is_busy(starved) {
                 self.phase = Phase::Over;
             }
         }
@@ -150,12 +157,18 @@ impl Session {
         }
     }
 
+    /// Notes that the client can no longer be sent anything, and drops [`Session::output`]. Its commands still run.
+    pub fn drop_output(&mut self) {
+        self.output_ended = true;
+        self.sent(self.output().len());
+    }
+
     /// The index of the export, once the client has chosen one.
     pub fn export(&self) -> Option<usize> {
         if let Phase::Transmission(transmission) = &self.phase { Some(transmission.export()) } else { None }
     }
 
-    /// Takes no further command, and ends once those in progress have their replies.
+    /// Refuses further commands with `ESHUTDOWN`, and ends once those in progress have their replies.
     pub fn close(&mut self) {
         self.closing = true;
     }
@@ -165,12 +178,21 @@ impl Session {
     /// Output that has not gone may hold acknowledgements, which must not arrive after a failure. It may also begin
     /// in the middle of a reply, so then nothing more is sent at all.
     pub fn fail(&mut self, why: &str) {
+        self.abort(Errno::Io, why);
+    }
+
+    /// The same, because the server is stopping.
+    pub fn shut_down(&mut self) {
+        self.abort(Errno::Shutdown, STOPPING);
+    }
+
+    fn abort(&mut self, errno: Errno, why: &str) {
         let between_replies = self.output().is_empty();
         (self.output, self.sent, self.acknowledges) = (Vec::new(), 0, false);
         if let (Phase::Transmission(transmission), true) =
             (std::mem::replace(&mut self.phase, Phase::Over), between_replies)
         {
-            transmission.fail(why, &mut self.output);
+            transmission.fail(errno, why, &mut self.output);
         }
     }
 

@@ -16,6 +16,9 @@ const JOBS_MAX: usize = 1024;
 /// Once a connection's unsent replies and gathered reads hold this much, its further commands wait in its socket.
 pub const BACKLOG_BYTES_MAX: usize = 8 << 20;
 
+/// What a command is told when the server stops before carrying it out.
+pub const STOPPING: &str = "the export is stopping";
+
 /// Why no more can be done now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pause {
@@ -56,7 +59,13 @@ impl Transmission {
         self.jobs.len() - self.free.len() > half_sent
     }
 
-    /// Sends page requests, and takes commands off the front of `input` for as long as `admit` holds and there is room.
+    /// Whether the input has stopped between two commands, given that it is starved.
+    pub fn is_between_commands(&self) -> bool {
+        self.unsent.is_empty() && self.refused.is_none()
+    }
+
+    /// Sends page requests, and takes commands off the front of `input` for as long as there is room.
+    /// Unless `admit` holds, each new command is refused because the server is stopping.
     pub fn advance(
         &mut self,
         admit: bool,
@@ -84,9 +93,6 @@ impl Transmission {
                 output.append(reply);
                 self.refused = None;
             }
-            if !admit {
-                return Pause::Ended;
-            }
             if self.jobs.len() - self.free.len() == JOBS_MAX || self.held_bytes + output.len() >= BACKLOG_BYTES_MAX {
                 return Pause::Full;
             }
@@ -95,7 +101,9 @@ impl Transmission {
                 return Pause::Ended;
             }
             *input = rest;
-            match self.check(&head, arrivals.before(rest.len())) {
+            let checked =
+                if admit { self.check(&head, arrivals.before(rest.len())) } else { Err((Errno::Shutdown, STOPPING)) };
+            match checked {
                 Ok(job) => self.begin(job),
                 Err((errno, why)) => {
                     let mut reply = Vec::new();
@@ -182,9 +190,9 @@ impl Transmission {
     }
 
     /// Fails every command in progress.
-    pub fn fail(self, why: &str, output: &mut Vec<u8>) {
+    pub fn fail(self, errno: Errno, why: &str, output: &mut Vec<u8>) {
         for job in self.jobs.into_iter().flatten() {
-            Reply::Error(Errno::Io, why).put(output, job.cookie, self.terms.structured);
+            Reply::Error(errno, why).put(output, job.cookie, self.terms.structured);
         }
     }
 }

@@ -90,7 +90,7 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsi
             let Seat { connection: place, unanswered, taken } = &mut seats[index];
             if let Some(connection) = place {
                 if stop_at != Time::NEVER {
-                    connection.session.close();
+                    connection.close();
                 }
                 let open = connection.turn(gate, catalog, &mut Submitter { port, seat: index, unanswered });
                 if !open.unwrap_or(false) || connection.drop_at <= time {
@@ -102,6 +102,10 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsi
             taken.take_if(|_| place.is_none() && *unanswered == 0);
         }
         if stop_at != Time::NEVER && (stop_at <= time || seats.iter().all(|seat| seat.taken.is_none())) {
+            for connection in seats.iter_mut().filter_map(|seat| seat.connection.as_mut()) {
+                connection.session.shut_down();
+                let _ = connection.socket.send(connection.session.output());
+            }
             return;
         }
 
@@ -124,6 +128,16 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsi
 }
 
 impl Connection {
+    /// Starts to end the connection, because the server is stopping.
+    fn close(&mut self) {
+        self.session.close();
+        // Commands that wait in the socket get an answer too.
+        self.readable = true;
+        if self.socket.send(&[]).is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
+            self.session.drop_output();
+        }
+    }
+
     /// Moves bytes both ways, and says whether the connection goes on.
     fn turn(&mut self, gate: &Gate, catalog: &Catalog, pages: &mut Submitter<'_>) -> io::Result<bool> {
         self.write(gate)?;
@@ -132,9 +146,10 @@ impl Connection {
         }
         let room = self.session.room();
         if !room.is_empty() && std::mem::take(&mut self.readable) {
-            unless_blocked((&self.socket).read(room))?
-                .into_iter()
-                .for_each(|bytes| self.session.received(now(), bytes));
+            // The kernel reports a reset only after all the input, so an error is the input's end.
+            if let Some(bytes) = unless_blocked((&self.socket).read(room)).unwrap_or(Some(0)) {
+                self.session.received(now(), bytes);
+            }
         }
         self.session.advance(catalog, pages);
         while self.write(gate)? {
@@ -157,22 +172,25 @@ impl Connection {
         Ok(!self.session.is_over())
     }
 
-    /// Sends what the socket takes, and says whether it took any.
+    /// Sends what the socket takes, and says whether any output has gone.
     ///
     /// Replies may have waited here since the port checked the gate, so it is checked again just before they leave.
     /// A hold stops only acknowledgements: it may last for as long as the controller has no majority.
     fn write(&mut self, gate: &Gate) -> io::Result<bool> {
-        let cause = match gate.state() {
+        match gate.state() {
             State::Open | State::Held(_) if self.session.output().is_empty() => return Ok(false),
             State::Held(_) if self.session.acknowledges() => return Ok(false),
             State::Open | State::Held(_) => {
-                let sent = unless_blocked(self.socket.send(self.session.output()))?;
-                return Ok(sent.inspect(|&bytes| self.session.sent(bytes)).is_some());
+                match unless_blocked(self.socket.send(self.session.output())) {
+                    Ok(None) => return Ok(false),
+                    Ok(Some(bytes)) => self.session.sent(bytes),
+                    Err(_) => self.session.drop_output(),
+                }
+                return Ok(true);
             }
-            State::Failed => Error::Failed(gate.cause()),
-            State::Ended => Error::Ended,
-        };
-        self.session.fail(&cause.to_string());
+            State::Failed => self.session.fail(&Error::Failed(gate.cause()).to_string()),
+            State::Ended => self.session.shut_down(),
+        }
         self.socket.send(self.session.output())?;
         Err(ErrorKind::ConnectionAborted.into())
     }

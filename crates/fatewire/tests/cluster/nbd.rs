@@ -1,5 +1,7 @@
 //! Exports, as real NBD clients use them.
 
+mod endings;
+
 use crate::harness::{Background, Cluster, Output, output, signal, wait_until};
 use fatewire_rack::status::{PartHealth, Role, TaskHealth};
 use rand::prelude::*;

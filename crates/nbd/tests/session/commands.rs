@@ -171,3 +171,24 @@ fn commands_that_are_read_ahead_in_a_stall_keep_their_times_and_their_payloads()
     }
     assert_eq!((rig.rack.pages.len(), rig.session.room().len()), (20 * 256, usual_room));
 }
+
+#[test]
+fn a_stopping_server_finishes_what_it_began_and_refuses_the_rest_unless_the_client_has_gone() {
+    for gone in [false, true] {
+        let mut rig = Rig::ready(0, false);
+        let begun = queue(&mut rig, 1);
+        rig.session.close();
+        if gone {
+            rig.session.drop_output();
+        }
+        let (head, late) = rig.head(WRITE, 0, 0, 3);
+        rig.session.room()[..31].copy_from_slice(&[head, vec![1; 3]].concat());
+        rig.session.received(rig.now, 31);
+        let replies = rig.replies();
+        assert_eq!(rig.rack.pages.contains_key(&0), gone);
+        if !gone {
+            assert_eq!(replies, [(begun, Ok(vec![0])), (late, Err((108, String::new())))].into());
+            assert!(rig.session.is_over());
+        }
+    }
+}
