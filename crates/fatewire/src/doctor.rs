@@ -47,7 +47,7 @@ struct Check {
 
 pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
     let mut findings = vec![
-        ("kernel", kernel(&rustix::system::uname().release().to_string_lossy())),
+        ("kernel", kernel()),
         ("paging", paging()),
         ("files", files()),
         ("descriptors", descriptors()),
@@ -78,14 +78,12 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
     Ok(u8::from(checks.iter().any(|check| check.verdict == Verdict::Failed)).into())
 }
 
-fn kernel(release: &str) -> Finding {
-    let mut numbers = release.split(|letter: char| !letter.is_ascii_digit()).map_while(|number| number.parse().ok());
-    match numbers.next().zip(numbers.next()) {
-        Some(version) if version >= KERNEL_MIN => (Verdict::Ok, format!("Linux {release}")),
-        _ => (
-            Verdict::Failed,
-            format!("Linux {release} is too old; parts need {}.{} or later", KERNEL_MIN.0, KERNEL_MIN.1),
-        ),
+fn kernel() -> Finding {
+    let (release, (major, minor)) = (fatewire_sys::kernel::release(), KERNEL_MIN);
+    if fatewire_sys::kernel::is_at_least(KERNEL_MIN) {
+        (Verdict::Ok, format!("Linux {release}"))
+    } else {
+        (Verdict::Failed, format!("Linux {release} is too old; parts need {major}.{minor} or later"))
     }
 }
 
@@ -131,6 +129,9 @@ fn trial(global: &Global) -> anyhow::Result<Finding> {
 }
 
 fn files() -> Finding {
+    if let Err(error) = fatewire_files::Maps::check_kernel() {
+        return (Verdict::Warning, error.to_string());
+    }
     let closed = |device: &str| std::fs::File::options().read(true).write(true).open(device).err();
     match (closed("/dev/fuse"), closed("/dev/loop-control")) {
         (Some(error), _) => (Verdict::Warning, format!("`run --map` and `volume mount` need /dev/fuse: {error}")),
@@ -185,19 +186,5 @@ fn cluster(config: &Config, serves: &mut bool) -> Finding {
     match status.parts.iter().find(|part| part.state != PartHealth::Live) {
         Some(part) => (Verdict::Warning, format!("it serves, but {} is not live; see `fatewire status`", part.name)),
         None => (Verdict::Ok, format!("it serves, and all {} parts are live", status.parts.len())),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn kernels_are_compared_by_number() {
-        for (release, works) in
-            [("5.11.0", true), ("6.8.0-45-generic", true), ("5.4.0", false), ("4.19", false), ("", false)]
-        {
-            assert_eq!(kernel(release).0 == Verdict::Ok, works, "{release}");
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! A FUSE file system whose root is one regular file.
 
+use crate::whole_pages::WholePages;
 use crate::{Device, Error};
 use fuser::{
     Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, LockOwner,
@@ -32,7 +33,7 @@ pub fn show(device: Arc<impl Device>, path: &Path) -> Result<JoinHandle<io::Resu
         _ if !fs::metadata(path).is_ok_and(|found| found.is_file()) => return Err(Error::NotAFile(path.into())),
         _ => {}
     }
-    start(OneFile(device), path).map_err(Error::Fuse)
+    start(OneFile(device, WholePages::default()), path).map_err(Error::Fuse)
 }
 
 fn start(file: impl Filesystem, path: &Path) -> io::Result<JoinHandle<io::Result<()>>> {
@@ -47,7 +48,7 @@ fn start(file: impl Filesystem, path: &Path) -> io::Result<JoinHandle<io::Result
     thread::Builder::new().name("files".into()).spawn(|| session.run())
 }
 
-struct OneFile<D>(Arc<D>);
+struct OneFile<D>(Arc<D>, WholePages);
 
 impl<D: Device> OneFile<D> {
     /// Another task may write at any moment, so the file always looks just changed.
@@ -115,7 +116,7 @@ impl<D: Device> Filesystem for OneFile<D> {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -124,17 +125,15 @@ impl<D: Device> Filesystem for OneFile<D> {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let mut data = vec![0; self.fit(offset, size as usize)];
-        if data.is_empty() || self.0.read(offset, &mut data).is_ok() {
-            reply.data(&data);
-        } else {
-            reply.error(Errno::EIO);
+        match self.1.read(&*self.0, request.pid(), offset, self.fit(offset, size as usize)) {
+            Ok(data) => reply.data(&data),
+            Err(_) => reply.error(Errno::EIO),
         }
     }
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -148,8 +147,8 @@ impl<D: Device> Filesystem for OneFile<D> {
         if data.is_empty() {
             return reply.error(Errno::ENOSPC);
         }
-        match self.0.write(offset, data) {
-            Ok(()) => reply.written(data.len().try_into().expect("a request's length is a u32")),
+        match self.1.write(&*self.0, request.pid(), offset, data) {
+            Ok(bytes) => reply.written(bytes.try_into().expect("a request's length is a u32")),
             Err(_) => reply.error(Errno::EIO),
         }
     }

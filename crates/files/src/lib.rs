@@ -3,10 +3,12 @@
 //! [`show`] serves a [`Device`] (a [`Remote`], on a cluster) through FUSE as one file that nothing caches.
 //! [`Maps`] gives such files to a task's programs, and [`Mounted`] puts ext4 on one.
 
+mod call;
 mod ext4;
 mod fuse;
 mod maps;
 mod remote;
+mod whole_pages;
 
 pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
 pub use fuse::show;
@@ -56,6 +58,8 @@ pub enum Error {
     TooMany,
     #[error("--map needs a mount namespace ({0}); run as root, or allow unprivileged user namespaces")]
     Namespace(io::Error),
+    #[error("--map needs Linux 6.9 or later: before that, FUSE lets a page be evicted while a read fills it")]
+    OldKernel,
     #[error("mounting a file system needs root; run this with sudo, or use `fatewire run --map`")]
     NotRoot,
     #[error("it is too small for a file system; make one of at least {} MiB", VOLUME_BYTES_MIN >> 20)]

@@ -9,6 +9,9 @@ use std::str::FromStr;
 /// Mapped files of one task. With a port for each of their threads, they take at most half of its ports.
 pub const MAPS_MAX: usize = 8;
 
+/// The first kernel whose FUSE pins the buffer of a read or write. The pager leaves only pinned pages in place.
+const KERNEL_MIN: (u32, u32) = (6, 9);
+
 /// A region or volume, and where to show it. It is written `NAME:PATH`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Map {
@@ -38,9 +41,15 @@ impl Maps {
             return Err(Error::TooMany);
         }
         if !maps.is_empty() {
+            Self::check_kernel()?;
             fatewire_sys::mount::isolate().map_err(Error::Namespace)?;
         }
         Ok(Self(maps.to_vec()))
+    }
+
+    /// Refuses a kernel on which a mapped file could give a program wrong data.
+    pub fn check_kernel() -> Result<(), Error> {
+        if fatewire_sys::kernel::is_at_least(KERNEL_MIN) { Ok(()) } else { Err(Error::OldKernel) }
     }
 
     /// What the task must map, in order.

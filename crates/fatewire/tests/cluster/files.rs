@@ -284,3 +284,19 @@ fn the_example_of_three_services_loses_exactly_its_domains() {
     let story = output(place.program(script).env("PATH", path)).ok();
     assert!(story.contains("region objects was tainted by task compile"), "{story}");
 }
+
+#[test]
+fn a_page_of_a_mapped_file_stays_whole_where_the_kernel_cuts_a_call() {
+    let cluster = with("region", "4MiB");
+    let program = crate::tenant::build(&cluster, "whole_pages", &[]);
+    // Most of each buffer is remote under this cap.
+    assert_eq!(cluster.ok(&["run", "--local", "2MiB", "--map", "data:file", "--", &program, "file"]), "right\n");
+}
+
+#[test]
+fn maps_are_refused_by_name_on_a_kernel_that_does_not_pin_their_buffers() {
+    let cluster = with("region", "4MiB");
+    let old = |args: &[&str]| output(cluster.program("setarch").args(["--uname-2.6", FATEWIRE]).args(args));
+    old(&["run", "--local", "16MiB", "--map", "data:file", "--", "true"]).refused("--map needs Linux 6.9");
+    assert!(old(&["doctor"]).stdout.contains("--map needs Linux 6.9"));
+}
