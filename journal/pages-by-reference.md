@@ -61,3 +61,17 @@ B's own speed drifted by a third within the hour. In its last and slowest minute
 
 At first a spool was given up only when another link wanted one. Review found that an idle rack could then hold the whole of a
 user's allowance of pipe pages, and shrink that user's other pipes. An unused spool now goes after a second (6c8e599).
+
+## Why it was removed
+
+Podman's default seccomp profile refuses `vmsplice`. A link started to splice only once it was busy, and the refusal then closed
+it. So under load healthy blades were declared dead, mirrored memory lost both copies, and `doctor` had passed.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Fall back to copying after a refusal | Keeps B's gain | The spool holds staged bytes by then, so it needs a third way to send, which runs almost nowhere |
+| Probe at start | Simple | Keeps two mechanisms for one problem, since shared rings also avoid the kernel's buffers |
+| Delete spools (chosen) | Nothing is left to refuse, and about 300 lines go | The cost below |
+
+The cost is the gain measured above, and was not measured again: with `--links sockets`, about a fifth of the peak rate on B (8.5 M
+to 6.7 M operations a second), and nothing on A. A lone request never took this path. `--links shared` did 9.0 M.

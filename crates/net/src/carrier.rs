@@ -8,7 +8,6 @@
 use crate::error::LinkError;
 use crate::ring::Rings;
 use crate::socket::LinkSocket;
-use crate::spool::{Bulk, Spool};
 use fatewire_sys::packet;
 use rustix::net::{SendFlags, send};
 use socket2::Socket;
@@ -23,9 +22,6 @@ pub struct Carrier {
     sent: u64,
     received: u64,
     shared: Option<Box<Shared>>,
-    /// A link has this or rings, never both.
-    pub spool: Option<Box<Spool>>,
-    bulk: Bulk,
 }
 
 struct Shared {
@@ -60,7 +56,7 @@ fn ring_bell(socket: &Socket, rings: &Rings) {
 
 impl Carrier {
     pub fn new(socket: LinkSocket) -> Self {
-        Self { socket, takes_rings: false, sent: 0, received: 0, shared: None, spool: None, bulk: Bulk::default() }
+        Self { socket, takes_rings: false, sent: 0, received: 0, shared: None }
     }
 
     /// Makes rings, which go to the peer with the next output.
@@ -68,16 +64,6 @@ impl Carrier {
         let (rings, file) = Rings::create()?;
         self.shared = Some(Box::new(Shared { rings, offer: Some(file), sending: false, receiving: false }));
         Ok(())
-    }
-
-    /// Whether it asks for a spool. Then it takes no rings, and asks again only after as many more large batches.
-    #[inline]
-    pub fn asks_for_spool(&mut self) -> bool {
-        let asks = self.bulk.prevails() && self.spool.is_none() && self.shared.is_none();
-        if asks {
-            (self.takes_rings, self.bulk) = (false, Bulk::default());
-        }
-        asks
     }
 
     /// The rings, once both directions use them.
@@ -140,29 +126,14 @@ impl Carrier {
         Ok(count)
     }
 
-    /// Writes straight to the ring or the spool, if it has room. [`Carrier::write`] must follow, even with no bytes.
+    /// Writes straight to the ring, if it has room. [`Carrier::write`] must follow, even with no bytes.
     #[inline]
     pub fn stage(&mut self, pieces: [&[u8]; 3]) -> bool {
-        match &mut self.spool {
-            Some(spool) => self.bulk.prevails() && spool.stage(&self.socket, pieces),
-            None => self.shared.as_mut().is_some_and(|shared| shared.sending && shared.rings.stage(pieces)),
-        }
-    }
-
-    /// The bytes that were staged, and still wait for room in the socket.
-    #[inline]
-    pub fn staged(&self) -> usize {
-        self.spool.as_ref().map_or(0, |spool| spool.unsent())
+        self.shared.as_mut().is_some_and(|shared| shared.sending && shared.rings.stage(pieces))
     }
 
     /// Writes what there is room for, and returns how much that was.
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
-        self.bulk.note(self.staged() + bytes.len());
-        if let Some(spool) = &mut self.spool
-            && !spool.send(&self.socket)?
-        {
-            return Ok(0);
-        }
         let mut count = None;
         match self.shared.as_deref_mut() {
             Some(Shared { rings, sending: true, .. }) => {

@@ -23,7 +23,6 @@ mod roll_call;
 mod seats;
 mod serve;
 mod socket;
-mod spool;
 mod stream;
 mod tls;
 

@@ -4,7 +4,6 @@ use crate::credentials::Credentials;
 use crate::door::{Door, Listener};
 use crate::driver::Driver;
 use crate::mail::Mailbox;
-use crate::spool::Spools;
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Lane, Machine, PipelineId, Time};
@@ -116,7 +115,6 @@ where
                     tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
                 }
                 driver.offers_rings = options.shared_memory;
-                driver.spools = (!options.shared_memory).then(Spools::default);
                 driver.preview = Data::preview;
                 driver.idle.favour();
                 if options.spin {

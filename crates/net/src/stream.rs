@@ -172,7 +172,7 @@ impl Stream {
         self.tls.is_some()
     }
 
-    /// Sends a frame with one copy less, if it can go straight to a ring or a spool. [`Stream::flush`] must follow.
+    /// Sends a frame with one copy less, if it can go straight to a ring. [`Stream::flush`] must follow.
     #[inline]
     pub fn stage(&mut self, head: &[u8], body: &[u8]) -> bool {
         self.output.unsent().is_empty() && self.carrier.stage([&prefix(head, body), head, body])
@@ -183,7 +183,7 @@ impl Stream {
         let Some(tls) = &mut self.tls else {
             let count = self.carrier.write(self.output.unsent())?;
             self.output.advance(count);
-            return Ok(self.output.unsent().is_empty() && self.carrier.staged() == 0);
+            return Ok(self.output.unsent().is_empty());
         };
         loop {
             let count = tls.writer().write(self.output.unsent())?;

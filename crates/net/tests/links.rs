@@ -156,32 +156,18 @@ fn busy_link(part: &Part, driver: &mut Driver) -> LinkId {
 }
 
 #[test]
-fn large_batches_go_by_reference_until_the_link_falls_idle_and_arrive_before_its_close() {
-    let spools = || std::fs::read_to_string("/proc/self/maps").unwrap().matches("fatewire-spool").count();
+fn large_batches_arrive_whole_and_before_the_close() {
     let (part, mut random) = (Part::with(Near::Unix), StdRng::seed_from_u64(5));
     let mut driver = Driver::new(&part.authority.part("peer")).unwrap();
     let link = driver.dial(&part.at(DATA));
-    let mut fill_a_spool = |driver: &mut Driver| {
-        for _ in 0..200 {
-            let mut frames = vec![vec![0; random.random_range(20_000..40_000)]; random.random_range(1..50)];
-            for frame in &mut frames {
-                random.fill_bytes(frame);
-                driver.send(link, frame, &[]);
-            }
-            assert!(collect(driver, frames.len()).0 == frames);
+    for _ in 0..200 {
+        let mut frames = vec![vec![0; random.random_range(20_000..40_000)]; random.random_range(1..50)];
+        for frame in &mut frames {
+            random.fill_bytes(frame);
+            driver.send(link, frame, &[]);
         }
-        assert!(spools() > 0);
-    };
-    fill_a_spool(&mut driver);
-    let deadline = now() + PATIENCE;
-    while spools() > 0 {
-        assert!(now() < deadline, "an idle link keeps its spool");
-        thread::sleep(Duration::from_millis(50));
+        assert!(collect(&mut driver, frames.len()).0 == frames);
     }
-    driver.send(link, b"still here", &[]);
-    assert_eq!(collect(&mut driver, 1).0, [b"still here"]);
-
-    fill_a_spool(&mut driver);
     driver.send(link, b"bye", &[]);
     let (frames, failure) = collect(&mut driver, 2);
     assert!(frames == [vec![7; 8 << 20]] && matches!(failure, Some(LinkError::Ended)), "{failure:?}");

@@ -1,7 +1,6 @@
 //! Unix sockets that keep message boundaries, and can carry a descriptor with a message.
 
 use rustix::io::Errno;
-use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::{self, AddressFamily, RecvFlags, ReturnFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
 use std::io::{self, IoSlice, IoSliceMut};
@@ -118,14 +117,6 @@ pub fn receive_with(socket: impl AsFd, buffer: &mut [u8]) -> Result<(net::RecvMs
         _ => None,
     });
     Ok((message, descriptor))
-}
-
-/// No fewer than the bytes that were sent on a Unix socket and that its peer has yet to read. Zero if there are none.
-#[allow(clippy::cast_possible_truncation, reason = "a request has 32 bits")]
-pub fn unread_at_most(socket: impl AsFd) -> io::Result<usize> {
-    // SAFETY: no library wraps this request, which for a socket is `SIOCOUTQ`. It writes one `int`.
-    let bytes = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, u32>::new()) }?;
-    Ok(bytes as usize)
 }
 
 impl From<OwnedFd> for PacketSocket {

@@ -3,7 +3,7 @@
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::mm::{self, MapFlags, ProtFlags};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::AtomicU64;
 
@@ -54,15 +54,6 @@ impl SharedWords {
     pub fn copy_out(&mut self, offset: usize, buffer: &mut [u8]) {
         // SAFETY: as in `copy_in`. Any bits are valid bytes, and the caller only ever sees its own copy of them.
         unsafe { copy_shared(self.span(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
-    }
-
-    /// Puts references to `bytes` at byte `offset` into the writing end of a pipe, and returns how many fitted.
-    /// Whoever reads them gets what is there at that time, or what was there last.
-    pub fn lend(&self, offset: usize, bytes: usize, pipe: impl AsFd) -> io::Result<usize> {
-        let span = libc::iovec { iov_base: self.span(offset, bytes).cast(), iov_len: bytes };
-        // SAFETY: rustix's wrapper wants a slice. `span` checked the range, and the kernel keeps the pages alive.
-        let count = unsafe { libc::vmsplice(pipe.as_fd().as_raw_fd(), &raw const span, 1, libc::SPLICE_F_NONBLOCK) };
-        usize::try_from(count).map_err(|_| io::Error::last_os_error())
     }
 
     fn span(&self, offset: usize, bytes: usize) -> *mut u8 {

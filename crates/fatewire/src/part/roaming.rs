@@ -24,7 +24,7 @@ pub struct Roaming<M> {
 impl<M> Roaming<M> {
     /// Call it on the lane's own thread, once that is on its core. `allowed` is where the process may run.
     pub fn new(machine: M, allowed: CpuSet) -> Self {
-        let (home, mut elsewhere) = (sched_getaffinity(None).expect("a thread may read its own affinity"), allowed);
+        let (home, mut elsewhere) = (sched_getaffinity(None).unwrap_or_default(), allowed);
         (0..CpuSet::MAX_CPU).filter(|core| home.is_set(*core)).for_each(|core| elsewhere.unset(core));
         Self { machine, home, elsewhere, away: false, frames: 0, window_ends: Time(0) }
     }

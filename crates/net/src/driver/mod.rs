@@ -12,7 +12,6 @@ use crate::mail::{Mailbox, Post};
 use crate::polled::Polled;
 use crate::queue::{Queue, Spares};
 use crate::serve::Outbox;
-use crate::spool::Spools;
 use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
@@ -73,8 +72,6 @@ pub struct Driver<Mail = ()> {
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
-    /// Set on the data lanes of a part that offers no rings.
-    pub(crate) spools: Option<Spools>,
     asked_kernel: Time,
     dirty: Vec<LinkId>,
     spares: Spares,
@@ -110,7 +107,6 @@ impl<Mail> Driver<Mail> {
             links: Table::new(),
             polled: Polled::default(),
             offers_rings: false,
-            spools: None,
             asked_kernel: Time::default(),
             dirty: Vec::new(),
             spares: Spares::default(),
@@ -316,19 +312,12 @@ impl<Mail> Driver<Mail> {
             (Ok(drained), _) => drained,
             (Err(LinkError::Io(_)), Phase::Open | Phase::Deaf) => {
                 (link.phase, link.stream.output) = (Phase::Deaf, Queue::default());
-                link.stream.carrier.spool = None;
                 true
             }
             (Err(error), _) => return self.fail(id, error),
         };
         link.stream.await_room(&self.poller, id.0, !drained);
         self.spares.reclaim(&mut link.stream.output);
-        if let Some(spools) = &mut self.spools
-            && link.stream.unix
-            && link.stream.carrier.asks_for_spool()
-        {
-            spools.grant(id, link);
-        }
     }
 
     fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, offer_in: Option<u32>) -> io::Result<LinkId> {
@@ -365,14 +354,10 @@ impl<Mail> Driver<Mail> {
     }
 
     fn link_deadline(&mut self) -> Time {
-        let sweep = self.spools.as_ref().map_or(Time::NEVER, Spools::deadline);
-        self.first_timeout().map_or(sweep, |(deadline, _)| deadline.min(sweep))
+        self.first_timeout().map_or(Time::NEVER, |(deadline, _)| deadline)
     }
 
     fn expire(&mut self) {
-        if let Some(spools) = self.spools.as_mut().filter(|spools| spools.deadline() <= now()) {
-            spools.sweep(&mut self.links, now());
-        }
         while let Some((_, id)) = self.first_timeout().filter(|(deadline, _)| *deadline <= now()) {
             self.fail(id, LinkError::TimedOut);
         }
