@@ -4,7 +4,7 @@ use crate::Processor;
 use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
-use fatewire_wire::command::{Command, FAILED_STATUS, Refusal, TaskEnd};
+use fatewire_wire::command::{Command, FAILED_STATUS, Outcome, Refusal, TaskEnd};
 use fatewire_wire::local::Answer;
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
@@ -77,13 +77,20 @@ impl<H: Host> Processor<H> {
         Command::EndTasks { tasks: tasks.iter().map(end).collect() }
     }
 
-    pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, refusal: Option<&Refusal>) {
+    pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, outcome: &Outcome) {
         for (id, status) in tasks {
+            let refusal = match self.pending.follow(now, id, outcome) {
+                Ok(again) => {
+                    self.ends.add(again, (id, status));
+                    continue;
+                }
+                Err(refusal) => refusal,
+            };
             if refusal.is_some() {
                 self.ends.retry(now, [(id, status)]);
             }
             let Some(task) = self.tasks.get_mut(&id) else { continue };
-            let answer = match (&task.stage, refusal) {
+            let answer = match (&task.stage, &refusal) {
                 (Stage::Failed(cause), _) => Err(Refusal::Fenced(cause.clone())),
                 (_, Some(refusal)) => Err(refusal.clone()),
                 (_, None) => {

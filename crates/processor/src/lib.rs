@@ -8,6 +8,7 @@ mod endings;
 mod fate;
 mod host;
 mod machine;
+mod pending;
 mod questions;
 mod services;
 mod shell;

@@ -3,6 +3,7 @@
 use crate::calls::Admitting;
 use crate::endings::Batch;
 use crate::host::{Chore, ClientId, Host, Local};
+use crate::pending::Pending;
 use crate::services::{Over, Services};
 use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
@@ -53,6 +54,7 @@ pub struct Processor<H> {
     /// A batch of them is with the controller.
     pub(crate) condemning: bool,
     pub(crate) ends: Batch<(TaskId, i32)>,
+    pub(crate) pending: Pending,
 
     pub(crate) link: SwitchLink,
     pub(crate) lease: Time,
@@ -100,6 +102,7 @@ impl<H: Host> Processor<H> {
             crashes: Batch::new(),
             condemning: false,
             ends: Batch::new(),
+            pending: Pending::new(),
             link: SwitchLink::default(),
             lease: Time(0),
             held: BTreeSet::new(),
@@ -199,14 +202,14 @@ impl<H: Host> Processor<H> {
                 self.strays.admission_answered(request.serial);
             }
             Some(Errand::Attach(id)) => self.mapping_answered(id, None, outcome),
-            Some(Errand::Unmap(id, mapping)) => self.mapping_answered(id, Some(mapping), outcome),
+            Some(Errand::Unmap(id, mapping)) => self.unmap_answered(now, id, mapping, outcome),
             Some(Errand::Condemn(tasks)) => {
                 self.condemning = false;
                 self.crashes.retry(now, tasks.into_iter().filter(|_| outcome.is_err()));
             }
             Some(Errand::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
             Some(Errand::Detach(client)) => self.detach_answered(client, outcome),
-            Some(Errand::End(tasks)) => self.ends_answered(now, tasks, outcome.as_ref().err()),
+            Some(Errand::End(tasks)) => self.ends_answered(now, tasks, &outcome),
             Some(Errand::EndAttempts(_)) | None => {}
         }
     }
@@ -306,7 +309,11 @@ impl<H: Host> Machine for Processor<H> {
         if self.has_shut_down(now) {
             self.exit = Some(Exit::Stopped);
         }
-        let due = self.propose_endings(now).min(self.keep_services(now)).min(self.keep_switch_link(now, io));
+        let due = self
+            .propose_endings(now)
+            .min(self.repeat_unmaps(now))
+            .min(self.keep_services(now))
+            .min(self.keep_switch_link(now, io));
         due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.leave_by.unwrap_or(Time::NEVER))
     }
 

@@ -34,6 +34,7 @@ impl Rack {
             | Command::Settle { switch, .. }
             | Command::Resume { switch, .. }
             | Command::Flushed { switch, .. }
+            | Command::Survey { switch, .. }
             | Command::Balance { switch, .. } => {
                 if view.reigning().is_none_or(|(active, _)| active.epoch != *switch) {
                     return Err(Refusal::Fenced(format!("reign {switch} of the switch is over")));

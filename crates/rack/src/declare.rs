@@ -6,8 +6,8 @@ use crate::story::Story;
 use crate::{Rack, Step};
 use fatewire_wire::command::{Proposal, Refusal};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::domain::{Break, Domain, Edge, Seeds, Verdict};
-use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState};
+use fatewire_wire::domain::{Break, Domain, Edge, Seeds, Touch, Verdict};
+use fatewire_wire::view::{PartKind, PartState, RegionState, TaskRow, TaskState, View};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -38,19 +38,32 @@ pub(crate) struct Contested {
     ticks_left: u8,
 }
 
-impl Rack {
-    pub(crate) fn declare(&mut self, proposal: Proposal, notify: impl FnOnce(Notices)) -> Step {
-        let Proposal { mut seeds, held, touches, silent_for } = proposal;
-        let view = self.view();
-        seeds.parts.retain(|life, _| view.alive(*life).is_some());
+/// The edges that the switch has reported.
+pub(crate) struct Edges(HashMap<(MapId, Generation), Edge>);
+
+impl Edges {
+    pub fn new(touches: Vec<Touch>) -> Self {
         let mut edges = HashMap::<_, Edge>::with_capacity(touches.len());
         for touch in touches {
             let edge = edges.entry((touch.mapping, touch.generation)).or_default();
             *edge = *edge | touch.edge;
         }
-        let domain = Domain::of(view, &seeds, |id, row| {
-            edges.get(&(id, view.regions[&row.region].generation)).copied().unwrap_or_default()
-        });
+        Self(edges)
+    }
+
+    /// What was done through a mapping of `region` since that region's edges were last dropped.
+    pub fn of(&self, view: &View, mapping: MapId, region: RegionId) -> Edge {
+        self.0.get(&(mapping, view.regions[&region].generation)).copied().unwrap_or_default()
+    }
+}
+
+impl Rack {
+    pub(crate) fn declare(&mut self, proposal: Proposal, notify: impl FnOnce(Notices)) -> Step {
+        let Proposal { mut seeds, held, touches, silent_for } = proposal;
+        let view = self.view();
+        seeds.parts.retain(|life, _| view.alive(*life).is_some());
+        let edges = Edges::new(touches);
+        let domain = Domain::of(view, &seeds, |id, row| edges.of(view, id, row.region));
         if !held.covers(&domain) {
             self.state.contested = Some(Contested {
                 parts: seeds.parts.keys().map(|life| life.part).collect(),
@@ -109,6 +122,7 @@ impl Rack {
         for (id, how) in &domain.broken {
             let Some(info) = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Region) else { continue };
             incident.broken.push((info.tenant.clone(), info.name.clone()));
+            incident.broken_links.push(story.regions[id]);
             self.break_region(*id, how, story.chain.line(&info.title(), story.regions[id]));
         }
         seeds.parts.keys().for_each(|life| self.bury(life.part));
@@ -118,7 +132,10 @@ impl Rack {
 
     fn break_region(&mut self, id: RegionId, how: &Break, cause: String) {
         match how {
-            Break::Tainted(_) => self.edit_region(id, |row| row.state = RegionState::Tainted(cause)),
+            Break::Tainted(_) | Break::Derived(_) => {
+                self.unlink(id);
+                self.edit_region(id, |row| row.state = RegionState::Tainted(cause));
+            }
             Break::Lost(_) => {
                 self.free_groups(id);
                 self.edit_region(id, |row| (row.state, row.extents) = (RegionState::Lost(cause), Vec::new()));

@@ -6,6 +6,7 @@
 use crate::migrate::RULES_OF_DEPARTURES;
 use crate::state::Shelf;
 use crate::{Rack, Step};
+use fatewire_wire::derived::Pending;
 use fatewire_wire::{Epoch, GroupId, Incarnation, MapId, Position, RegionId, TaskId, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +50,7 @@ impl Rack {
         if let Some(Departures { ended, .. }) = self.departures(self.view().mappings[&id].region) {
             ended.insert(if ended.len() < DEPARTURES_MAX { id } else { NAMELESS }, version);
         }
+        self.drop_pending(Pending::Unmap(id));
         self.put_mapping(id, None);
     }
 

@@ -3,7 +3,7 @@
 use crate::Rack;
 use crate::authority::may_see;
 use crate::query::{Event, EventKind, Why};
-use crate::state::{TaskInfo, count};
+use crate::state::{RegionInfo, TaskInfo, count};
 use crate::story::Chain;
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,9 @@ pub(crate) struct Incident {
     pub chain: Chain,
     /// Notices that processors have yet to confirm.
     pub unconfirmed: usize,
+    /// The link in `chain` of each region in `broken`.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub broken_links: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +141,14 @@ impl History {
             let (task, link) = &fallen[fallen.binary_search_by_key(&id, |(task, _)| task.id).ok()?];
             Some((task.processor, chain.line("it", *link)))
         })
+    }
+
+    /// One sentence for each step from the last break of a region back to the first death, if that is still known.
+    pub fn break_chain(&self, region: &RegionInfo) -> Option<Vec<String>> {
+        let is_it = |(tenant, name): &(String, String)| *tenant == region.tenant && *name == region.name;
+        let (incident, at) =
+            self.incidents.values().rev().find_map(|it| Some((it, it.broken.iter().position(is_it)?)))?;
+        Some(incident.chain.sentences(&region.title(), *incident.broken_links.get(at)?))
     }
 
     /// Tasks that ended cleanly, newest first, each with its status.

@@ -4,9 +4,11 @@
 //! records the [`Change`]. A snapshot holds no index: [`Index::of`] puts each row in again, by the same code.
 
 use crate::Rack;
+use crate::derived::{can_link, links_max};
 use crate::place::hosts::Hosts;
 use crate::rebuild::{Need, need};
 use crate::state::{RegionInfo, Shelf, State, TaskInfo};
+use fatewire_wire::derived::Link;
 use fatewire_wire::view::{Change, GroupRow, MappingRow, PartKind, PartRow, RegionRow, TaskRow};
 use fatewire_wire::*;
 use std::borrow::Borrow;
@@ -115,6 +117,12 @@ pub(crate) struct Index {
     pub tasks_on: Relation<PartId, TaskId>,
     pub maps_of_task: Relation<TaskId, MapId>,
     pub maps_of_region: Relation<RegionId, MapId>,
+    /// The regions that each is derived from.
+    pub sources: Relation<RegionId, RegionId>,
+    /// Each task's mappings that can be an end of a link.
+    pub linkable: Tally<TaskId>,
+    /// Links, and the rows that are reserved for those that running tasks may make.
+    pub tenant_links: Tally<String>,
     /// Members, newcomers and former members.
     pub groups_on: Relation<PartId, GroupId>,
     pub pages_on: Tally<PartId>,
@@ -158,6 +166,7 @@ impl Index {
         state.view.tasks.iter().for_each(|(id, row)| index.task(Way::In, *id, row, state.tasks.get(id)));
         state.view.mappings.iter().for_each(|(id, row)| index.mapping(Way::In, state, *id, row));
         state.view.groups.keys().for_each(|id| index.group(Way::In, state, *id));
+        state.view.links.keys().for_each(|link| index.link(Way::In, state, *link));
         index.reclassed.clear();
         index.colocation_announced = state.separates_copies() && !index.colocated.is_empty();
         index
@@ -199,6 +208,17 @@ impl Index {
         self.tenant_mappings.count(way, &state.regions[&row.region].tenant, 1);
         self.maps_of_task.link(way, row.task, id);
         self.maps_of_region.link(way, row.region, id);
+        if can_link(row.rule) {
+            let before = links_max(self.linkable.of(&row.task));
+            self.linkable.count(way, &row.task, 1);
+            let reserved = links_max(self.linkable.of(&row.task)).abs_diff(before);
+            self.tenant_links.count(way, &state.regions[&row.region].tenant, reserved);
+        }
+    }
+
+    fn link(&mut self, way: Way, state: &State, link: Link) {
+        self.sources.link(way, link.derived, link.source);
+        self.tenant_links.count(way, &state.regions[&link.source].tenant, 1);
     }
 
     fn group(&mut self, way: Way, state: &State, id: GroupId) {
@@ -296,6 +316,12 @@ impl Rack {
             self.index.mapping(Way::In, &self.state, id, row);
         }
         self.record(Change::Mapping(id, row));
+    }
+
+    /// Adds a link that is not there, with the name of the task that made it, or takes away one that is.
+    pub(crate) fn put_link(&mut self, link: Link, maker: Option<String>) {
+        self.index.link(if maker.is_some() { Way::In } else { Way::Out }, &self.state, link);
+        self.record(Change::Link(link, maker));
     }
 
     pub(crate) fn put_group(&mut self, id: GroupId, row: Option<GroupRow>) {

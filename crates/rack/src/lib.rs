@@ -9,6 +9,7 @@ mod authority;
 mod balance;
 mod declare;
 mod departures;
+mod derived;
 mod history;
 mod ids;
 mod index;
@@ -173,9 +174,10 @@ impl Rack {
             Command::Flushed { volumes, .. } => {
                 volumes.into_iter().for_each(|(volume, version)| self.flushed(volume, version));
             }
-            Command::Unmap { task, mapping } => self.unmap(task, mapping)?,
+            Command::Unmap { task, mapping } => return self.unmap(task, mapping),
+            Command::Survey { survey, .. } => self.complete_pending(survey),
             Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),
-            Command::EndTasks { tasks } => self.end_tasks(&tasks)?,
+            Command::EndTasks { tasks } => return self.end_tasks(&tasks),
             Command::EndAttempts(ends) => ends.into_iter().for_each(|(id, nth, how)| self.end_attempt(id, nth, how)),
             Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,

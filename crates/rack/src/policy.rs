@@ -107,7 +107,8 @@ impl Rack {
         }
         for (id, region) in self.state.regions.iter().filter(|(_, region)| region.shelf != Shelf::Private) {
             let mapped = region.shelf == Shelf::Region && self.index.maps_of_region.of(*id).next().is_some();
-            check(&region.class, &|| region.title(), &|old, new| compile::changed_for_region(old, new, mapped))?;
+            let in_use = mapped || !self.links_of(*id).is_empty();
+            check(&region.class, &|| region.title(), &|old, new| compile::changed_for_region(old, new, in_use))?;
         }
         Ok(())
     }

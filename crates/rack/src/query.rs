@@ -2,7 +2,7 @@
 
 use crate::status::Status;
 use fatewire_wire::class::Spec;
-use fatewire_wire::command::Quota;
+use fatewire_wire::command::{Quota, RegionName};
 use fatewire_wire::domain::{Domain, Seeds};
 use fatewire_wire::view::Detect;
 use fatewire_wire::*;
@@ -18,6 +18,8 @@ pub enum Query {
     Events { after: u64 },
     /// The chain of edges that killed the last failed task of this name.
     Why { tenant: Option<String>, task: String },
+    /// The chain of edges that broke this region, one sentence for each. It is empty for a sound region.
+    WhyRegion(RegionName),
     /// The specification, and the tables compiled from it.
     Rules,
     /// Tenants that have a quota or hold something.
@@ -33,6 +35,7 @@ pub enum Answer {
     Status(Status),
     Events(Vec<Event>),
     Why(Option<Why>),
+    WhyRegion(Vec<String>),
     Rules(Rules),
     Tenants(Vec<Tenant>),
     Describe(Description),

@@ -1,5 +1,6 @@
 //! The lives of regions and volumes.
 
+use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, count, show};
 use crate::{Rack, Step, check_name, invalid};
@@ -52,7 +53,14 @@ impl Rack {
         if bytes == 0 {
             return invalid(format!("a {} needs a size above zero", shelf.noun()));
         }
-        let mut info = self.blank_region(shelf, &tenant, &name, &self.class_named(class)?)?;
+        let class = self.class_named(class)?;
+        if durable && self.state.class(&class).taintable && self.follows(RULES_OF_PROTOCOL_2) {
+            return invalid(format!(
+                "class {class} is taintable, and a volume is never tainted; pick another class with --fate, or keep \
+                 this data in a region"
+            ));
+        }
+        let mut info = self.blank_region(shelf, &tenant, &name, &class)?;
         info.spread |= spread;
         let pages = bytes.div_ceil(PAGE_SIZE as u64);
         self.check_region_quota(&tenant)?;
@@ -76,6 +84,7 @@ impl Rack {
             return invalid(format!("{title} is mapped by {tasks}; stop them first, as with `fatewire stop {task}`"));
         }
         self.log_region(id, "was deleted");
+        self.unlink_emptied(id);
         self.free_region(id);
         Ok(())
     }
@@ -122,6 +131,7 @@ impl Rack {
             None => self.plan(&info, &[], info.pages, &[])?,
         };
         self.free_groups(id);
+        self.unlink_emptied(id);
         let generation = Generation(self.state.after(row.generation.0));
         self.build(id, RegionRow { generation, ..empty_row() }, info, plan);
         self.log_region(id, "was reset");

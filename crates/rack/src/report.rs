@@ -8,7 +8,7 @@ use crate::rebuild::present;
 use crate::state::{Shelf, TaskInfo, bytes};
 use crate::status::*;
 use crate::story::Story;
-use fatewire_wire::command::TaskKind;
+use fatewire_wire::command::{RegionName, TaskKind};
 use fatewire_wire::domain::{Break, Cause, Domain, Seeds, Verdict};
 use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, RegionState};
 use fatewire_wire::*;
@@ -21,6 +21,7 @@ impl Rack {
             Query::Status { tasks } => Answer::Status(self.status(asker, tasks)),
             Query::Events { after } => Answer::Events(self.events(asker, after)),
             Query::Why { tenant, task } => Answer::Why(self.why(asker, tenant.as_deref(), &task)),
+            Query::WhyRegion(name) => Answer::WhyRegion(self.why_region(asker, &name)),
             Query::Rules => Answer::Rules(self.rules(asker)),
             Query::Tenants => Answer::Tenants(self.tenants(asker)),
             Query::Describe { seeds, domain } => Answer::Describe(self.describe(asker, &seeds, &domain)),
@@ -127,6 +128,7 @@ impl Rack {
             cause: None,
             tasks: self.index.maps_of_region.of(id).count() as u64,
             extents: Vec::new(),
+            derived_from: self.index.sources.of(id).map(|source| self.state.regions[&source].name.clone()).collect(),
         };
         match &row.state {
             RegionState::Sound => {}
@@ -226,17 +228,34 @@ impl Rack {
         }
     }
 
+    /// One sentence for each step from a broken region back to the first death. A sound region has none.
+    pub fn why_region(&self, asker: &Identity, RegionName { tenant, name }: &RegionName) -> Vec<String> {
+        let Some(id) = self.index.region_names.get(tenant, name).filter(|_| may_see(asker, tenant)) else {
+            return Vec::new();
+        };
+        match &self.view().regions[&id].state {
+            RegionState::Sound => Vec::new(),
+            RegionState::Tainted(cause) | RegionState::Lost(cause) => {
+                self.state.history.break_chain(&self.state.regions[&id]).unwrap_or_else(|| vec![cause.clone()])
+            }
+        }
+    }
+
     /// The asker supplies the domain, so an edge that names another tenant's task or region must not be told.
     fn visible_part(&self, asker: &Identity, domain: &Domain) -> Domain {
         let task = |id: &TaskId| self.state.tasks.get(id).is_none_or(|info| may_see(asker, &info.tenant));
         let region = |id: &RegionId| self.state.regions.get(id).is_none_or(|info| may_see(asker, &info.tenant));
         let mut domain = domain.clone();
         domain.hurt.retain(|id, _| region(id));
-        domain.broken.retain(|id, how| region(id) && !matches!(how, Break::Tainted(writer) if !task(writer)));
+        domain.broken.retain(|id, how| match how {
+            Break::Tainted(writer) => region(id) && task(writer),
+            Break::Derived(source) => region(id) && region(source),
+            Break::Lost(_) => region(id),
+        });
         domain.failed.retain(|id, cause| match cause {
             Cause::LostWrites(used) | Cause::Broken(used) | Cause::Hurt(used, _) => task(id) && region(used),
             Cause::Team(other) => task(id) && task(other),
-            Cause::Crashed(_) | Cause::Quota(_) | Cause::Processor(_) => task(id),
+            Cause::Crashed(_) | Cause::Error(_) | Cause::Quota(_) | Cause::Processor(_) => task(id),
         });
         domain
     }
@@ -285,6 +304,7 @@ impl Rack {
             ("protection", view.regions.len(), sizes.regions.into()),
             ("translation", view.groups.len(), sizes.groups.into()),
             ("touch", view.mappings.len(), sizes.mappings.into()),
+            ("derivation", self.link_rows(), sizes.mappings.into()),
         ];
         Rules {
             rack: state.settings.rack,

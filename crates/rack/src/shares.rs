@@ -14,9 +14,15 @@ pub(crate) enum Table {
     Protection,
     Touch,
     Translation,
+    Derivation,
 }
 
 impl Rack {
+    /// The rows of the derivation table that are used or reserved.
+    pub(crate) fn link_rows(&self) -> usize {
+        usize::try_from(self.index.tenant_links.total()).expect("a table fits in memory")
+    }
+
     /// Checks that `tenant` may have this many more rows.
     pub(crate) fn check_table(&self, table: Table, tenant: &str, more: usize) -> Step {
         let (view, sizes, index) = (self.view(), self.state.settings.tables, &self.index);
@@ -25,6 +31,7 @@ impl Rack {
             Table::Protection => ("protection", view.regions.len(), sizes.regions, &index.tenant_regions),
             Table::Touch => ("touch", view.mappings.len(), sizes.mappings, &index.tenant_mappings),
             Table::Translation => ("translation", view.groups.len(), sizes.groups, &index.tenant_groups),
+            Table::Derivation => ("derivation", self.link_rows(), sizes.mappings, &index.tenant_links),
         };
         let fix = "end some tasks, delete some regions, or use another rack";
         let Some(free) = u64::from(size).checked_sub((rows + more) as u64) else {

@@ -8,7 +8,7 @@ use crate::history::History;
 use crate::rebuild::Repairs;
 use crate::services::Services;
 use fatewire_wire::class::{Class, Spec};
-use fatewire_wire::command::{Outcome, Quota, TaskKind};
+use fatewire_wire::command::{Outcome, Quota, TaskEnd, TaskKind};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{PartKind, View};
 use fatewire_wire::*;
@@ -55,6 +55,9 @@ pub(crate) struct State {
     /// The rules that a log entry has put in force, or zero. See [`crate::migrate`].
     #[serde(deserialize_with = "stored::since_5")]
     pub rules: u64,
+    /// How each task ended whose end waits for the switch's survey.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub pending_ends: BTreeMap<TaskId, TaskEnd>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +200,7 @@ impl State {
             claimants: BTreeMap::new(),
             departures: BTreeMap::new(),
             rules: crate::RULES,
+            pending_ends: BTreeMap::new(),
         }
     }
 

@@ -210,6 +210,8 @@ pub struct RegionStatus {
     pub tasks: u64,
     /// Its mirror groups, in page order.
     pub extents: Vec<ExtentStatus>,
+    /// The open regions that it is derived from. It is tainted if one of them is.
+    pub derived_from: Vec<String>,
 }
 
 /// A mirror group.

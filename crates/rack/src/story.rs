@@ -105,7 +105,11 @@ impl Story {
             follows.entry(leader.filter(|_| !seeds.tasks.contains_key(id))).or_default().push(Node::Task(*id));
         }
         for (id, how) in &domain.broken {
-            let leader = if let Break::Tainted(task) = how { Some(Node::Task(*task)) } else { None };
+            let leader = match how {
+                Break::Tainted(task) => Some(Node::Task(*task)),
+                Break::Derived(source) if domain.broken.contains_key(source) => Some(Node::Region(*source)),
+                Break::Derived(_) | Break::Lost(_) => None,
+            };
             follows.entry(leader).or_default().push(Node::Region(*id));
         }
         let mut ready = follows.remove(&None).unwrap_or_default();
@@ -142,6 +146,7 @@ impl Story {
         };
         let (predicate, next) = match cause {
             Cause::Crashed(how) => (format!("crashed ({})", one_line(how)), None),
+            Cause::Error(how) => (one_line(how), None),
             Cause::Quota(how) => (format!("ran out of remote memory ({})", one_line(how)), None),
             Cause::LostWrites(volume) => (
                 format!("maps {}, which may have lost writes that were not flushed", region_title(state, *volume)),
@@ -168,6 +173,11 @@ impl Story {
     fn region(&mut self, state: &State, id: RegionId, how: &Break) {
         let (predicate, next) = match how {
             Break::Tainted(task) => (format!("was tainted by {}", task_title(state, *task)), self.tasks.get(task)),
+            Break::Derived(source) => {
+                let maker = state.view.links.get(&derived::Link { source: *source, derived: id });
+                let by = maker.map(|name| format!(" by task {name}")).unwrap_or_default();
+                (format!("was derived{by} from {}", region_title(state, *source)), self.regions.get(source))
+            }
             Break::Lost(blades) => {
                 let titles: Vec<_> = blades.iter().map(|blade| state.part_title(*blade)).collect();
                 let copies = if blades.len() == 1 { "copy" } else { "copies" };

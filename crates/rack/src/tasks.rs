@@ -1,5 +1,6 @@
 //! The lives of tasks and their mappings.
 
+use crate::derived::can_link;
 use crate::history::Exit;
 use crate::place::Planned;
 use crate::regions::empty_row;
@@ -8,7 +9,8 @@ use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
 use crate::{Notices, Rack, Step, check_name, invalid};
 use fatewire_spec::compile;
 use fatewire_wire::class::DependsOn;
-use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, TaskEnd, TaskKind};
+use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, Reply, TaskEnd, TaskKind};
+use fatewire_wire::derived::Pending;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::view::{MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
 use fatewire_wire::*;
@@ -33,6 +35,7 @@ impl Rack {
         self.check_mappings(&info, maps.len() + usize::from(private_pages > 0))?;
         self.check_task_quota(&info.tenant)?;
         let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
+        self.check_link_room(&info.name, &info.tenant, 0, shared.iter().filter(|(_, rule)| can_link(*rule)).count())?;
         let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages, &memory_on)).transpose()?;
 
         let task = TaskId(self.next_id());
@@ -164,17 +167,21 @@ impl Rack {
         let info = self.running(task)?;
         let (region, rule) = self.plan_mapping(info, name)?;
         self.check_mappings(info, 1)?;
+        self.check_link_room(&info.name, &info.tenant, self.index.linkable.of(&task), can_link(rule).into())?;
         Ok(self.add_mapping(task, region, rule))
     }
 
-    pub(crate) fn unmap(&mut self, task: TaskId, mapping: MapId) -> Step {
+    pub(crate) fn unmap(&mut self, task: TaskId, mapping: MapId) -> Step<Option<Reply>> {
         if self.running(task)?.private == Some(mapping) {
             return invalid("a task's private region stays mapped until the task ends");
         }
         if self.view().mappings.get(&mapping).is_some_and(|row| row.task == task) {
+            if self.defer_unmap(mapping) {
+                return Ok(Some(Reply::Pending(vec![task])));
+            }
             self.end_mapping(mapping);
         }
-        Ok(())
+        Ok(None)
     }
 
     pub(crate) fn grow(&mut self, task: TaskId, pages: u64, lanes: u16) -> Step<Attachment> {
@@ -199,6 +206,7 @@ impl Rack {
             let cause = match cause {
                 Cause::Crashed(how) => Cause::Crashed(one_line(&how)),
                 Cause::Quota(how) => Cause::Quota(one_line(&how)),
+                Cause::Error(how) => Cause::Error(one_line(&how)),
                 other => other,
             };
             self.record(view::Change::Task(task, Some(TaskRow { state: TaskState::Condemned(cause), ..*row })));
@@ -206,14 +214,16 @@ impl Rack {
     }
 
     /// A close must not be answered as clean while its task is on its way to being declared dead.
-    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, TaskEnd)]) -> Step {
+    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, TaskEnd)]) -> Step<Option<Reply>> {
         for (task, end) in tasks {
             self.end_task(*task, end);
         }
-        match tasks.iter().any(|(task, _)| self.view().tasks.contains_key(task)) {
-            true => Err(Refusal::Busy("a task that was closing is being declared dead".to_owned())),
-            false => Ok(()),
+        let rows = &self.view().tasks;
+        let left: Vec<_> = tasks.iter().map(|(task, _)| *task).filter(|task| rows.contains_key(task)).collect();
+        if left.iter().any(|task| rows[task].state != TaskState::Running) {
+            return Err(Refusal::Busy("a task that was closing is being declared dead".to_owned()));
         }
+        Ok((!left.is_empty()).then_some(Reply::Pending(left)))
     }
 
     /// The notices of those closing tasks that have failed. Their processor may have missed the declaration, and would
@@ -232,12 +242,9 @@ impl Rack {
         let Some(row) = self.view().tasks.get(&task) else { return };
         match row.state {
             TaskState::Running => {
-                let (status, cause) = match end {
-                    TaskEnd::Exited { status, cause } => (*status, cause.as_deref().map(one_line)),
-                    TaskEnd::Confirmed => (FAILED_STATUS, None),
-                };
-                let task = self.retire(task, None);
-                self.state.history.exited(Exit { task, status, cause });
+                if !self.defer_end(task, end) {
+                    self.exit(task, end);
+                }
             }
             TaskState::Failed(_) => {
                 self.put_task(task, None, None);
@@ -247,9 +254,21 @@ impl Rack {
         }
     }
 
+    /// Records a running task's clean end.
+    pub(crate) fn exit(&mut self, task: TaskId, end: &TaskEnd) {
+        let (status, cause) = match end {
+            TaskEnd::Exited { status, cause } => (*status, cause.as_deref().map(one_line)),
+            TaskEnd::Confirmed => (FAILED_STATUS, None),
+        };
+        let task = self.retire(task, None);
+        self.state.history.exited(Exit { task, status, cause });
+    }
+
     /// Drops a task's edges and frees its private region. `row` is what stays of it in the admission table.
     pub(crate) fn retire(&mut self, id: TaskId, row: Option<TaskRow>) -> crate::history::Ended {
         let (processor, blades) = (self.view().tasks[&id].processor, self.blades_of_task(id));
+        self.drop_pending(Pending::End(id));
+        self.state.pending_ends.remove(&id);
         let info = self.put_task(id, row, None).expect("only a task that has not failed is retired");
         let private = info.private.map(|mapping| self.view().mappings[&mapping].region);
         self.index.maps_of_task.list(id).into_iter().for_each(|mapping| self.end_mapping(mapping));

@@ -4,6 +4,7 @@
 //! and mark a new field as [`crate::stored`] describes.
 
 use crate::class::{FailsOn, Spec};
+use crate::derived::Survey;
 use crate::domain::{Cause, Domain, Seeds, Touch};
 use crate::service::{Account, Ending, NewService, Placed};
 use crate::view::{Extent, PartKind};
@@ -271,7 +272,7 @@ pub enum Command {
     AddTask { processor: Incarnation, task: NewTask },
     /// Answers [`Reply::Attached`].
     Map { task: TaskId, name: String },
-    /// Ends a mapping and its edges.
+    /// Ends a mapping and its edges. It may answer [`Reply::Pending`].
     Unmap { task: TaskId, mapping: MapId },
     /// Adds extents until the task's private region has at least `pages`. Answers [`Reply::Attached`].
     /// They are spread over `lanes` pipelines, or over as many as the region has already.
@@ -280,6 +281,7 @@ pub enum Command {
     Condemn { tasks: Vec<(TaskId, Cause)> },
     /// Ends running tasks cleanly, and confirms the notices of failed ones.
     /// A condemned task stays until it has been declared, and until then the answer is [`Refusal::Busy`].
+    /// It may answer [`Reply::Pending`].
     EndTasks {
         #[serde(deserialize_with = "read_ends")]
         tasks: Vec<(TaskId, TaskEnd)>,
@@ -331,6 +333,8 @@ pub enum Command {
     },
     /// Each volume has on disk all that was told through the mappings that had ended by its version.
     Flushed { switch: SwitchEpoch, volumes: Vec<(RegionId, Version)> },
+    /// Completes pending steps, and makes and ends links as the edges say.
+    Survey { switch: SwitchEpoch, survey: Survey },
 }
 
 /// What a command yields.
@@ -348,6 +352,8 @@ pub enum Reply {
     Placed(Placed),
     /// Only old snapshots hold this.
     Edition(u64),
+    /// For these tasks, the command waits for the switch's survey. Sending it again says whether that has come.
+    Pending(Vec<TaskId>),
 }
 
 /// Why a command did not take effect. Each text is one line that names the cause and what to do.

@@ -84,6 +84,8 @@ pub enum Cause {
     Hurt(RegionId, PartId),
     /// This task of its declared group failed.
     Team(TaskId),
+    /// It ended in this way, which its class counts as a failure.
+    Error(String),
 }
 
 /// Why a region broke.
@@ -93,6 +95,8 @@ pub enum Break {
     Lost(Vec<PartId>),
     /// This failed task had written it.
     Tainted(TaskId),
+    /// It is derived from this region, which was tainted.
+    Derived(RegionId),
 }
 
 /// The deaths that a domain grows from.
@@ -155,6 +159,7 @@ impl Domain {
 enum Step {
     Task(usize),
     Region(RegionId),
+    Taint(RegionId),
 }
 
 /// What the walk needs of a task.
@@ -177,6 +182,8 @@ struct Search<'a, F> {
     by_task: Vec<(MapId, MappingRow)>,
     by_region: Vec<(MapId, MappingRow)>,
     teams: BTreeMap<TeamId, Vec<TaskId>>,
+    /// Regions that taint has reached. One that is lost as well still passes it on.
+    tainted: BTreeSet<RegionId>,
     queue: VecDeque<Step>,
     /// All but its tasks, until the walk ends.
     domain: Domain,
@@ -205,7 +212,8 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
         for (team, id) in tasks.iter().filter_map(|task| Some((task.team?, task.id))) {
             teams.entry(team).or_default().push(id);
         }
-        Self { view, edge, tasks, by_task, by_region, teams, queue: VecDeque::new(), domain: Domain::default() }
+        let (tainted, queue, domain) = Default::default();
+        Self { view, edge, tasks, by_task, by_region, teams, tainted, queue, domain }
     }
 
     fn fail(&mut self, id: TaskId, cause: Cause) {
@@ -228,6 +236,13 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
         }
     }
 
+    fn taint(&mut self, id: RegionId, how: Break) {
+        self.break_region(id, how);
+        if self.tainted.insert(id) {
+            self.queue.push_back(Step::Taint(id));
+        }
+    }
+
     fn fail_dependents(&mut self, region: RegionId, cause: &Cause) {
         for index in span(&self.by_region, |row| row.region, region) {
             let (id, row) = self.by_region[index];
@@ -243,7 +258,7 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
         for index in span(&self.by_task, |row| row.task, task) {
             let (id, row) = self.by_task[index];
             if (self.edge)(id, &row).meets(Edge::WROTE) {
-                self.break_region(row.region, Break::Tainted(task));
+                self.taint(row.region, Break::Tainted(task));
             }
         }
         for other in team.and_then(|team| self.teams.remove(&team)).unwrap_or_default() {
@@ -261,6 +276,9 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
             match step {
                 Step::Task(task) => self.spread_from(task),
                 Step::Region(region) => self.fail_dependents(region, &Cause::Broken(region)),
+                Step::Taint(source) => {
+                    self.view.derived_from(source).for_each(|derived| self.taint(derived, Break::Derived(source)));
+                }
             }
         }
         let failed = self.tasks.into_iter().filter_map(|task| Some((task.id, task.cause?))).collect();

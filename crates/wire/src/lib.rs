@@ -6,6 +6,7 @@ pub mod blade;
 pub mod class;
 pub mod command;
 pub mod controller;
+pub mod derived;
 pub mod domain;
 pub mod ids;
 pub mod ledger;

@@ -3,6 +3,7 @@
 //! A [`View`] changes only through [`Change`]s, so the controller and every listener hold the same rows at the
 //! same [`Version`]. A row that is absent, with an id at most [`View::last_id`], has gone for good.
 
+use crate::derived::{Link, Pending};
 use crate::domain::{Cause, Edge, Verdict};
 use crate::service::ServiceRow;
 use crate::*;
@@ -223,7 +224,7 @@ pub struct TableSizes {
     pub tasks: u32,
     /// Rows of the protection table.
     pub regions: u32,
-    /// Rows of the touch table.
+    /// Rows of the touch table, and of the derivation table.
     pub mappings: u32,
     /// Rows of the translation table.
     pub groups: u32,
@@ -289,6 +290,12 @@ pub struct View {
     pub groups: BTreeMap<GroupId, GroupRow>,
     /// Detached tasks that have a processor to run on.
     pub services: BTreeMap<ServiceId, ServiceRow>,
+    /// Derived output, each link with the name of the task whose end made it.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub links: BTreeMap<Link, String>,
+    /// Steps that wait for the switch's survey.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub pending: BTreeSet<Pending>,
 }
 
 /// A row's new value, or `None` once it has gone.
@@ -302,6 +309,9 @@ pub enum Change {
     Mapping(MapId, Option<MappingRow>),
     Group(GroupId, Option<GroupRow>),
     Service(ServiceId, Option<ServiceRow>),
+    Link(Link, Option<String>),
+    /// The flag says whether the step is now pending.
+    Pending(Pending, bool),
 }
 
 /// The changes of one committed command, which take effect together.
@@ -332,6 +342,9 @@ impl View {
             Change::Mapping(id, row) => put(&mut self.mappings, id, row),
             Change::Group(id, row) => put(&mut self.groups, id, row),
             Change::Service(id, row) => put(&mut self.services, id, row),
+            Change::Link(link, row) => put(&mut self.links, link, row),
+            Change::Pending(step, true) => _ = self.pending.insert(*step),
+            Change::Pending(step, false) => _ = self.pending.remove(step),
         }
     }
 
@@ -352,13 +365,16 @@ impl View {
             let changed = new.iter().filter(|(key, row)| old.get(key) != Some(row));
             gone.chain(changed.map(move |(key, row)| change(*key, Some(row.clone()))))
         }
+        let steps = self.pending.symmetric_difference(&newer.pending);
         let changes = (newer.active.filter(|active| self.active != Some(*active)).map(Change::Active).into_iter())
             .chain(rows(&self.parts, &newer.parts, Change::Part))
             .chain(rows(&self.tasks, &newer.tasks, Change::Task))
             .chain(rows(&self.regions, &newer.regions, Change::Region))
             .chain(rows(&self.mappings, &newer.mappings, Change::Mapping))
             .chain(rows(&self.groups, &newer.groups, Change::Group))
-            .chain(rows(&self.services, &newer.services, Change::Service));
+            .chain(rows(&self.services, &newer.services, Change::Service))
+            .chain(rows(&self.links, &newer.links, Change::Link))
+            .chain(steps.map(|step| Change::Pending(*step, newer.pending.contains(step))));
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }
 

@@ -1,12 +1,13 @@
 //! `fatewire what-if` and `fatewire why`.
 
 use super::session::find_part;
-use super::table::{sections, table};
+use super::table::{sections, table, word};
 use super::{Session, hosts};
 use crate::cli::Global;
 use anyhow::{Context, anyhow, bail};
 use fatewire_rack::query::{Answer, Casualty, Description, Query};
 use fatewire_rack::status::{PartHealth, Status, TaskHealth};
+use fatewire_wire::command::RegionName;
 use fatewire_wire::domain::{Cause, Seeds, Verdict};
 use fatewire_wire::{Incarnation, RackId};
 use serde_json::json;
@@ -30,13 +31,17 @@ pub struct WhatIf {
     pub tasks: Vec<String>,
 }
 
-/// Show the chain of edges that killed a task
+/// Show the chain of edges that killed a task or broke a region
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  fatewire why cache")]
+  fatewire why cache
+  fatewire why objects")]
 pub struct Why {
-    /// The task. For a part see `events`, and for a region `status`
-    task: String,
+    /// The task, or else the region or volume. For a part see `events`
+    name: String,
+    /// The name is a region's or a volume's, even if a task has it too
+    #[arg(long)]
+    region: bool,
 }
 
 fn seeds(global: &Global, status: &Status, parts: &[String], tasks: &[String]) -> anyhow::Result<Seeds> {
@@ -134,21 +139,49 @@ fn forecast(Description { tasks, regions, hurt }: &Description) -> String {
     ])
 }
 
-pub fn why(global: &Global, Why { task }: Why) -> anyhow::Result<()> {
+pub fn why(global: &Global, Why { name: task, region }: Why) -> anyhow::Result<()> {
     let mut session = Session::open(global)?;
+    if region {
+        let missing = format!("there is no region or volume named {task:?}; see `fatewire status`");
+        return why_region(global, &mut session, &task, missing);
+    }
     let answers = session.ask_all(&Query::Why { tenant: global.tenant.clone(), task: task.clone() })?;
     let found = answers.into_iter().filter_map(|answer| if let Answer::Why(why) = answer { why } else { None });
     if let Some(why) = found.max_by_key(|why| why.unix_ns) {
         return global.print(&why, || format!("task {task} failed:\n  {}", why.chain.join("\n  ")));
     }
     let status = session.status(true)?;
-    let known = status.tasks.iter().find(|known| known.name == task);
-    let known = known
-        .with_context(|| format!("no task named {task:?} runs or has ended lately; see `fatewire status --all`"))?;
+    let Some(known) = status.tasks.iter().find(|known| known.name == task) else {
+        let missing = format!(
+            "no task named {task:?} runs or has ended lately, and no region has that name; see `fatewire status --all`"
+        );
+        return why_region(global, &mut session, &task, missing);
+    };
     let value = json!({ "task": task, "tenant": known.tenant, "rack": known.rack, "cause": known.cause, "chain": [] });
     global.print(&value, || match (&known.cause, known.exit_status) {
         (Some(cause), _) => format!("task {task} failed: {cause}"),
         (None, Some(status)) => format!("task {task} did not fail: it ended cleanly, with status {status}"),
         (None, None) => format!("task {task} has not failed: it is running"),
     })
+}
+
+/// Explains the state of a region or volume. Where several have the name, the caller's own and a broken one come first.
+fn why_region(global: &Global, session: &mut Session, name: &str, missing: String) -> anyhow::Result<()> {
+    let (Status { regions, volumes, .. }, own) = (session.status(false)?, session.tenant());
+    let all = regions.into_iter().map(|it| ("region", it)).chain(volumes.into_iter().map(|it| ("volume", it)));
+    let wanted = all.filter(|(_, it)| it.name == name && (global.tenant.is_none() || it.tenant == own));
+    let (noun, found) = wanted.max_by_key(|(_, it)| (it.tenant == own, it.cause.is_some())).context(missing)?;
+    let query = Query::WhyRegion(RegionName { tenant: found.tenant.clone(), name: name.to_owned() });
+    let Answer::WhyRegion(chain) = session.client.query(found.rack, query)?.answer else {
+        bail!("the controller answered another question");
+    };
+    let value = json!({
+        "region": name, "tenant": found.tenant, "rack": found.rack, "state": found.state, "cause": found.cause,
+        "chain": chain, "derived_from": found.derived_from,
+    });
+    let risk = |source| format!("it is derived from region {source}, which is still open, and is tainted if that is");
+    let reasons = if chain.is_empty() { Vec::from_iter(found.cause) } else { chain };
+    let lines: Vec<_> = reasons.into_iter().chain(found.derived_from.iter().map(risk)).collect();
+    let heading = format!("{noun} {name} is {}", word(&found.state));
+    global.print(&value, || if lines.is_empty() { heading } else { format!("{heading}:\n  {}", lines.join("\n  ")) })
 }

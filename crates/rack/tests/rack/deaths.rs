@@ -132,8 +132,12 @@ fn untaint_drops_the_edges_made_before_it() {
 
 #[test]
 fn no_class_outlives_its_private_region_and_no_volume_is_tainted() {
-    let mut rig = Rig::new();
-    rig.create(command::NewRegion { durable: true, ..region("v", "tainted", &[]) });
+    // Only an earlier release can have made a volume of a taintable class.
+    let mut rig = Rig::of_old_log(Shape::default(), &[3]);
+    let volume = |name| command::NewRegion { durable: true, ..region(name, "tainted", &[]) };
+    rig.create(volume("v"));
+    rig.rack.raise_rules(fatewire_rack::RULES, 0);
+    rig.refused(Command::Create(volume("new")), "a volume is never tainted");
     let run = rig.add(NewTask { private_pages: 10, ..task("run", "independent", &["v"]) });
     rig.touch(&run.maps[0], Edge::WROTE);
     rig.kill(&["m0", "m1"]);

@@ -108,6 +108,7 @@ impl Loader {
                 Change::Region(id, _) => regions.insert(*id),
                 Change::Mapping(id, _) => mappings.insert(*id),
                 Change::Active(_) | Change::Part(..) | Change::Group(..) | Change::Service(..) => continue,
+                Change::Link(..) | Change::Pending(..) => continue,
             };
         }
         // Whatever has gone goes first, so that its room is there for what comes.

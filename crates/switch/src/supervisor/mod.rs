@@ -14,6 +14,7 @@ mod processors;
 mod reign;
 mod scrub;
 mod standby;
+mod surveys;
 mod suspects;
 mod watch;
 

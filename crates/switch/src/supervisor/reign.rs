@@ -14,6 +14,7 @@ use super::inquest::Inquest;
 use super::lease::Lease;
 use super::processors::Processors;
 use super::scrub::Scrubs;
+use super::surveys::Surveys;
 use super::suspects::Suspects;
 use crate::mail::{Letter, Mail, Report};
 use fatewire_wire::command::Outcome;
@@ -36,6 +37,7 @@ pub struct Reign {
     herald: Herald,
     inquest: Inquest,
     departures: Departures,
+    surveys: Surveys,
     balancer: Balancer,
     /// Tasks that the controller wants declared.
     condemned: BTreeMap<TaskId, Cause>,
@@ -48,6 +50,10 @@ fn condemnation(row: &TaskRow) -> Option<Cause> {
         TaskState::Condemned(cause) => Some(cause.clone()),
         TaskState::Running | TaskState::Failed(_) => None,
     }
+}
+
+fn has_tasks(view: &View, processor: Incarnation) -> bool {
+    view.tasks.values().any(|task| task.processor == processor.part)
 }
 
 impl Reign {
@@ -67,6 +73,7 @@ impl Reign {
             herald: Herald::new(now),
             inquest: Inquest::default(),
             departures: Departures::inherit(view),
+            surveys: Surveys::default(),
             balancer: Balancer::new(now, epoch, base.balancing),
             condemned: view.tasks.iter().filter_map(|(id, row)| Some((*id, condemnation(row)?))).collect(),
             doubted: BTreeSet::new(),
@@ -110,6 +117,7 @@ impl Reign {
         }
         self.groups.answered(id, outcome, io);
         self.departures.answered(id, outcome);
+        self.surveys.answered(now, id, outcome);
     }
 
     pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
@@ -257,10 +265,9 @@ impl Reign {
     /// Whether each end of every edge from before this reign has spoken, is among the dead, or has had its time.
     fn knows_edges(&self, now: Time, base: &Base) -> bool {
         let (view, dead) = (base.uplink.view(), &self.case.seeds().parts);
-        let has_tasks = |life: &Incarnation| view.tasks.values().any(|task| task.processor == life.part);
         let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
         let patience = self.began + Detect::default().silence + base.timing.slack();
-        self.processors.owing_touches().all(|life| dead.contains_key(&life) || !has_tasks(&life))
+        self.processors.owing_touches().all(|life| dead.contains_key(&life) || !has_tasks(view, life))
             && (patience <= now || !self.groups.unheard.keys().any(may_speak))
     }
 
@@ -275,13 +282,22 @@ impl Reign {
         if binds_at <= now { self.case.propose(now, base, self.epoch) } else { binds_at }
     }
 
+    /// Surveys the pending steps. After a takeover, that waits until each processor has reported or been declared dead.
+    fn survey(&mut self, now: Time, base: &mut Base) -> Time {
+        let view = base.uplink.view();
+        if view.pending.is_empty() || self.processors.owing_touches().any(|life| has_tasks(view, life)) {
+            return Time::NEVER;
+        }
+        self.surveys.propose(now, base, self.epoch)
+    }
+
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
         let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), io);
         if let Some(at) = self.lease.started(now) {
             self.processors.reign_started(at);
             self.groups.propose(now, base);
-            due = due.min(self.declare(now, base));
+            due = due.min(self.declare(now, base)).min(self.survey(now, base));
             self.departures.propose(now, base, self.epoch);
             // By now a task that was admitted just before this reign has its marks.
             due = due.min(self.inquest.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
