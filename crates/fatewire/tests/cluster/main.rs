@@ -13,6 +13,7 @@ mod docs;
 mod endings;
 mod failures;
 mod files;
+mod hosts;
 mod launch;
 mod nbd;
 mod operate;

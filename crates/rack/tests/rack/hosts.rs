@@ -231,3 +231,30 @@ fn an_old_log_replays_without_moves_and_its_copies_move_apart_under_the_new_rule
     finish_moves(&mut rig);
     assert_eq!((rig.shown("r").state, hosts(&rig, "r")), (Healthy, vec![0, 1]));
 }
+
+#[test]
+fn a_rack_that_is_filled_to_its_limit_keeps_copies_apart_through_each_host_s_absence() {
+    for hosts in 2..=4 {
+        let mut rig = on_hosts(hosts, 64 * MIB);
+        let mut regions = 0;
+        for bytes in [7 * MIB, MIB] {
+            while rig.send(Command::Create(NewRegion::new(&format!("r{regions}"), bytes))).is_ok() {
+                regions += 1;
+            }
+        }
+        assert_eq!(counts(&rig), (0, 0), "on {hosts} hosts");
+        for host in 0..hosts {
+            let blades = [format!("m{}", 2 * host), format!("m{}", 2 * host + 1)];
+            rig.kill(&[&blades[0], &blades[1]]);
+            for blade in &blades {
+                rig.finish_rebuilds();
+                rig.join(blade).unwrap();
+            }
+            while !rig.rebuilding().is_empty() {
+                rig.finish_rebuilds();
+                rig.pass_time();
+            }
+            assert_eq!(counts(&rig), (0, 0), "on {hosts} hosts, after the absence of h{host}");
+        }
+    }
+}

@@ -91,9 +91,11 @@ fn check_rows(view: &View) {
 #[test]
 fn every_state_is_sound_and_survives_a_snapshot() {
     let (mut stale, mut rebuilt, mut broken) = (0, 0, 0);
-    for seed in 0..60 {
+    for seed in 0..90 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut rig = Rig::shaped(Shape { memory: 5, blade_bytes: BLADE_BYTES, pipelines: 3, ..Shape::default() });
+        let shape = Shape { memory: 5, blade_bytes: BLADE_BYTES, pipelines: 3, ..Shape::default() };
+        // The last third of the seeds spread the blades over several hosts.
+        let mut rig = Rig::shaped(if seed < 60 { shape } else { Shape { blades_per_host: 2, ..shape } });
         let spec = fatewire_spec::parse("[class.triple]\nreplicas = 3\nsilence = '300ms'").unwrap();
         rig.ok(Command::ApplySpec { spec, dry_run: false });
         // Commands wait in a queue, so that some arrive after the rows that they were made from have changed.

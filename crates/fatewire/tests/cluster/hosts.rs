@@ -1,0 +1,40 @@
+//! Racks that span hosts: copies on separate ones, and the loss of a whole host.
+
+use crate::harness::{Cluster, FATEWIRE, PATIENCE, output};
+use serde_json::{Value, json};
+
+#[test]
+fn a_program_and_a_volume_outlive_one_host_s_reboot_and_then_the_other_s_loss() {
+    let place = Cluster::unstarted("unused");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-host-loss.py");
+    let said = output(place.program("python3").args(["-B", script, "--binary", FATEWIRE])).ok();
+    assert!(said.ends_with("ok   the program ends cleanly\n"), "{said}");
+}
+
+#[test]
+fn chaos_takes_whole_hosts_down_and_breaks_no_promise() {
+    let place = Cluster::unstarted("unused");
+    let patience = format!("{}s", PATIENCE.as_secs());
+    let report: Value =
+        place.json(&["chaos", "--only-hosts", "--seed", "1", "--seconds", "10", "--notice-within", &patience]);
+    let counts = report["counts"].as_object().unwrap();
+    assert!(report["broken"] == 0 && counts.keys().any(|what| what.starts_with("hosts ")), "{report}");
+}
+
+#[test]
+fn what_if_takes_a_host_with_all_its_parts_in_every_rack() {
+    let cluster = Cluster::up_with(&["--racks", "2", "--processors", "1", "--memory", "2", "--storage", "0"]);
+    for rack in ["0", "1"] {
+        cluster.ok(&["region", "create", &format!("in-{rack}"), "--size", "1MiB", "--rack", rack]);
+    }
+    let all: Value = cluster.json(&["what-if", "localhost"]);
+    assert_eq!((&all["regions"], &all["rack"]), (&json!(["in-0", "in-1"]), &Value::Null));
+    assert_eq!(all["parts"].as_array().unwrap().len(), cluster.status().parts.len());
+    let one: Value = cluster.json(&["what-if", "--host", "localhost", "--rack", "1"]);
+    assert_eq!((&one["regions"], &one["rack"]), (&json!(["in-1"]), &json!(1)));
+
+    let text = cluster.ok(&["what-if", "localhost"]);
+    assert!(text.contains("would lose its majority") && text.contains("rack 1 would have no switch"), "{text}");
+    assert_eq!(cluster.json::<Value>(&["what-if", "r0-switch0", "ctl0"])["outages"], json!([]));
+    cluster.run(&["what-if", "--host", "elsewhere"]).refused("no host named \"elsewhere\"");
+}
