@@ -12,9 +12,10 @@
 //! ```
 
 use crate::Error;
-use std::fs::{DirBuilder, Permissions};
+use fatewire_sys::folder;
+use std::fs::Permissions;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 /// The folders inside, with their modes.
@@ -41,11 +42,11 @@ impl Folder {
     /// Makes what is missing of the layout, and sets who may enter each folder.
     pub fn create(&self) -> Result<(), Error> {
         // A folder that the user made keeps its mode, and with it their choice of who may reach the cluster.
-        let made = DirBuilder::new().recursive(true).mode(0o755).create(&self.0);
+        let made = folder::create(&self.0, 0o755);
         made.map_err(|error| Error::Io(self.0.clone(), error))?;
         for (name, mode) in LAYOUT {
             let path = self.0.join(name);
-            let made = DirBuilder::new().recursive(true).mode(mode).create(&path);
+            let made = folder::create(&path, mode);
             made.and_then(|()| std::fs::set_permissions(&path, Permissions::from_mode(mode)))
                 .map_err(|error| Error::Io(path, error))?;
         }

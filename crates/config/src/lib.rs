@@ -157,7 +157,7 @@ impl Config {
             file.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
-            std::fs::File::open(self.folder.root())?.sync_all()
+            fatewire_sys::folder::sync_parent(&path)
         };
         write().map_err(|error| Error::Io(path.clone(), error))
     }

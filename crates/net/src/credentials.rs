@@ -224,7 +224,8 @@ fn save(path: &Path, label: &str, value: &impl Serialize) -> Result<(), Credenti
         let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         writeln!(file, "{label} {}", hex::encode(encode(value)))?;
         file.as_file().sync_all()?;
-        Ok(file.persist(path).map(drop)?)
+        file.persist(path)?;
+        fatewire_sys::folder::sync_parent(path)
     };
     write().map_err(|error| CredentialsError::File(path.into(), error))
 }

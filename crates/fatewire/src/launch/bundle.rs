@@ -6,7 +6,6 @@ use crate::cli::Global;
 use anyhow::{Context, bail, ensure};
 use fatewire_config::{CREDENTIALS_VARIABLE, Config};
 use fatewire_net::Authority;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 /// Make credentials: a bundle for each host of a topology, a file for one tenant, or a token for the web page
@@ -62,8 +61,7 @@ pub fn beside(topology: &Path) -> PathBuf {
 
 /// Writes the bundles that are missing from `out`, for the same cluster as those that are there.
 fn make_bundles(topology: &Topology, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
-    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(out);
-    made.with_context(|| format!("cannot make {out:?}"))?;
+    fatewire_sys::folder::create(out, 0o700).with_context(|| format!("cannot make {out:?}"))?;
     let paths: Vec<_> = topology.hosts().map(|host| out.join(host)).collect();
     let earlier = out.read_dir()?.flatten().find_map(|entry| Authority::load(&entry.path()).ok());
     let authority = earlier.unwrap_or_else(Authority::generate);

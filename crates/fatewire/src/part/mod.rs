@@ -10,7 +10,6 @@ use anyhow::{Context, bail};
 use fatewire_config::{Config, Part};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -35,8 +34,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         lock::take(&config.folder, &part.name)?;
     }
     let data_dir = config.data_dir(part);
-    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&data_dir);
-    made.with_context(|| format!("cannot make {data_dir:?}"))?;
+    fatewire_sys::folder::create(&data_dir, 0o700).with_context(|| format!("cannot make {data_dir:?}"))?;
     fatewire_net::raise_descriptor_limit();
 
     log::start().context("cannot start the log")?;
