@@ -3,6 +3,7 @@
 //! One process hosts a Raft group for each rack, around a [`fatewire_rack::Rack`]. The front owns every link and
 //! runs on the calling thread. The groups run on a small asynchronous runtime, and one thread writes their logs.
 
+mod admission;
 mod calls;
 mod client;
 pub mod front;

@@ -1,5 +1,6 @@
 //! A replica's groups, and who may ask what of them.
 
+use crate::admission::{self, Admission, Permit};
 use crate::calls::{self, Call, Clocks, Report};
 use crate::front::{Backend, Mail, Outbox, Proposal};
 use crate::raft::ReplicaId;
@@ -22,11 +23,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-/// Queries that are being answered at once. More are refused, and their clients ask again.
-const READS_MAX: usize = 64;
 /// Even a refused command takes room in the log, which every replica keeps in memory.
 const TENANT_COMMAND_BYTES_MAX: usize = 4096;
 const SWITCH_REST: Duration = Duration::from_millis(20);
@@ -43,7 +41,7 @@ pub struct Replica {
     disk: Disk,
     outbox: Outbox,
     groups: Mutex<BTreeMap<RackId, Arc<Group>>>,
-    reads: Semaphore,
+    reads: Admission,
     switch_turns: Mutex<BTreeMap<RackId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
@@ -64,7 +62,7 @@ impl Replica {
             outbox,
             commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
             groups: Mutex::default(),
-            reads: Semaphore::new(READS_MAX),
+            reads: Admission::new(admission::QUERIES),
             switch_turns: Mutex::default(),
         });
         replica.start_groups(config).map_err(unusable)?;
@@ -143,6 +141,11 @@ impl Replica {
         }
     }
 
+    /// Waits for the turn of a query. A client that is refused asks again.
+    pub async fn admit_query(&self, caller: &Identity) -> Result<Permit, String> {
+        self.reads.admit(if let Identity::Tenant(tenant) = caller { Some(tenant) } else { None }).await
+    }
+
     /// Answers from what this replica has applied, and for a status adds what the switch knows.
     pub async fn query(&self, rack: RackId, caller: Identity, query: Query) -> Result<Answer, String> {
         let look = move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()));
@@ -215,7 +218,6 @@ impl Replica {
     async fn answer(self: &Arc<Self>, link: LinkId, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
         let (serial, body) = calls::split(frame)?;
         let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
-        let permit = || self.reads.try_acquire().map_err(|_| format!("{READS_MAX} queries are being answered"));
         let words = |hint: NotLeader| hint.map_or_else(|why| why, |_| String::new());
         Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
             Call::Peer(..) if !from_peer => return Err(Malformed),
@@ -237,7 +239,7 @@ impl Replica {
             Call::Read { query: Query::Describe { .. }, .. } => return Err(Malformed),
             Call::WhatIf(rack, seeds) => {
                 let answer = async {
-                    let _permit = permit()?;
+                    let _permit = self.admit_query(&caller).await?;
                     self.group(rack)?.confirm().await.map_err(words)?;
                     self.what_if(rack, caller, seeds).await
                 };
@@ -245,7 +247,7 @@ impl Replica {
             }
             Call::Read { rack, query, fresh } => {
                 let answer = async {
-                    let (_permit, group) = (permit()?, self.group(rack)?);
+                    let (_permit, group) = (self.admit_query(&caller).await?, self.group(rack)?);
                     if fresh {
                         group.confirm().await.map_err(words)?;
                     }
@@ -299,3 +301,6 @@ impl Backend for Arc<Replica> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

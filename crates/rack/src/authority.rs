@@ -14,8 +14,48 @@ pub(crate) fn may_see(asker: &Identity, tenant: &str) -> bool {
     }
 }
 
+/// Refuses what a tenant or a port may not send. That needs no rows, so the leader checks it before the log.
+pub fn screen(sender: &Identity, command: &Command) -> Result<(), Refusal> {
+    let owner = match command {
+        Command::RemoveService { tenant, .. } => Some(tenant),
+        Command::Create(NewRegion { name, .. })
+        | Command::Delete { name, .. }
+        | Command::Untaint(name)
+        | Command::Reset(name) => Some(&name.tenant),
+        _ => None,
+    };
+    match sender {
+        Identity::Tenant(tenant) if owner != Some(tenant) => {
+            invalid(format!("tenant {tenant} may not do this: it needs the operator's credential"))
+        }
+        Identity::Port(..) => invalid("a task's port may not send commands"),
+        Identity::Tenant(_) | Identity::Part(_) | Identity::Operator => Ok(()),
+    }
+}
+
+/// The tenant that asked for a command, itself or through a processor blade. A command of the rack's own has none.
+pub fn tenant_served(
+    sender: &Identity,
+    command: &Command,
+    tenant_of: impl FnOnce(TaskId) -> Option<String>,
+) -> Option<String> {
+    match (sender, command) {
+        (Identity::Tenant(tenant), _) => Some(tenant.clone()),
+        (_, Command::AddTask { task, .. }) => Some(task.tenant.clone()),
+        (_, Command::AddService { service, .. }) => Some(service.tenant.clone()),
+        (_, Command::Map { task, .. } | Command::Unmap { task, .. } | Command::Grow { task, .. }) => tenant_of(*task),
+        _ => None,
+    }
+}
+
 impl Rack {
+    /// The tenant of a task that has not failed.
+    pub fn tenant_of(&self, task: TaskId) -> Option<String> {
+        self.state.tasks.get(&task).map(|info| info.tenant.clone())
+    }
+
     pub(crate) fn authorise(&self, sender: &Identity, command: &Command) -> Step {
+        screen(sender, command)?;
         let view = self.view();
         let is_named = |name: &str| matches!(sender, Identity::Part(sender) if sender == name);
         let is = |part: PartId| view.parts.get(&part).is_some_and(|row| is_named(&row.name));
@@ -52,13 +92,13 @@ impl Rack {
                         view.services.get(id).is_none_or(|row| row.attempt != *attempt || is(row.processor.part))
                     })
             }
-            Command::RemoveService { tenant, .. } => matches!(sender, Identity::Tenant(sender) if sender == tenant),
             Command::Tick => is_part,
-            Command::Create(NewRegion { name, .. })
-            | Command::Delete { name, .. }
-            | Command::Untaint(name)
-            | Command::Reset(name) => matches!(sender, Identity::Tenant(tenant) if *tenant == name.tenant),
-            Command::ApplySpec { .. }
+            Command::RemoveService { .. }
+            | Command::Create(_)
+            | Command::Delete { .. }
+            | Command::Untaint(_)
+            | Command::Reset(_)
+            | Command::ApplySpec { .. }
             | Command::SetQuota { .. }
             | Command::SetUser { .. }
             | Command::Drain(_)
@@ -68,13 +108,8 @@ impl Rack {
             | Command::DeclareDead { .. } => false,
         };
         match sender {
-            _ if allowed => Ok(()),
-            Identity::Operator => Ok(()),
-            Identity::Tenant(tenant) => {
-                invalid(format!("tenant {tenant} may not do this: it needs the operator's credential"))
-            }
-            Identity::Part(part) => invalid(format!("{part} may speak only for itself and its own tasks")),
-            Identity::Port(..) => invalid("a task's port may not send commands"),
+            Identity::Part(part) if !allowed => invalid(format!("{part} may speak only for itself and its own tasks")),
+            _ => Ok(()),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! takes effect whole or changes no row, and none costs more than the rows that it changes, except a declaration and a
 //! new specification.
 
+mod answered;
 mod authority;
 mod balance;
 mod declare;
@@ -28,6 +29,7 @@ pub mod status;
 mod story;
 mod tasks;
 
+use answered::Request;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, LEAP, TableSizes, Update, View};
@@ -37,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use state::State;
 use std::time::Duration;
 
+pub use authority::{screen, tenant_served};
 pub use declare::{Notices, Ruling};
 pub use migrate::RULES;
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
@@ -121,19 +124,30 @@ impl Rack {
         {
             notify(Ruling { notices, declared: None });
         }
-        let outcome = match self.state.answered.get(id) {
+        let (request, account) = self.identify(id, sender, &command);
+        let outcome = match self.state.answered.get(&request) {
             Some(outcome) => outcome.clone(),
             None => {
                 self.state.history.set_clock(unix_ns);
                 let declared = Some((id, Version(self.view().version.0 + 1)));
                 let outcome = self.commit(sender, command, |notices| notify(Ruling { notices, declared }));
                 if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
-                    self.state.answered.insert(id, outcome.clone());
+                    self.state.answered.insert(request, account, unix_ns, outcome.clone());
                 }
                 outcome
             }
         };
         (outcome, self.take_update())
+    }
+
+    /// The name under which a request's outcome is kept, and the account that it is charged to.
+    fn identify(&self, id: RequestId, sender: &Identity, command: &Command) -> (Request, String) {
+        if !self.follows(migrate::RULES_OF_PROTOCOL_2) {
+            return (Request { id, sender: String::new() }, String::new());
+        }
+        let account = tenant_served(sender, command, |task| self.tenant_of(task)).unwrap_or_default();
+        let sender = if let Identity::Tenant(tenant) = sender { tenant.clone() } else { String::new() };
+        (Request { id, sender }, account)
     }
 
     fn commit(&mut self, sender: &Identity, command: Command, notify: impl FnOnce(Notices)) -> Outcome {

@@ -1,6 +1,7 @@
 //! All that a snapshot holds: the switch's rows, and beside them the names and policy that the switch never sees.
 
 use crate::Settings;
+use crate::answered::Answered;
 use crate::balance::Pins;
 use crate::declare::Contested;
 use crate::departures::Departures;
@@ -8,19 +9,11 @@ use crate::history::History;
 use crate::rebuild::Repairs;
 use crate::services::Services;
 use fatewire_wire::class::{Class, Spec};
-use fatewire_wire::command::{Outcome, Quota, TaskEnd, TaskKind};
-use fatewire_wire::controller::RequestId;
+use fatewire_wire::command::{Quota, TaskEnd, TaskKind};
 use fatewire_wire::view::{PartKind, View};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// Outcomes kept for requests that come again: eight seconds of 2,000 tasks starting and ending each second, where a
-/// client gives up after three.
-const OUTCOMES_MAX: usize = 32_768;
-
-/// An outcome may list thousands of extents or quote a long name, and a snapshot must fit in one frame.
-const OUTCOMES_BYTES_MAX: usize = 12 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -43,6 +36,7 @@ pub(crate) struct State {
     pub contested: Option<Contested>,
     pub repairs: Repairs,
     pub history: History,
+    #[serde(deserialize_with = "Answered::read")]
     pub answered: Answered,
     pub leaps: u32,
     #[serde(deserialize_with = "stored::since_5")]
@@ -121,34 +115,6 @@ pub(crate) struct RegionInfo {
 impl RegionInfo {
     pub fn title(&self) -> String {
         format!("{} {}", self.shelf.noun(), self.name)
-    }
-}
-
-/// The outcomes of the latest requests. When it is full, the oldest goes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Answered {
-    outcomes: BTreeMap<RequestId, Outcome>,
-    /// Oldest first, each with the size of its outcome.
-    order: VecDeque<(RequestId, usize)>,
-    bytes: usize,
-}
-
-impl Answered {
-    pub fn get(&self, id: RequestId) -> Option<&Outcome> {
-        self.outcomes.get(&id)
-    }
-
-    pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
-        let bytes = fatewire_wire::encode(&outcome).len();
-        self.outcomes.insert(id, outcome);
-        self.order.push_back((id, bytes));
-        self.bytes += bytes;
-        while (self.order.len() > OUTCOMES_MAX || self.bytes > OUTCOMES_BYTES_MAX)
-            && let Some((oldest, bytes)) = self.order.pop_front()
-        {
-            self.outcomes.remove(&oldest);
-            self.bytes -= bytes;
-        }
     }
 }
 

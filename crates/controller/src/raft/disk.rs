@@ -5,6 +5,8 @@ use fatewire_wire::{RackId, stored};
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::fs::File;
+use std::io::Read;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -17,6 +19,9 @@ const FORMAT_VERSION: u64 = 2;
 
 /// The log is read once, at start, so the cache only has to hold the tree's upper pages.
 const CACHE_BYTES: usize = 8 << 20;
+
+/// The first page of the database, which holds its header alone.
+const HEADER_BYTES: u64 = 4096;
 
 const LOCK_PATIENCE: Duration = Duration::from_secs(60);
 const LOCK_POLL: Duration = Duration::from_millis(5);
@@ -96,7 +101,9 @@ pub struct Disk {
 impl Disk {
     /// Opens or makes the log of one replica among `replicas`.
     pub fn open(path: &Path, replicas: u64) -> Result<Self, DiskError> {
+        set_aside_if_unfinished(path, replicas).map_err(redb::Error::from)?;
         let database = open_when_free(path).map_err(redb::Error::from)?;
+        fatewire_sys::folder::sync_parent(path).map_err(redb::Error::from)?;
         match stamp(&database, [("format", FORMAT_VERSION), ("replicas", replicas)])? {
             [format, _] if format > FORMAT_VERSION => return Err(DiskError::Format(format)),
             [_, stored] if stored != replicas => return Err(DiskError::Replicas(stored)),
@@ -125,6 +132,30 @@ impl Disk {
     pub fn write(&self, rack: RackId, steps: Vec<Step>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
         self.writes.send(Write { rack, steps, done: Box::new(done) }).expect("the writer outlives its handles");
     }
+}
+
+/// The database writes its first bytes last, so a replica that is killed while it makes the file leaves them zero.
+///
+/// Such a file is renamed, and the replica catches up from the others as it does with an empty folder. A lone replica
+/// has nobody to catch up from, so it keeps a file that holds anything beyond a header.
+fn set_aside_if_unfinished(path: &Path, replicas: u64) -> io::Result<()> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        opened => opened?,
+    };
+    let mut header = Vec::new();
+    (&file).take(HEADER_BYTES).read_to_end(&mut header)?;
+    if header.first() != Some(&0) {
+        return Ok(());
+    }
+    let mut rest = Vec::new();
+    file.read_to_end(&mut rest)?;
+    if replicas == 1 && rest.iter().any(|byte| *byte != 0) {
+        return Ok(());
+    }
+    let aside = path.with_extension("unfinished");
+    tracing::warn!(?aside, "the log has no header, so it is set aside");
+    std::fs::rename(path, aside)
 }
 
 /// A process that was killed keeps the file locked until its last flush returns, which is after it is seen to have gone.

@@ -6,6 +6,7 @@ use super::machine::{Reader, StateMachine};
 use super::peers::{Network, PeerCall, Peers, Rejection};
 use super::recovery::{Recovery, Standing};
 use super::{Raft, Record, ReplicaId, Snapshot, Types};
+use crate::admission::{self, Admission};
 use crate::calls::{self, RackReport};
 use crate::front::{Mail, Outbox};
 use fatewire_rack::{RULES, Rack};
@@ -20,13 +21,12 @@ use std::error::Error;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 /// How often [`Group::beat`] must be called.
 pub const HEARTBEAT: Duration = Duration::from_millis(150);
 /// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link.
-const ELECTION_MIN: Duration = Duration::from_millis(400);
+pub const ELECTION_MIN: Duration = Duration::from_millis(400);
 const ELECTION_MAX: Duration = Duration::from_millis(650);
 /// The head start that each replica has over the next, when a leader is known to be gone.
 const TURN: Duration = Duration::from_millis(20);
@@ -40,8 +40,6 @@ const KEPT_ENTRIES: u64 = 1000;
 
 /// Bytes of entries after which the log is compacted, however few they are.
 const COMPACTION_BYTES: usize = 16 << 20;
-/// Commands that wait for their commit. More are refused as busy.
-const PROPOSALS_MAX: usize = 16_384;
 
 /// Why a replica does not commit: the leader's name, or why it knows of none.
 pub type NotLeader = Result<String, String>;
@@ -55,7 +53,7 @@ pub struct Group {
     recovery: Recovery,
     /// Set once recovery is over.
     raft: OnceLock<Raft>,
-    proposals: Semaphore,
+    proposals: Admission,
 }
 
 impl Group {
@@ -74,7 +72,7 @@ impl Group {
             reader: Reader::new(empty),
             recovery: Recovery::default(),
             raft: OnceLock::new(),
-            proposals: Semaphore::new(PROPOSALS_MAX),
+            proposals: Admission::new(admission::COMMANDS),
         });
         let running = group.clone();
         tokio::spawn(async move {
@@ -222,13 +220,17 @@ impl Group {
         command: Command,
         refusal: Option<Refusal>,
     ) -> Result<Outcome, NotLeader> {
-        let raft = self.leading()?;
-        if let Some(refusal) = refusal {
+        self.leading()?;
+        if let Some(refusal) = refusal.or_else(|| fatewire_rack::screen(&sender, &command).err()) {
             return Ok(Err(refusal));
         }
-        let Ok(_permit) = self.proposals.try_acquire() else {
-            return Ok(Err(Refusal::Busy(format!("{PROPOSALS_MAX} commands already wait for the controller"))));
+        let tenant = fatewire_rack::tenant_served(&sender, &command, |task| self.reader.tenant_of(task));
+        let _permit = match self.proposals.admit(tenant.as_deref()).await {
+            Ok(permit) => permit,
+            Err(why) => return Ok(Err(Refusal::Busy(why))),
         };
+        // The leader may have changed while the command waited for its turn.
+        let raft = self.leading()?;
         if self.reader.wishes().rules < RULES {
             self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
         }

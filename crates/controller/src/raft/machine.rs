@@ -8,13 +8,14 @@ use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
 use crate::front::{Mail, Outbox};
 use fatewire_rack::{Rack, Ruling};
 use fatewire_wire::command::Outcome;
-use fatewire_wire::view::{PartKind, Update};
-use fatewire_wire::{RackId, Time};
+use fatewire_wire::view::{Change, PartKind, Update};
+use fatewire_wire::{RackId, TaskId, Time};
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::SnapshotMetaOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -76,14 +77,16 @@ pub struct Reader {
     caught_up: AtomicBool,
     wishes: Mutex<Wishes>,
     declared_at: Mutex<Time>,
+    /// The tenant of each task that has not failed. The apply path keeps this current too.
+    tenants: Mutex<HashMap<TaskId, String>>,
 }
 
 impl Reader {
     /// A reader of a rack that has yet to apply anything.
     pub fn new(rack: Rack) -> Arc<Self> {
         let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
-        let (backlog, caught_up, wishes, declared_at) = Default::default();
-        Arc::new(Self { state, backlog, caught_up, wishes, declared_at })
+        let (backlog, caught_up, wishes, declared_at, tenants) = Default::default();
+        Arc::new(Self { state, backlog, caught_up, wishes, declared_at, tenants })
     }
 
     /// Whether this replica has applied all that it could have applied in an earlier life.
@@ -99,6 +102,22 @@ impl Reader {
     /// What the rack asks of its leader.
     pub fn wishes(&self) -> Wishes {
         self.wishes.lock().clone()
+    }
+
+    /// The tenant of a task that has not failed.
+    pub fn tenant_of(&self, task: TaskId) -> Option<String> {
+        self.tenants.lock().get(&task).cloned()
+    }
+
+    /// Takes over from `rack` what it says about the tenants of these tasks.
+    fn note_tenants(&self, rack: &Rack, tasks: impl Iterator<Item = TaskId>) {
+        let mut tenants = self.tenants.lock();
+        for task in tasks {
+            match rack.tenant_of(task) {
+                Some(tenant) => tenants.insert(task, tenant),
+                None => tenants.remove(&task),
+            };
+        }
     }
 
     /// Looks at the rack as of the last applied entry.
@@ -183,9 +202,13 @@ impl RaftStateMachine<Types> for StateMachine {
             }
             // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
             let caught_up = reader.caught_up();
+            let changes = update.iter().flat_map(|update| &update.changes);
+            let tasks = changes.filter_map(|change| if let Change::Task(id, _) = change { Some(*id) } else { None });
+            let tasks: Vec<_> = tasks.collect();
             if let Some(update) = update.filter(|_| caught_up) {
                 (self.outbox)(Mail::Update(self.id, update));
             }
+            reader.note_tenants(&self.state.rack, tasks.into_iter());
             let leapt = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
             reader.backlog.lock().push(entry);
             if leapt || !caught_up {
@@ -206,6 +229,8 @@ impl RaftStateMachine<Types> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<Rows>) -> io::Result<()> {
         self.state = State { rack: postcard::from_bytes(&rows).map_err(io::Error::other)?, meta: meta.clone() };
         let copy = self.state.clone();
+        self.snapshots.reader.tenants.lock().clear();
+        self.snapshots.reader.note_tenants(&copy.rack, copy.rack.view().tasks.keys().copied());
         self.snapshots.reader.with(|state| *state = copy).await;
         self.snapshots.log.save_snapshot(&Snapshot { meta: meta.clone(), snapshot: rows }).await?;
         self.publish_rows();

@@ -1,5 +1,6 @@
 //! Calls to the other replicas, and Raft's network on top of them.
 
+use super::group::ELECTION_MIN;
 use super::{LogId, ReplicaId, Rows, Snapshot, Types, Vote};
 use crate::calls::{self, Call};
 use crate::front::{Mail, Outbox};
@@ -207,8 +208,9 @@ impl Network {
         self.peers.call(self.target, self.rack, call, deadline).await.map_err(Unreachable::from_string)
     }
 
-    async fn call<T: DeserializeOwned>(&self, call: PeerCall) -> Result<T, Unreachable<Types>> {
-        self.call_by(call, Instant::now() + CALL_DEADLINE).await
+    /// The library's limit on a small call, with time for a busy peer and for the network's round trip.
+    fn limit(&self, option: &RPCOption) -> Duration {
+        option.soft_ttl() + ELECTION_MIN + self.peers.timing.slack()
     }
 }
 
@@ -225,8 +227,15 @@ type Sent<T> = Result<T, RPCError<Types>>;
 impl RaftNetworkV2<Types> for Network {
     type SnapshotData = Arc<Rows>;
 
-    async fn append_entries(&mut self, rpc: AppendEntriesRequest<Types>, _: RPCOption) -> Sent<AppendResult<Types>> {
-        let answer: Result<_, Rejection> = self.call(PeerCall::Append(rpc)).await?;
+    async fn append_entries(
+        &mut self,
+        rpc: AppendEntriesRequest<Types>,
+        option: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        // The library sends no heartbeat until the last one has ended, so that one must end well before an election.
+        // Entries are answered only once they are on disk, and a slow disk would never meet so short a limit.
+        let limit = if rpc.entries.is_empty() { self.limit(&option) } else { CALL_DEADLINE };
+        let answer: Result<_, Rejection> = self.call_by(PeerCall::Append(rpc), Instant::now() + limit).await?;
         Ok(answer.map_err(|rejection| match rejection {
             Rejection::Conflict(log_id) => AppendError::Conflict { log_id, hint: None },
             Rejection::HigherVote(vote) => AppendError::HigherVote(vote),
@@ -252,9 +261,9 @@ impl RaftNetworkV2<Types> for Network {
     async fn transfer_leader(
         &mut self,
         rpc: TransferLeaderRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
-        Ok(self.call(PeerCall::HandOver(rpc)).await?)
+        Ok(self.call_by(PeerCall::HandOver(rpc), Instant::now() + self.limit(&option)).await?)
     }
 
     async fn full_snapshot(

@@ -1,10 +1,10 @@
 //! The log and the state machine, against the library's own suite and against damage.
 
 use super::disk::{Disk, DiskError, Slot, Step};
-use super::group::Group;
+use super::group::{Group, HEARTBEAT};
 use super::log::{Image, Log};
 use super::machine::{Reader, StateMachine};
-use super::peers::{PeerCall, Peers};
+use super::peers::{CALL_DEADLINE, Network, PeerCall, Peers};
 use super::{Entry, LogId, Record, Types, Vote};
 use crate::calls::{self, Call};
 use crate::front::{Mail, Outbox};
@@ -12,9 +12,11 @@ use fatewire_rack::{Rack, Settings};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::{Identity, RackId, Timing};
+use openraft::network::RPCOption;
+use openraft::raft::AppendEntriesRequest;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::vote::RaftLeaderId;
-use openraft::{EntryPayload, StorageError};
+use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2, StorageError};
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
@@ -167,4 +169,51 @@ async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
     tokio::time::timeout(Duration::from_secs(120), recovery).await.expect("it never recovers");
     let copy = Log::load(&empty, RACK).unwrap().image().clone();
     assert_eq!((copy.last(), copy.entries.len()), (burst.last(), 70));
+}
+
+/// Opens a log that `damage` has been done to, and returns its entries and the files beside it.
+fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result<(usize, usize), DiskError> {
+    let (source, dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (written, path) = (source.path().join("log"), dir.path().join("log"));
+    let disk = Disk::open(&written, replicas).unwrap();
+    let (done, result) = std::sync::mpsc::channel();
+    let steps = image(1, entries).entries.iter().map(|(index, entry)| Step::put(Slot::Entry, *index, entry)).collect();
+    disk.write(RACK, steps, move |outcome| done.send(outcome).unwrap());
+    result.recv().unwrap().unwrap();
+    let mut bytes = std::fs::read(written).unwrap();
+    damage(&mut bytes);
+    std::fs::write(&path, bytes).unwrap();
+    let entries = Log::load(&Disk::open(&path, replicas)?, RACK)?.image().entries.len();
+    Ok((entries, dir.path().read_dir().unwrap().count() - 1))
+}
+
+#[test]
+fn a_log_whose_making_was_cut_short_is_made_again() {
+    // The database sets the file's length, then writes its header, and then the magic number at the header's start.
+    let stages: [fn(&mut Vec<u8>); 2] = [
+        |bytes| bytes.fill(0),
+        |bytes| {
+            bytes[..9].fill(0);
+            bytes[4096..].fill(0);
+        },
+    ];
+    for (replicas, stage) in [1, 3].into_iter().flat_map(|replicas| stages.map(|stage| (replicas, stage))) {
+        assert_eq!(open_damaged(replicas, 0, stage).unwrap().0, 0);
+    }
+}
+
+#[test]
+fn a_used_log_without_its_first_bytes_is_set_aside_only_if_other_replicas_have_one() {
+    assert_eq!(open_damaged(3, 5, |bytes| bytes[..16].fill(0)).unwrap(), (0, 1));
+    assert!(matches!(open_damaged(1, 5, |bytes| bytes[..16].fill(0)), Err(DiskError::Database(_))));
+}
+
+#[tokio::test]
+async fn an_unanswered_heartbeat_is_given_up_long_before_other_calls() {
+    let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let mut mute = Network::new(peers, RACK).new_client(1, &openraft::EmptyNode {}).await;
+    let vote = Vote::new_committed(1, 0);
+    let heartbeat = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+    let sent = mute.append_entries(heartbeat, RPCOption::new(HEARTBEAT));
+    assert!(tokio::time::timeout(CALL_DEADLINE / 2, sent).await.expect("it holds up the next one").is_err());
 }

@@ -84,18 +84,24 @@ impl Server {
     }
 
     async fn route(&self, request: &Request<Incoming>) -> Answer {
-        if request.method() != Method::GET {
-            return Err((StatusCode::METHOD_NOT_ALLOWED, "this server only shows things; use GET".into()));
+        if ![Method::GET, Method::HEAD].contains(request.method()) {
+            return Err((StatusCode::METHOD_NOT_ALLOWED, "this server only shows things; use GET or HEAD".into()));
         }
         let replica = &self.replica;
         let missing = || (StatusCode::NOT_FOUND, "there is no such page".to_owned());
         let rack = |text: &str| text.parse().map(RackId).map_err(|_| missing());
         match request.uri().path().split('/').skip(1).collect::<Vec<_>>()[..] {
             ["metrics"] => Ok((metrics::CONTENT_TYPE, self.metrics.text(replica).await)),
-            ["api", "fleet"] => json(Ok(model::fleet(replica, self.viewer(request)?).await)),
-            ["api", "racks", id] => json(model::rack(replica, self.viewer(request)?, rack(id)?).await),
-            ["api", "racks", id, "what-if", part] => {
-                json(model::what_if(replica, self.viewer(request)?, rack(id)?, part).await)
+            ["api", ref path @ ..] => {
+                let viewer = self.viewer(request)?;
+                let _permit =
+                    replica.admit_query(&viewer).await.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?;
+                match path {
+                    ["fleet"] => json(Ok(model::fleet(replica, viewer).await)),
+                    ["racks", id] => json(model::rack(replica, viewer, rack(id)?).await),
+                    ["racks", id, "what-if", part] => json(model::what_if(replica, viewer, rack(id)?, part).await),
+                    _ => Err(missing()),
+                }
             }
             [name] if let Some((_, kind, text)) = FILES.iter().find(|file| file.0 == name) => {
                 Ok((kind, (*text).into()))
@@ -129,6 +135,7 @@ fn respond(answer: Answer) -> Response<Full<Bytes>> {
     Response::builder()
         .status(status)
         .header(header::CONTENT_TYPE, kind)
+        .header(header::ALLOW, "GET, HEAD")
         .header(header::CONTENT_SECURITY_POLICY, POLICY)
         .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
         .header(header::CACHE_CONTROL, "no-store")

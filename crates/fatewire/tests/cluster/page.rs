@@ -110,6 +110,10 @@ fn a_tenant_sees_only_its_own_and_a_stranger_nothing() {
     for wrong in ["", "00", &token[..token.len() - 2], &to_run_tasks] {
         assert!(paths.iter().all(|path| request(url, &format!("GET {path}"), wrong).starts_with("HTTP/1.1 401")));
     }
+    let (head, get) = (request(url, "HEAD /", ""), request(url, "GET /", ""));
+    let length = format!("content-length: {}\r\n", get.split_once("\r\n\r\n").unwrap().1.len());
+    assert!(head.starts_with("HTTP/1.1 200") && head.contains(&length) && head.ends_with("\r\n\r\n"), "{head}");
+    assert!(request(url, "HEAD /api/racks/0", "").starts_with("HTTP/1.1 401"));
     assert!(request(url, "DELETE /api/racks/0", token).starts_with("HTTP/1.1 405"));
     assert!(request(url, "GET /api/racks/x", token).starts_with("HTTP/1.1 404"));
     assert!(request(url, "GET /api/racks/9", token).contains("no rack 9"));

@@ -9,6 +9,7 @@ mod lives;
 mod placement;
 mod policy;
 mod rebuilds;
+mod retries;
 mod rig;
 mod services;
 mod shares;
