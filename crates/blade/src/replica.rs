@@ -197,12 +197,10 @@ impl<P: Pages> Replica<P> {
 
     /// Applies a patch and takes `position`, in one step.
     pub fn import(&mut self, patch: &Patch<'_>, position: Position) -> Result<(), Fault> {
-        let (images, rest) = patch.data.as_chunks::<PAGE_SIZE>();
-        let inside = patch.holes.iter().all(|hole| hole.start <= hole.end && hole.end <= self.length)
-            && patch.pages.iter().chain(&patch.corrupt).all(|page| *page < self.length);
-        if !inside || !rest.is_empty() || images.len() != patch.pages.len() {
+        if !patch.fits(self.length) {
             return Err(Malformed.into());
         }
+        let (images, _) = patch.data.as_chunks::<PAGE_SIZE>();
         let holes = patch.holes.iter().cloned().map(Edit::Discard);
         let corrupt = patch.corrupt.iter().copied().map(Edit::Poison);
         let written = patch.pages.iter().zip(images).map(|(page, image)| Edit::Write(*page, image));

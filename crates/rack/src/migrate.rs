@@ -9,7 +9,7 @@ use crate::departures::Departures;
 use crate::state::State;
 use crate::{Rack, Settings};
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Boot, PartId, RegionId, stored};
+use fatewire_wire::{Boot, PartId, RegionId, TenantId, stored};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
@@ -95,12 +95,17 @@ impl Serialize for Rack {
 
 impl<'de> Deserialize<'de> for Rack {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self::restore(match Stored::deserialize(deserializer)? {
+        let mut state = match Stored::deserialize(deserializer)? {
             Stored::V1(Old(state)) | Stored::V5(state) => state,
             Stored::V2(Old((state, pins, claimants))) | Stored::V3(Old((state, pins, claimants))) => {
                 State { pins, claimants, ..state }
             }
             Stored::V4(Old((state, pins, claimants, departures))) => State { pins, claimants, departures, ..state },
-        }))
+        };
+        // A group's row had no tenant before format 5.
+        for row in state.view.groups.values_mut() {
+            row.tenant = TenantId::of(&state.regions[&row.region].tenant);
+        }
+        Ok(Self::restore(state))
     }
 }

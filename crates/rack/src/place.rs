@@ -321,6 +321,7 @@ impl Rack {
             row.extents.push(Extent { first: row.extents.last().map_or(0, Extent::end), pages, group, pipeline });
             let row = GroupRow {
                 region: id,
+                tenant: TenantId::of(&info.tenant),
                 pages,
                 pipeline,
                 epoch: Epoch(1),

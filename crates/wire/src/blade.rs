@@ -113,6 +113,15 @@ pub struct Patch<'a> {
     pub data: &'a [u8],
 }
 
+impl Patch<'_> {
+    /// Whether it lies within an extent of `length` pages, and has one image for each page that needs one.
+    pub fn fits(&self, length: u32) -> bool {
+        self.holes.iter().all(|hole| hole.start <= hole.end && hole.end <= length)
+            && self.pages.iter().chain(&self.corrupt).all(|page| *page < length)
+            && self.data.len() == self.pages.len() * PAGE_SIZE
+    }
+}
+
 /// A page that holds data, and the hash of its image, or `None` if it fails its checksum.
 pub type Digest = (u32, Option<u64>);
 

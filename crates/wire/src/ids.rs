@@ -31,6 +31,8 @@ ids! {
     SwitchEpoch(u32);
     /// A point in a rack's committed history.
     Version(u64);
+    /// A tenant, for parts that share something out and never see its name.
+    TenantId(u64);
     /// What dies as one.
     TaskId(u64);
     /// A detached task, across its restarts.
@@ -49,6 +51,13 @@ ids! {
     Generation(u32);
     /// A random number that tells one run of a part's process from every other.
     Boot(u64);
+}
+
+impl TenantId {
+    /// The id of the tenant with this name. It is stored, so the hash may not change.
+    pub fn of(name: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+    }
 }
 
 /// One life of one part.

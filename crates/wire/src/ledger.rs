@@ -15,6 +15,9 @@ const SERIALS_MAX: usize = 4 << 20;
 /// What a port's name and count take, in serials.
 const PORT_WEIGHT: usize = 2;
 
+/// About what one entry of `serials` or `writers` takes in memory, with its share of the tree and its allocation.
+const ENTRY_BYTES: usize = 80;
+
 /// Writes that a volume's copies have, and whose records were lost with the switch and every copy's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
@@ -80,7 +83,17 @@ impl Ledger {
 
     /// Whether a write from this slot can be recorded. A full ledger still takes those that it has a place for.
     pub fn has_room(&self, port: PortId, slot: u16) -> bool {
-        self.weight < SERIALS_MAX || self.serials.get(&port).is_some_and(|slots| usize::from(slot) < slots.len())
+        self.weight < SERIALS_MAX || self.has_place(port, slot)
+    }
+
+    /// Whether a write from this slot can be recorded without a new retry record.
+    pub fn has_place(&self, port: PortId, slot: u16) -> bool {
+        self.serials.get(&port).is_some_and(|slots| usize::from(slot) < slots.len())
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.weight * size_of::<u64>() + self.entries() * ENTRY_BYTES
     }
 
     /// Notes a write that has been sequenced.

@@ -165,6 +165,9 @@ impl Reply {
 pub struct Mark(pub u64);
 
 impl Mark {
+    /// The greatest sequence number that a mark can hold.
+    pub const SEQ_MAX: u64 = u64::MAX >> Self::MEMBER_BITS;
+
     const MEMBER_BITS: u32 = 16;
     const ANY_MEMBERS: u64 = (1 << Self::MEMBER_BITS) - 1;
 

@@ -187,6 +187,9 @@ pub struct MappingRow {
 pub struct GroupRow {
     /// Whose extent it is.
     pub region: RegionId,
+    /// That region's tenant.
+    #[serde(deserialize_with = "crate::stored::since_5")]
+    pub tenant: TenantId,
     /// The extent's length.
     pub pages: u32,
     /// The pipeline that owns it.

@@ -10,6 +10,7 @@ use fatewire_wire::domain::{Break, Cause, Domain, Edge, Seeds, Touch, Verdict};
 use fatewire_wire::service::{Account, Ending, NewService};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
+use std::collections::BTreeSet;
 
 /// The log and the snapshot that an earlier release stored in a format.
 fn fixture(format: u32) -> (Vec<Command>, Rack) {
@@ -88,6 +89,8 @@ fn a_log_and_a_snapshot_of_format_1_open_and_carry_on() {
         assert_eq!((class.mitigation.fails_on, class.mitigation.stop_timeout.as_secs()), (fails_on, 90));
     }
     assert_eq!(log, commands(rack.rules(&Identity::Operator).spec));
+    let tenants: BTreeSet<_> = rack.view().groups.values().map(|row| row.tenant).collect();
+    assert_eq!(tenants, [TenantId::of("default")].into());
 
     let mut rig = Rig::around(rack);
     let tasks: Vec<_> = rig.status().tasks.into_iter().map(|task| (task.name, task.exit_status)).collect();

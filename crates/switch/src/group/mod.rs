@@ -8,6 +8,7 @@
 //! - [`open`] gets it there, and [`choose`] picks the copy to trust.
 //! - [`flush`] makes a volume's writes durable.
 //! - [`transfer`] copies pages between replicas, to [`rebuild`] one or to repair a page; [`scrub`] compares them.
+//! - [`validate`] checks what blades send.
 
 mod choose;
 mod flush;
@@ -16,13 +17,14 @@ mod rebuild;
 mod scrub;
 mod sequence;
 mod transfer;
+mod validate;
 
 use crate::mail::{Assignment, Commit, Holder, Letter, Mail, Report};
 use crate::pipeline::{Parked, ROUNDS_PER_EXCUSE, Turn};
-use fatewire_wire::blade::{Call, FromBlade, ToBlade};
+use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::Status;
-use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, Time, Version};
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, TenantId, Time, Version};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -133,6 +135,14 @@ impl Group {
         self.assignment.row.floor.is_some()
     }
 
+    pub fn tenant(&self) -> TenantId {
+        self.assignment.row.tenant
+    }
+
+    pub fn ledger_bytes(&self) -> usize {
+        self.ledger.bytes()
+    }
+
     /// The blades that the group may need a link to.
     pub fn holders(&self) -> impl Iterator<Item = &Holder> {
         self.assignment.members.iter().chain(&self.assignment.newcomer)
@@ -197,6 +207,7 @@ impl Group {
         self.phase = Phase::Stopped(until);
         // Opening syncs every copy.
         self.departed = self.departed.map(|(version, _)| (version, 0));
+        turn.shared.reads_in_flight -= self.stream.reads_in_flight();
         std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
         self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.life, replica.operations));
         (self.transfers, self.rebuild) = Default::default();
@@ -221,13 +232,8 @@ impl Group {
     }
 
     /// Takes a blade's answer to a call. One to a call that has been abandoned matches nothing.
-    pub fn answered(
-        &mut self,
-        turn: &mut Turn<'_, impl Io<Mail>>,
-        from: Incarnation,
-        call: Call,
-        answer: FromBlade<'_>,
-    ) {
+    pub fn answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, answer: FromBlade<'_>) {
+        let Some(call) = answer.call() else { return };
         // Even from an abandoned opening: while one member is dead, every opening is abandoned until it is declared.
         if let (FromBlade::Opened { ledger, .. }, true) = (&answer, self.assignment.wants_writers) {
             turn.tell(Letter::Writers(self.id, ledger.writers().collect()));
@@ -307,14 +313,17 @@ impl Group {
             report.stalled.push((self.id, excuse));
         }
         self.watch_scrub(turn);
-        if self.serving() && self.ledger.entries() >= self.sweep_at {
+        if self.ledger.entries() >= self.sweep_at {
             self.sweep_ledger(turn);
         }
         waiting
     }
 
     /// A fenced task can send nothing again, and an ended mapping has no edge, so their entries can go.
-    fn sweep_ledger(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+    pub fn sweep_ledger(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        if !self.serving() {
+            return;
+        }
         let index = turn.shared.tables.index();
         let ended = |id: u64, present: bool| !present && id <= index.complete_through;
         let tasks: Vec<_> = self.ledger.tasks().filter(|id| ended(id.0, index.tasks.contains_key(id))).collect();

@@ -22,6 +22,9 @@ const HESITATION: Duration = Duration::from_secs(5);
 const INQUIRING: &str = "the volume waits for each processor blade to say how far its tasks saw it come, \
     or to be declared dead by the controller";
 
+const FORGETFUL: &str = "every memory blade that holds the extent says that it has lost a confirmed write; \
+    restart those blades, which loses the region";
+
 struct Candidate {
     life: Incarnation,
     link: LinkId,
@@ -35,6 +38,8 @@ struct Candidate {
 /// Where the candidates are being brought.
 struct Goal {
     position: Position,
+    /// The candidate that has been asked for its tail.
+    source: Option<Incarnation>,
     /// What to commit once they are there. Without it, the group serves.
     then: Option<Commit>,
 }
@@ -114,6 +119,7 @@ impl Group {
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
                 sender.heir = forebears.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }
+            (FromBlade::Patch { .. }, Some(goal)) if goal.source != Some(from) => {}
             // A page that has rotted in the tail would replace the others' good one. Nobody has been told of the
             // tail, so they go on without it, and without its holder.
             (FromBlade::Patch { patch, .. }, Some(goal)) if !patch.corrupt.is_empty() => {
@@ -148,35 +154,35 @@ impl Group {
             other => return self.phase = other,
         };
         if opening.goal.is_none() {
-            opening.goal = if opening.from_disks {
-                self.recover(turn, &mut opening)
-            } else {
-                Some(self.level(turn, &mut opening))
-            };
+            opening.goal =
+                if opening.from_disks { self.recover(turn, &mut opening) } else { self.level(turn, &mut opening) };
         }
         let level = opening.awaited().next().is_none();
         match opening.goal.take_if(|_| level) {
             Some(Goal { then: Some(commit), .. }) => self.commit(turn, commit),
-            Some(Goal { position, then: None }) => self.serve(turn, &opening.candidates, position),
+            Some(Goal { position, then: None, .. }) => self.serve(turn, &opening.candidates, position),
             None => self.phase = Phase::Opening(opening),
         }
     }
 
     /// Asks the longest replica for all that the shortest lacks. Each laggard then takes it, and the ledger, in one step.
-    fn level(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Goal {
+    fn level(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let candidates = &mut opening.candidates;
         candidates.sort_by_key(Candidate::position);
         let (shortest, longest) = (&candidates[0], &candidates[candidates.len() - 1]);
         let (position, ledger) = longest.answer.clone().expect("every candidate has answered");
         let kept = self.durable() || self.past.as_ref().is_none_or(|past| past.confirmed <= position.seq);
-        assert!(kept, "a memory blade lost a confirmed write");
+        if !kept {
+            opening.obstacle = Some(FORGETFUL);
+            return None;
+        }
         self.ledger = ledger;
-        if shortest.position() < position {
+        let source = (shortest.position() < position).then_some(longest.life);
+        if let Some(source) = source {
             turn.io.say(longest.link, &ToBlade::Tail { call: opening.call, seq: shortest.position().seq });
-            let source = longest.life;
             candidates.iter_mut().for_each(|it| it.owes = it.life == source || it.position() < position);
         }
-        Goal { position, then: None }
+        Some(Goal { position, source, then: None })
     }
 
     fn recover(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
@@ -238,7 +244,7 @@ impl Group {
         }
         let members = opening.candidates.iter().map(|candidate| candidate.life).collect();
         let exposed = lost_writes.then_some(Exposed { last_mapping, vouched });
-        Some(Goal { position, then: Some(Commit::Settle { members, floor: position, exposed }) })
+        Some(Goal { position, source: None, then: Some(Commit::Settle { members, floor: position, exposed }) })
     }
 
     /// This pipeline's ledger, less what the copies at `position` never applied.

@@ -72,7 +72,8 @@ impl Group {
         answer: FromBlade<'_>,
     ) {
         let (Some(scrub), FromBlade::Digests { end, digests, .. }) = (&mut self.scrub, answer) else { return };
-        scrub.answers.insert(from, Some((end, digests)));
+        let Some(asked) = scrub.answers.get_mut(&from) else { return };
+        *asked = Some((end, digests));
         if scrub.answers.values().any(Option::is_none) {
             return;
         }

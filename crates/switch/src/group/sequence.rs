@@ -22,7 +22,7 @@ use crate::tables::{Standing, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::ledger::Gap;
 use fatewire_wire::page::{self, Op, Request, Status};
-use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE};
+use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, PortId};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
@@ -113,6 +113,21 @@ impl Stream {
         self.gated.shrink_to_fit();
     }
 
+    /// The answers that blades owe, and those that wait here for a write to be confirmed.
+    pub fn reads_in_flight(&self) -> usize {
+        self.reads.len() + self.gated.len()
+    }
+
+    /// Whether an answer comes from the replica that was asked and has the right length, if its read still waits.
+    pub fn fits_read(&self, from: Incarnation, head: &Fetched, body: &[u8]) -> bool {
+        self.reads.get(&head.ticket.get()).is_none_or(|read| {
+            let length =
+                if read.fetch.tag == Tag::Probe { read.fetch.arg.get().div_ceil(8) as usize } else { PAGE_SIZE };
+            let may_be_empty = read.fetch.tag == Tag::Read;
+            read.asked == from && (body.len() == length || may_be_empty && body.is_empty())
+        })
+    }
+
     /// Everyone who waits for an answer.
     pub fn callers(&self) -> impl Iterator<Item = &Caller> {
         (self.writes.iter().map(|write| &write.caller))
@@ -147,6 +162,22 @@ impl Group {
         let writes = matches!(request.op, Op::Write | Op::Discard);
         let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
         self.serving() && !(writes && (blocked() || self.durable() && !self.settled(turn)))
+    }
+
+    /// Whether the request must wait so that the links to the blades stay within their limits.
+    pub fn over_window(&self, turn: &Turn<'_, impl Io<Mail>>, op: Op) -> bool {
+        match op {
+            Op::Read | Op::Probe => !share::may_read(self.stream.reads_in_flight(), turn.shared.reads_in_flight),
+            Op::Write | Op::Discard => {
+                !self.stream.writes.is_empty() && self.queued(turn.io) > share::QUEUED_BYTES_LIMIT
+            }
+            Op::Flush => false,
+        }
+    }
+
+    /// Whether the request is a change that would add a retry record to the ledger.
+    pub fn needs_record(&self, port: PortId, request: &Request) -> bool {
+        matches!(request.op, Op::Write | Op::Discard) && !self.ledger.has_place(port, request.slot.get())
     }
 
     /// The ledger's gap, if this is a write that may have been begun before it.
@@ -184,7 +215,12 @@ impl Group {
 
     /// Whether a link to one of its blades has more queued than that blade needs to stay busy.
     pub fn is_congested(&self, io: &impl Io<Mail>) -> bool {
-        self.replicas.iter().any(|replica| io.queued(replica.link) > share::QUEUED_BYTES_MAX)
+        self.queued(io) > share::QUEUED_BYTES_MAX
+    }
+
+    /// The most bytes that are queued on a link to one of its blades.
+    fn queued(&self, io: &impl Io<Mail>) -> usize {
+        self.replicas.iter().map(|replica| io.queued(replica.link)).max().unwrap_or(0)
     }
 
     /// Starts a request that has been admitted.
@@ -256,7 +292,9 @@ impl Group {
             mapping: request.mapping,
             generation: caller.generation.0.into(),
         };
+        let bytes = self.ledger.bytes();
         self.ledger.record(&apply);
+        turn.shared.budget.add(self.assignment.row.tenant, self.ledger.bytes() - bytes);
         stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
         for replica in &mut self.replicas {
             replica.operations += 1;
@@ -292,6 +330,7 @@ impl Group {
         }
         let read = Read { audience, fetch, asked: replica.life, sequenced: stream.sequenced, gate, corrupt };
         stream.reads.insert(fetch.ticket.get(), read);
+        turn.shared.reads_in_flight += 1;
     }
 
     /// What a volume's answers carry, once it has `confirmed` this much.
@@ -310,11 +349,13 @@ impl Group {
             audience.acknowledge(turn, self.mark(self.stream.confirmed), body);
         } else {
             self.stream.gated.push((gate, audience, body.to_vec()));
+            turn.shared.reads_in_flight += 1;
         }
     }
 
     pub fn fetched(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, head: &Fetched, body: &[u8]) {
         let Some(mut read) = self.stream.reads.remove(&head.ticket.get()) else { return };
+        turn.shared.reads_in_flight -= 1;
         if let Entry::Occupied(latest) = self.stream.fetching.entry(read.fetch.page.get())
             && *latest.get() == head.ticket.get()
         {
@@ -342,7 +383,6 @@ impl Group {
 
     fn progress(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, seq: u64, synced: bool) {
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.life == from) else { return };
-        assert!(seq <= self.stream.sequenced, "a replica applied a write that was never sequenced");
         replica.applied = replica.applied.max(seq);
         if synced {
             replica.synced = replica.synced.max(seq);
@@ -365,6 +405,7 @@ impl Group {
                 turn.acknowledge(&write.caller, mark, Body::Own(&[]));
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
+                turn.shared.reads_in_flight -= 1;
                 audience.acknowledge(turn, mark, &body);
             }
         }

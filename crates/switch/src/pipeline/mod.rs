@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 mod blades;
+mod budget;
 pub(crate) mod pace;
 mod parked;
 mod ports;
@@ -21,7 +22,7 @@ use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{Mark, Op, Reply, Request, Status};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
-    Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, Time,
+    Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, TenantId, Time,
 };
 use parked::Lot;
 use stages::{Stages, Stop};
@@ -54,6 +55,9 @@ pub(crate) struct Shared {
     pub blades: Blades,
     pub counters: Counters,
     pub pace: pace::Pace,
+    pub budget: budget::Budget,
+    /// The sum of every group's reads in flight.
+    pub reads_in_flight: usize,
     timers: BTreeSet<(Time, GroupId)>,
     serial: u64,
 }
@@ -130,6 +134,8 @@ impl Pipeline {
             blades: Blades::default(),
             counters: Counters::default(),
             pace: pace::Pace::default(),
+            budget: budget::Budget::default(),
+            reads_in_flight: 0,
             timers: BTreeSet::new(),
             serial: 0,
         };
@@ -194,6 +200,7 @@ impl Pipeline {
         let turn = &mut Turn { now, io, shared: &mut self.shared };
         if group.over_share(turn, &mut self.share, mapping.task, request.op, page)
             || !group.has_room(turn, request, page)
+            || group.over_window(turn, request.op)
         {
             return Some(Wait::Group(extent.group));
         }
@@ -201,6 +208,11 @@ impl Pipeline {
             let reply =
                 Reply { mark: Mark::at(gap.seq).0.into(), ..Reply::to(request, Status::Outdated, gap.generation) };
             self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
+            return None;
+        }
+        let tenant = group.tenant();
+        if !self.shared.budget.has_room(tenant) && group.needs_record(origin.port, request) {
+            self.over_budget(now, tenant, origin, request, io);
             return None;
         }
         let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;
@@ -213,6 +225,23 @@ impl Pipeline {
         let caller = Caller { origin, task: mapping.task, slot: request.slot, serial: request.serial, generation };
         group.start(&mut Turn { now, io, shared: &mut self.shared }, caller, request, page, body);
         None
+    }
+
+    /// Refuses a write for want of a retry record, unless its tenant's ledgers are due to be swept for ended tasks.
+    fn over_budget(&mut self, now: Time, tenant: TenantId, origin: Origin, request: &Request, io: &mut impl Io<Mail>) {
+        if !self.shared.budget.begin_sweep(now, tenant) {
+            self.shared.counters.refused += 1;
+            return self.shared.ports.tell(origin, request, Status::Invalid, budget::SPENT, io);
+        }
+        for group in self.groups.values_mut().filter(|group| group.tenant() == tenant) {
+            group.sweep_ledger(&mut Turn { now, io, shared: &mut self.shared });
+        }
+        self.recount_ledgers(now);
+        self.shared.ports.tell(origin, request, Status::Retry, "", io);
+    }
+
+    fn recount_ledgers(&mut self, now: Time) {
+        self.shared.budget.recount(now, self.groups.values().map(|group| (group.tenant(), group.ledger_bytes())));
     }
 
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
@@ -285,19 +314,25 @@ impl Pipeline {
         frame: &[u8],
         io: &mut impl Io<Mail>,
     ) -> Result<(), Malformed> {
-        match Outbound::parse(frame)? {
-            Outbound::Fetched(head, body) => {
-                self.visit(now, GroupId(head.group.get()), io, |group, turn| group.fetched(turn, &head, body));
+        let frame = Outbound::parse(frame)?;
+        let id = match &frame {
+            Outbound::Fetched(head, _) => GroupId(head.group.get()),
+            Outbound::Mark(mark) => GroupId(mark.group.get()),
+            Outbound::Control(FromBlade::Pong) => {
+                self.shared.blades.answered(from);
+                return Ok(());
             }
-            Outbound::Mark(mark) => {
-                self.visit(now, GroupId(mark.group.get()), io, |group, turn| group.marked(turn, from, &mark));
-            }
-            Outbound::Control(FromBlade::Pong) => self.shared.blades.answered(from),
-            Outbound::Control(message) => {
-                let call = message.call().ok_or(Malformed)?;
-                self.visit(now, call.group, io, |group, turn| group.answered(turn, from, call, message));
-            }
+            Outbound::Control(message) => message.call().ok_or(Malformed)?.group,
+        };
+        if self.groups.get(&id).is_some_and(|group| !group.is_possible(from, &frame)) {
+            tracing::warn!(group = %id, blade = %from.part, "closed the link to a blade that sent an impossible answer");
+            return Err(Malformed);
         }
+        self.visit(now, id, io, |group, turn| match frame {
+            Outbound::Fetched(head, body) => group.fetched(turn, &head, body),
+            Outbound::Mark(mark) => group.marked(turn, from, &mark),
+            Outbound::Control(message) => group.answered(turn, from, message),
+        });
         Ok(())
     }
 
@@ -376,6 +411,7 @@ impl Pipeline {
             waiting.append(&mut group.backlog);
         }
         busy |= !waiting.is_empty();
+        self.recount_ledgers(now);
         self.retry(now, waiting, true, io);
         self.stages.trim();
         self.shared.ports.requests.trim();

@@ -1,6 +1,6 @@
 //! What a port can make a pipeline keep.
 
-use super::*;
+use crate::pipeline::*;
 use fatewire_wire::page::SLOTS_PER_PORT;
 use fatewire_wire::view::TableSizes;
 use fatewire_wire::{Endpoint, Identity, PAGE_SIZE, PortId, SwitchEpoch, TaskId};

@@ -1,0 +1,27 @@
+//! Checking a blade's frame against what its group knows, before any number in it is used.
+//!
+//! Blades are trusted with pages, but a faulty one must not end the switch, and then the standby in its turn.
+
+use super::Group;
+use fatewire_wire::Incarnation;
+use fatewire_wire::blade::{FromBlade, Outbound};
+use fatewire_wire::page::Mark;
+
+impl Group {
+    /// Whether a sound blade could have sent this frame. A late answer to abandoned work passes, and is ignored later.
+    pub fn is_possible(&self, from: Incarnation, frame: &Outbound<'_>) -> bool {
+        let pages = self.assignment.row.pages;
+        match frame {
+            Outbound::Fetched(head, body) => self.stream.fits_read(from, head, body),
+            Outbound::Mark(mark) => mark.seq.get() <= self.stream.sequenced || self.replica(from).is_none(),
+            Outbound::Control(FromBlade::Opened { position, .. }) => {
+                position.seq <= Mark::SEQ_MAX && position.term < u64::MAX
+            }
+            Outbound::Control(FromBlade::Patch { end, next_end, patch, .. }) => {
+                end <= next_end && *next_end <= pages && patch.fits(pages)
+            }
+            Outbound::Control(FromBlade::Digests { end, .. }) => *end <= pages,
+            Outbound::Control(_) => true,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What a faulty blade can do to a pipeline.
+
+use super::rig::{PAGES, Rig, assignment, group, holder};
+use crate::mail::{Letter, Testimony};
+use fatewire_wire::blade::{Call, Fetched, FromBlade, Inbound, Mark, Patch, Tag, ToBlade};
+use fatewire_wire::ledger::Ledger;
+use fatewire_wire::page::{Op, Status};
+use fatewire_wire::{Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
+use rand::prelude::*;
+use zerocopy::IntoBytes;
+
+const GROUP: GroupId = GroupId(1 << 16);
+
+/// A region on these blades, with one write in flight.
+fn writing(blades: &[u16]) -> Rig {
+    let mut rig = Rig::new();
+    rig.admit(1, 1, 1);
+    rig.serve(1, &assignment(1, false, blades));
+    rig.request((1, 0, 0), Op::Write, 0, 0);
+    rig
+}
+
+fn applied(rig: &mut Rig, blade: u16, seq: u64) {
+    rig.hear(rig.io.links[&blade], Mark { tag: Tag::Applied, group: GROUP.0.into(), seq: seq.into() }.as_bytes());
+}
+
+#[test]
+fn a_blade_that_confirms_a_write_that_was_never_sent_loses_its_link() {
+    let mut rig = writing(&[1, 2]);
+    applied(&mut rig, 2, 1);
+    applied(&mut rig, 1, 2);
+    assert!(rig.io.links.keys().eq(&[2]));
+    assert_eq!((rig.count(Status::Ok), rig.count(Status::Retry), rig.pipeline.shared.counters.malformed), (0, 1, 1));
+}
+
+#[test]
+fn a_memory_blade_that_has_lost_a_confirmed_write_serves_nothing_and_its_tasks_are_told_why() {
+    let mut rig = writing(&[1]);
+    applied(&mut rig, 1, 1);
+    rig.pipeline.handle(rig.now, Event::Closed { link: rig.io.links[&1], refused: false }, &mut rig.io);
+    rig.pass(10);
+    rig.open_copies_at(0);
+    rig.request((1, 0, 0), Op::Read, 0, 0);
+    (0..5).for_each(|_| rig.pass(250));
+    assert!(rig.take_frames().iter().all(|(_, frame)| matches!(Inbound::parse(frame), Ok(Inbound::Control(_)))));
+    assert!(matches!(&rig.io.replies[1..], [(Status::Waiting, reason)] if reason.contains("lost")));
+}
+
+/// A well-formed frame of any kind, which names a recent call or ticket, and whose numbers are often extreme.
+fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
+    fn recent<T: Copy>(random: &mut StdRng, all: &[T]) -> Option<T> {
+        all[all.len().saturating_sub(3)..].choose(random).copied()
+    }
+    let call = recent(random, calls).expect("the group has been opened");
+    let ticket = recent(random, tickets).unwrap_or(0).into();
+    let [term, seq] = [(); 2].map(|()| *[0, 0, 1, 1, 1, 1, 2, 3, u64::MAX].choose(random).unwrap());
+    let [page, end, next_end] = [(); 3].map(|()| *[0, 0, 1, 64, 64, PAGES, PAGES, u32::MAX].choose(random).unwrap());
+    let group = GROUP.0.into();
+    match random.random_range(0..9) {
+        0 => {
+            Mark { tag: *[Tag::Applied, Tag::Synced].choose(random).unwrap(), group, seq: seq.into() }.as_bytes().into()
+        }
+        1 => {
+            let head = Fetched { tag: *[Tag::Data, Tag::Corrupt].choose(random).unwrap(), group, ticket };
+            [head.as_bytes(), &vec![0; *[0, 1, PAGE_SIZE, 2 * PAGE_SIZE].choose(random).unwrap()]].concat()
+        }
+        2..5 => {
+            let position = Position { term, seq };
+            encode(&FromBlade::Opened { call, position, ledger: Ledger::default(), forebears: Vec::new() })
+        }
+        5 | 6 => {
+            let corrupt = vec![page; random.random_range(0..2)];
+            encode(&FromBlade::Patch { call, end, next_end, patch: Patch { corrupt, ..Patch::default() } })
+        }
+        7 => encode(&FromBlade::Digests { call, end, digests: vec![(page, random.random::<bool>().then_some(1))] }),
+        _ => encode(&FromBlade::Done { call }),
+    }
+}
+
+#[test]
+fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page() {
+    let (mut served, mut refused) = (0, 0);
+    for seed in 0..1500 {
+        let (mut random, mut rig) = (StdRng::seed_from_u64(seed), Rig::new());
+        let mut row = assignment(1, random.random(), &[1, 2][..random.random_range(1..=2)]);
+        row.newcomer = random.random::<bool>().then(|| holder(3));
+        row.row.newcomer = row.newcomer.as_ref().map(|it| it.life);
+        if row.row.floor.is_some() && random.random() {
+            // Every member has restarted, so the volume opens from its disks.
+            row.row.members.iter_mut().for_each(|life| life.epoch = Epoch(0));
+        }
+        rig.admit(1, 1, 1);
+        // Blade 4 has a link to the pipeline, and no copy of the group.
+        rig.serve(1, &assignment(2, false, &[4]));
+        rig.mail(Letter::Assign(vec![(group(1, 0), row)]));
+        let (mut calls, mut tickets) = (Vec::new(), Vec::new());
+        for slot in 0..256 {
+            for (_, frame) in rig.take_frames() {
+                match Inbound::parse(&frame) {
+                    Ok(Inbound::Fetch(fetch)) => tickets.push(fetch.ticket.get()),
+                    Ok(Inbound::Control(
+                        ToBlade::Open { call, .. }
+                        | ToBlade::Adopt { call, .. }
+                        | ToBlade::Digest { call, .. }
+                        | ToBlade::Export { call, .. },
+                    )) if call.group == GROUP => calls.push(call),
+                    _ => {}
+                }
+            }
+            for letter in std::mem::take(&mut rig.io.letters) {
+                match letter {
+                    Letter::Commit(id, epoch, _) if random.random() => rig.mail(Letter::Refused(id, epoch)),
+                    Letter::Inquire(id) => {
+                        rig.mail(Letter::Testimony(id, Testimony { present: vec![], ended: vec![] }))
+                    }
+                    _ => {}
+                }
+            }
+            let op = *[Op::Read, Op::Read, Op::Write, Op::Probe, Op::Flush].choose(&mut random).unwrap();
+            match (random.random_range(0..20), rig.io.links.values().copied().choose(&mut random)) {
+                (0, _) => rig.mail(Letter::Scrub(GROUP)),
+                (1..4, _) => rig.request((1, 0, slot), op, 0, random.random_range(0..3)),
+                (4..6, _) | (_, None) => rig.pass(60),
+                (_, Some(link)) => rig.hear(link, &nonsense(&mut random, &calls, &tickets)),
+            }
+        }
+        assert!(rig.io.replies.iter().all(|(_, body)| body.len() <= PAGE_SIZE), "seed {seed}");
+        served += rig.count(Status::Ok);
+        refused += rig.pipeline.shared.counters.malformed;
+    }
+    assert!(served > 200 && refused > 200, "{served} requests were served, and {refused} frames refused");
+}

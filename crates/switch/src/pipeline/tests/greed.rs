@@ -1,0 +1,120 @@
+//! What a greedy tenant can do to the links and the memory that it shares with others.
+
+use super::rig::{Rig, assignment};
+use fatewire_wire::blade::{Fetched, Inbound, Mark, Tag};
+use fatewire_wire::page::{Op, Status};
+use fatewire_wire::{PAGE_SIZE, TenantId};
+use zerocopy::IntoBytes;
+
+/// Half of the unsent output at which either end closes a link between two parts.
+const LINK_BYTES_MAX: usize = 128 << 20;
+
+/// More pages than a link can hold.
+const FLOOD: u32 = 70_000;
+
+const QUIET: u16 = 1000;
+
+/// Tasks of region 1 send [`FLOOD`] requests for different pages, and keep to their ports' credits.
+fn flood(op: Op, durable: bool, extents: u32) -> Rig {
+    let mut rig = Rig::new();
+    rig.serve(extents, &assignment(1, durable, &[1]));
+    rig.serve(1, &assignment(2, durable, &[1]));
+    (1..=5).for_each(|task| rig.admit(task, 1, extents));
+    rig.admit(QUIET, 2, 1);
+    let slots = (1..=5).flat_map(|task| (0..64).flat_map(move |port| (0..256).map(move |slot| (task, port, slot))));
+    for (nth, slot) in (0..FLOOD).zip(slots) {
+        rig.request(slot, op, nth % extents, nth / extents);
+    }
+    rig
+}
+
+/// Has the blades answer until nothing more is asked of them. A page is a hole.
+fn answer_all(rig: &mut Rig) {
+    while !rig.io.to_blades.is_empty() {
+        for (link, frame) in rig.take_frames() {
+            match Inbound::parse(&frame).unwrap() {
+                Inbound::Fetch(it) => {
+                    let head = Fetched { tag: Tag::Data, group: it.group, ticket: it.ticket };
+                    let body: &[u8] = if it.tag == Tag::Probe { &[0] } else { &[] };
+                    rig.hear(link, &[head.as_bytes(), body].concat());
+                }
+                Inbound::Apply(it, _) => {
+                    rig.hear(link, Mark { tag: Tag::Applied, group: it.group, seq: it.seq }.as_bytes())
+                }
+                Inbound::Sync(_) | Inbound::Control(_) => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_reads_fits_in_the_link_lets_another_tenant_pass_and_is_answered_in_full() {
+    for (op, durable, extents) in
+        [(Op::Read, true, 1), (Op::Read, true, 500), (Op::Probe, true, 1), (Op::Read, false, 1)]
+    {
+        let mut rig = flood(op, durable, extents);
+        let asked = rig.io.to_blades.len();
+        assert!((1000..LINK_BYTES_MAX / PAGE_SIZE).contains(&asked), "a blade owes {asked} pages");
+        rig.request((QUIET, 0, 0), Op::Read, 0, 0);
+        assert_eq!(rig.io.to_blades.len(), asked + 1, "another tenant's read waits");
+        answer_all(&mut rig);
+        assert_eq!(rig.count(Status::Ok), FLOOD as usize + 1);
+    }
+}
+
+#[test]
+fn a_flood_of_writes_to_many_extents_fits_in_the_link_and_lets_another_tenant_pass() {
+    for durable in [true, false] {
+        let mut rig = flood(Op::Write, durable, 100);
+        let (sent, queued) = (rig.io.to_blades.len(), rig.io.unread_bytes[&rig.io.links[&1]]);
+        assert!(queued < LINK_BYTES_MAX, "{queued} bytes are queued");
+        rig.request((QUIET, 0, 0), Op::Write, 0, 0);
+        assert_eq!(rig.io.to_blades.len(), sent + 1, "another tenant's write waits");
+        answer_all(&mut rig);
+        // A write that waited without its data goes back to its port.
+        assert_eq!(rig.count(Status::Ok) + rig.count(Status::Retry), FLOOD as usize + 1);
+    }
+}
+
+#[test]
+fn sparse_slots_take_only_their_tenant_s_share_of_memory_until_their_tasks_end() {
+    const EXTENTS: u32 = 100;
+    let mut rig = Rig::new();
+    rig.serve(EXTENTS, &assignment(1, false, &[1]));
+    rig.serve(1, &assignment(2, false, &[1]));
+    let mut sibling = assignment(3, false, &[1]);
+    sibling.row.tenant = TenantId(1);
+    rig.serve(1, &sibling);
+    let mut taken = 0;
+    // Each write is the first of its port to its extent, and its slot makes room for 255 others.
+    let greedy = (1..=30).find(|&task| {
+        rig.admit(task, 1, EXTENTS);
+        for (port, extent) in (0..64).flat_map(|port| (0..EXTENTS).map(move |extent| (port, extent))) {
+            rig.request((task, port, 255), Op::Discard, extent, 0);
+            answer_all(&mut rig);
+        }
+        taken = rig.count(Status::Ok) * 256 * size_of::<u64>();
+        rig.count(Status::Invalid) > 0
+    });
+    assert!((200 << 20..=256 << 20).contains(&taken), "one tenant's retry records take {taken} bytes");
+    assert!(rig.io.replies.last().unwrap().1.contains("tenant"));
+
+    let write = |rig: &mut Rig, slot| {
+        rig.io.replies.clear();
+        rig.request(slot, Op::Write, 0, 0);
+        if rig.count(Status::Retry) == 1 {
+            rig.request(slot, Op::Write, 0, 0);
+        }
+        answer_all(rig);
+        rig.count(Status::Ok) == 1
+    };
+    rig.admit(QUIET, 2, 1);
+    rig.admit(100, 3, 1);
+    rig.pass(250);
+    assert!(write(&mut rig, (QUIET, 0, 255)), "another tenant is refused");
+    assert!(write(&mut rig, (1, 0, 7)), "a slot that has a record is refused");
+    assert!(!write(&mut rig, (100, 0, 255)), "a second region gives the tenant a second share");
+    (1..greedy.unwrap()).for_each(|task| rig.end(task));
+    rig.pass(5000);
+    assert!(write(&mut rig, (100, 0, 255)), "ended tasks still count");
+}

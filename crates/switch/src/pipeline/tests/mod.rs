@@ -1,0 +1,6 @@
+//! One pipeline against scripted ports and blades.
+
+mod faulty_blades;
+mod greed;
+mod parking;
+mod rig;

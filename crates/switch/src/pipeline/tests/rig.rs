@@ -1,0 +1,204 @@
+//! A pipeline whose tables, ports and blades the test controls.
+
+use crate::mail::{Assignment, Holder, Letter, Mail};
+use crate::tables::{MappingEntry, RegionEntry, Slot, TaskKey};
+use crate::{Pipeline, Tables};
+use arc_swap::ArcSwap;
+use fatewire_wire::blade::{FromBlade, Inbound, ToBlade};
+use fatewire_wire::ledger::Ledger;
+use fatewire_wire::page::{Op, Reply, Request, Status};
+use fatewire_wire::view::{Extent, GroupRow, RegionRow, RegionState, TableSizes};
+use fatewire_wire::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use zerocopy::IntoBytes;
+
+/// The pages of every extent.
+pub const PAGES: u32 = 1 << 17;
+
+/// Ports' links are numbered from here, and blades' links from one.
+const FIRST_PORT_LINK: u64 = 1 << 32;
+
+/// What the pipeline has sent. No blade reads its link until the test takes the frames.
+#[derive(Default)]
+pub struct Wires {
+    dialled: u64,
+    /// The open link to each blade.
+    pub links: BTreeMap<u16, LinkId>,
+    pub to_blades: Vec<(LinkId, Vec<u8>)>,
+    pub unread_bytes: BTreeMap<LinkId, usize>,
+    pub replies: Vec<(Status, String)>,
+    pub letters: Vec<Letter>,
+}
+
+impl Io<Mail> for Wires {
+    fn dial(&mut self, to: &Endpoint) -> LinkId {
+        self.dialled += 1;
+        self.links.insert(to.address.port(), LinkId(self.dialled));
+        LinkId(self.dialled)
+    }
+
+    fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]) {
+        if link.0 < FIRST_PORT_LINK {
+            *self.unread_bytes.entry(link).or_default() += head.len() + body.len();
+            self.to_blades.push((link, head.to_vec()));
+        } else if let Ok((reply, _)) = Reply::parse(head) {
+            self.replies.push((reply.status, String::from_utf8_lossy(body).into()));
+        }
+    }
+
+    fn close(&mut self, link: LinkId) {
+        self.links.retain(|_, open| *open != link);
+    }
+
+    fn post(&mut self, _: Lane, Mail(letter): Mail) {
+        self.letters.push(letter);
+    }
+
+    fn queued(&self, link: LinkId) -> usize {
+        self.unread_bytes.get(&link).copied().unwrap_or(0)
+    }
+}
+
+pub struct Rig {
+    pub now: Time,
+    pub tables: Arc<Tables>,
+    pub pipeline: Pipeline,
+    pub io: Wires,
+    ports: BTreeMap<PortId, LinkId>,
+    serial: u64,
+}
+
+pub fn holder(blade: u16) -> Holder {
+    let (name, address) = (format!("blade{blade}"), ([127, 0, 0, 1], blade).into());
+    let endpoint = Endpoint { name, address, lane: Lane::Data(PipelineId(0)) };
+    Holder { life: Incarnation { part: PartId(blade), epoch: Epoch(1) }, boot: Boot(1), endpoint }
+}
+
+/// A group of the region `region`, with a copy on each of `blades`. Each region has a tenant of its own.
+pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
+    let members: Vec<_> = blades.iter().copied().map(holder).collect();
+    let row = GroupRow {
+        region: RegionId(region.into()),
+        tenant: TenantId(region.into()),
+        pages: PAGES,
+        pipeline: PipelineId(0),
+        epoch: Epoch(1),
+        replicas: 2,
+        members: members.iter().map(|holder| holder.life).collect(),
+        newcomer: None,
+        former: Vec::new(),
+        floor: durable.then_some(Position { term: 1, seq: 0 }),
+        rebuild_rate: 1 << 30,
+    };
+    let (version, inherited) = (Version(1), MapId(0));
+    Assignment { row, version, members, newcomer: None, inherited, wants_writers: false, memory: None }
+}
+
+/// The id of one of a region's extents.
+pub fn group(region: u16, extent: u32) -> GroupId {
+    GroupId(u64::from(region) << 16 | u64::from(extent))
+}
+
+fn mapping(task: u16) -> MapId {
+    MapId(1 << 32 | u64::from(task))
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let tables = Tables::new(TableSizes { tasks: 1024, ..TableSizes::default() });
+        tables.begin_reign(SwitchEpoch(1));
+        tables.set_lease(Time::NEVER);
+        let pipeline = Pipeline::new(RackId(0), PipelineId(0), tables.clone());
+        Self { now: Time(1), tables, pipeline, io: Wires::default(), ports: BTreeMap::new(), serial: 0 }
+    }
+
+    /// Admits a task whose one mapping is of a region with so many extents.
+    pub fn admit(&mut self, task: u16, region: u16, extents: u32) {
+        let extent = |nth: u32| {
+            let first = u64::from(nth) * u64::from(PAGES);
+            Extent { first, pages: PAGES, group: group(region, nth), pipeline: PipelineId(0) }
+        };
+        let extents = (0..extents).map(extent).collect();
+        let row = ArcSwap::from_pointee(RegionRow { state: RegionState::Sound, generation: Generation(0), extents });
+        let region = Arc::new(RegionEntry { slot: Slot(region.into()), row });
+        let key = TaskKey { id: TaskId(task.into()), slot: Slot(task.into()) };
+        self.tables.admitted[key.slot.0].store(key.id.0, SeqCst);
+        let mut index = self.tables.index_mut();
+        index.tasks.insert(key.id, key);
+        index.mappings.insert(mapping(task), Arc::new(MappingEntry::new(key, region, false)));
+        index.complete_through = u64::MAX;
+    }
+
+    pub fn end(&mut self, task: u16) {
+        let mut index = self.tables.index_mut();
+        index.tasks.remove(&TaskId(task.into()));
+        index.mappings.remove(&mapping(task));
+        self.tables.changed();
+    }
+
+    /// Has the pipeline serve so many empty extents of a region.
+    pub fn serve(&mut self, extents: u32, assignment: &Assignment) {
+        let region = assignment.row.region.0.try_into().unwrap();
+        self.mail(Letter::Assign((0..extents).map(|nth| (group(region, nth), assignment.clone())).collect()));
+        self.open_copies_at(0);
+    }
+
+    /// Answers every `Open` that has been sent.
+    pub fn open_copies_at(&mut self, seq: u64) {
+        for (link, frame) in self.take_frames() {
+            if let Ok(Inbound::Control(ToBlade::Open { call, .. })) = Inbound::parse(&frame) {
+                let (position, ledger) = (Position { term: 1, seq }, Ledger::default());
+                self.hear(link, &encode(&FromBlade::Opened { call, position, ledger, forebears: Vec::new() }));
+            }
+        }
+    }
+
+    /// The heads of the frames that blades have yet to read.
+    pub fn take_frames(&mut self) -> Vec<(LinkId, Vec<u8>)> {
+        self.io.unread_bytes.clear();
+        std::mem::take(&mut self.io.to_blades)
+    }
+
+    pub fn mail(&mut self, letter: Letter) {
+        self.pipeline.handle(self.now, Event::Mail(Mail(letter)), &mut self.io);
+    }
+
+    pub fn hear(&mut self, link: LinkId, frame: &[u8]) {
+        self.pipeline.handle(self.now, Event::Frame(link, frame), &mut self.io);
+    }
+
+    pub fn pass(&mut self, millis: u64) {
+        self.now = self.now + Duration::from_millis(millis);
+        self.pipeline.tick(self.now, &mut self.io);
+    }
+
+    /// Sends a request from a task's port and slot. A write has a whole page.
+    pub fn request(&mut self, (task, index, slot): (u16, u16, u16), op: Op, extent: u32, page: u32) {
+        let (port, fresh) = (PortId { task: TaskId(task.into()), index }, FIRST_PORT_LINK + self.ports.len() as u64);
+        let link = *self.ports.entry(port).or_insert_with(|| {
+            let accepted = Event::Accepted(LinkId(fresh), Identity::Port(RackId(0), port));
+            self.pipeline.handle(self.now, accepted, &mut self.io);
+            LinkId(fresh)
+        });
+        self.serial += 1;
+        let request = Request {
+            op,
+            slot: slot.into(),
+            serial: self.serial.into(),
+            generation: 0.into(),
+            mapping: mapping(task).0.into(),
+            page: (u64::from(extent) * u64::from(PAGES) + u64::from(page)).into(),
+            arg: u32::from(matches!(op, Op::Probe | Op::Discard)).into(),
+        };
+        let body: &[u8] = if op == Op::Write { &[1; PAGE_SIZE] } else { &[] };
+        self.hear(link, &[request.as_bytes(), body].concat());
+    }
+
+    /// How many replies had this status.
+    pub fn count(&self, status: Status) -> usize {
+        self.io.replies.iter().filter(|(it, _)| *it == status).count()
+    }
+}
