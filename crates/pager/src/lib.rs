@@ -14,6 +14,7 @@
 #[allow(dead_code, reason = "some of it is for the stub")]
 #[path = "../stub/abi.rs"]
 mod abi;
+mod bpf;
 mod budget;
 mod cache;
 mod clock;
@@ -64,18 +65,12 @@ pub enum Failure {
         "`run` needs to trace its own child ({0}); allow ptrace, and do not start it under strace -f or another `run`"
     )]
     NoPtrace(io::Error),
-    #[error(
-        "`run` needs io_uring and four free descriptors in each new program ({0}); set the sysctl kernel.io_uring_disabled to 0, and allow it in a container"
-    )]
+    #[error("`run` needs io_uring ({0}); set the sysctl kernel.io_uring_disabled to 0, and allow it in a container")]
     NoAnchor(io::Error),
     #[error("`run` needs /dev/userfaultfd and CAP_SYS_PTRACE ({0}); start it or the cluster as root")]
     NoPrivilege(String),
-    #[error("only 64-bit x86 programs can be paged")]
-    Not64Bit,
-    #[error("it has more than {0} processes; the hard limit on open files allows a fifth of its number")]
+    #[error("it has more than {0} processes that are paged")]
     TooManyProcesses(u32),
-    #[error("the pager's code in a process got signal {0}; the program's own seccomp filter may forbid it")]
-    StubKilled(i32),
     #[error("one of its evictors (fatewire-evict) was killed, or was refused a call that it needs")]
     LostEvictor,
     #[error("a read-only page that was being evicted stayed pinned by a device, or could not be made writable")]

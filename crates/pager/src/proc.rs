@@ -1,12 +1,15 @@
 //! What the pager reads from `/proc`.
+//!
+//! Nothing here may wait for a file system, since its server may be a process that the tracer has stopped.
 
 use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use fatewire_sys::ptrace::Tracee;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
 pub fn read(id: Tracee, file: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())
@@ -100,10 +103,19 @@ pub fn word_after<'a>(text: &'a str, label: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next())
 }
 
+/// A process's soft and hard limit on each resource, by its name in `limits`. Any user may read them.
+pub fn limits<const N: usize>(id: Tracee, names: [&str; N]) -> [Option<[u64; 2]>; N] {
+    let limits = read(id, "limits").unwrap_or_default();
+    names.map(|name| {
+        let values = limits.lines().find_map(|line| line.strip_prefix(name))?;
+        let mut values = values.split_whitespace().map(|limit| limit.parse().unwrap_or(u64::MAX));
+        Some([values.next()?, values.next()?])
+    })
+}
+
 /// The most bytes that the process's core dump may have.
 pub fn core_limit(id: Tracee) -> u64 {
-    let limits = read(id, "limits").unwrap_or_default();
-    word_after(&limits, "Max core file size").map_or(0, |limit| limit.parse().unwrap_or(u64::MAX))
+    limits(id, ["Max core file size"])[0].map_or(0, |[soft, _]| soft)
 }
 
 /// The memory that the machine can spare.
@@ -112,10 +124,16 @@ pub fn available_bytes() -> u64 {
     word_after(&counts, "MemAvailable:").and_then(|kib| kib.parse::<u64>().ok()).map_or(0, |kib| kib * 1024)
 }
 
+/// The kind of a descriptor's file, and its device numbers. They never change, so the file system is not asked.
+fn file_kind(id: Tracee, fd: u64) -> Option<(FileType, u32, u32)> {
+    let path = format!("/proc/{}/fd/{}", id.0, fd & u64::from(u32::MAX));
+    let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+    Some((FileType::from_raw_mode(file.stx_mode.into()), file.stx_rdev_major, file.stx_rdev_minor))
+}
+
 /// Whether a descriptor is of a kind whose writes a signal can cut short.
 pub fn is_stream(id: Tracee, fd: u64) -> bool {
-    let kind = fs::metadata(format!("/proc/{}/fd/{fd}", id.0)).map(|file| file.file_type());
-    kind.is_ok_and(|kind| kind.is_fifo() || kind.is_socket() || kind.is_char_device())
+    matches!(file_kind(id, fd), Some((FileType::Fifo | FileType::Socket | FileType::CharacterDevice, ..)))
 }
 
 /// The address range at the start of a line of `maps`.
@@ -124,10 +142,15 @@ fn addresses(line: &str) -> Option<Range<u64>> {
     Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
 }
 
-/// The anonymous mappings that an exec has made, other than the stack.
-pub fn zeroed_segments(id: Tracee) -> io::Result<Vec<Range<u64>>> {
-    let is_anonymous = |line: &&str| matches!(line.split_whitespace().nth(5), None | Some("[heap]"));
-    Ok(read(id, "maps")?.lines().filter(is_anonymous).filter_map(addresses).collect())
+/// The anonymous mappings that an exec has made, other than the stack, and the address of the vDSO.
+pub fn first_mappings(id: Tracee) -> io::Result<(Vec<Range<u64>>, u64)> {
+    let maps = read(id, "maps")?;
+    let named = |names: &'static [&str]| {
+        let is_named = move |line: &&str| names.contains(&line.split_whitespace().nth(5).unwrap_or_default());
+        maps.lines().filter(is_named).filter_map(addresses)
+    };
+    let vdso = named(&["[vdso]"]).next().ok_or_else(|| io::Error::other("it has no vDSO"))?;
+    Ok((named(&["", "[heap]"]).collect(), vdso.start))
 }
 
 /// The mappings of a forked child, each with whether the fork wiped it.
@@ -144,6 +167,109 @@ pub fn inherited_mappings(id: Tracee) -> io::Result<Vec<(Range<u64>, bool)>> {
 
 /// Whether a descriptor is `/dev/zero`, a private mapping of which is anonymous memory.
 pub fn is_zero_device(id: Tracee, fd: u64) -> bool {
-    let file = fs::metadata(format!("/proc/{}/fd/{fd}", id.0));
-    file.is_ok_and(|file| file.file_type().is_char_device() && file.rdev() == rustix::fs::makedev(1, 5))
+    file_kind(id, fd) == Some((FileType::CharacterDevice, 1, 5))
+}
+
+/// The name of the thread's program, with nothing in it that a terminal would act on.
+pub fn name(id: Tracee) -> String {
+    read(id, "comm").unwrap_or_default().trim_end().escape_debug().to_string()
+}
+
+/// The process's anonymous pages that are in memory.
+pub fn anonymous_pages(id: Tracee) -> i64 {
+    status_field(id, "RssAnon").and_then(|kib| kib.parse::<i64>().ok()).map_or(0, |kib| kib / 4)
+}
+
+pub fn state(id: Tracee) -> Option<char> {
+    stat_field(id, 3).ok()
+}
+
+pub fn parent(id: Tracee) -> Option<Tracee> {
+    stat_field(id, 4).ok().map(Tracee)
+}
+
+/// Whether a process tells its parent of its end by anything but SIGCHLD, so that a plain wait passes it over.
+pub fn is_clone_child(id: Tracee) -> bool {
+    stat_field(id, 38).is_ok_and(|signal: i32| signal != libc::SIGCHLD)
+}
+
+fn ids_in(folder: &str) -> impl Iterator<Item = Tracee> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten();
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok().map(Tracee))
+}
+
+/// Every process that the pager can see.
+pub fn processes() -> impl Iterator<Item = Tracee> {
+    ids_in("/proc")
+}
+
+/// The threads of this one's process.
+pub fn threads(id: Tracee) -> Vec<Tracee> {
+    ids_in(&format!("/proc/{}/task", id.0)).collect()
+}
+
+/// The children of a thread, or of its whole process.
+pub fn children(id: Tracee, of_process: bool) -> Vec<Tracee> {
+    let list = || {
+        let parents = if of_process { threads(id) } else { vec![id] };
+        let lists: String = parents.into_iter().filter_map(|parent| read(parent, "children").ok()).collect();
+        lists.split_whitespace().filter_map(|child| child.parse().ok().map(Tracee)).collect::<Vec<_>>()
+    };
+    // The kernel may skip a child while another is reaped. It cannot skip the same one twice for the same cause.
+    let mut children = [list(), list()].concat();
+    children.sort_unstable_by_key(|child| child.0);
+    children.dedup();
+    children
+}
+
+/// The ids of the thread's process in each pid namespace, from the pager's down to its own.
+pub fn namespace_ids(id: Tracee) -> Vec<u32> {
+    let status = read(id, "status").unwrap_or_default();
+    let ids = status.lines().find_map(|line| line.strip_prefix("NStgid:")).unwrap_or_default();
+    ids.split_whitespace().filter_map(|id| id.parse().ok()).collect()
+}
+
+fn namespace(id: Tracee, kind: &str) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{0}/task/{0}/ns/{kind}", id.0)).ok()
+}
+
+/// Whether the thread's children would be in another pid namespace than its own.
+pub fn sends_children_elsewhere(id: Tracee) -> bool {
+    namespace(id, "pid") != namespace(id, "pid_for_children")
+}
+
+/// How one thread sees the ids of processes.
+pub struct PidView {
+    ids: Vec<u32>,
+    namespace: Option<PathBuf>,
+    eldest: Option<Tracee>,
+}
+
+impl PidView {
+    pub fn of(id: Tracee) -> Self {
+        let ids = namespace_ids(id);
+        let process = ids.first().map_or(id, |pid| Tracee(pid.cast_signed()));
+        Self { namespace: namespace(id, "pid"), eldest: eldest(process, ids.len()), ids }
+    }
+
+    pub fn own_id(&self) -> Option<u32> {
+        self.ids.last().copied()
+    }
+
+    /// The id of a process in the thread's namespace, if it has one there.
+    pub fn id_of(&self, process: Tracee) -> Option<u32> {
+        let depth = self.ids.len();
+        let id = *namespace_ids(process).get(depth.checked_sub(1)?)?;
+        // A process that forbids inspection hides its namespace, but not its ancestors.
+        let is_inside = |eldest| {
+            Some(eldest) == self.eldest || (self.namespace.is_some() && namespace(eldest, "pid") == self.namespace)
+        };
+        (depth == 1 || eldest(process, depth).is_some_and(is_inside)).then_some(id)
+    }
+}
+
+/// The farthest ancestor of a process, or else that process, that is still `depth` pid namespaces deep.
+fn eldest(process: Tracee, depth: usize) -> Option<Tracee> {
+    let ancestors = std::iter::successors(Some(process), |id| parent(*id));
+    ancestors.take_while(|id| depth > 1 && namespace_ids(*id).len() >= depth).last()
 }

@@ -81,6 +81,8 @@ pub struct Events {
     pub forker: Option<Tracee>,
     /// The copy that the fork under way has made.
     pub newborn: Option<Arc<Space>>,
+    /// Whether that copy is left to the kernel, because every page is local and the task has no place for it.
+    pub leaves_child_unpaged: bool,
     pub closed: bool,
 }
 
@@ -216,7 +218,7 @@ impl Space {
                 Message::Remap { from, to } => self.table().relocate(pages(from), to / PAGE),
                 Message::Fork(uffd) => {
                     events.forker = None;
-                    events.newborn = Some(self.fork(uffd)?);
+                    events.newborn = (!events.leaves_child_unpaged).then(|| self.fork(uffd)).transpose()?;
                 }
             }
         }

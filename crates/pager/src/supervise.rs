@@ -89,7 +89,11 @@ impl Supervisor<'_> {
                 self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
             }
             let limit = self.enforce();
-            if let Some(exit) = self.tenant.turn(Some(self.events.as_fd()), limit) {
+            let exit = self.tenant.turn(Some(self.events.as_fd()), limit);
+            for notice in self.tenant.take_notices() {
+                (self.say)(&format!("task {}: {notice}", self.task.name()));
+            }
+            if let Some(exit) = exit {
                 break exit;
             }
         };

@@ -20,6 +20,8 @@ use crate::{Failure, Privilege};
 
 /// The least local memory. One instruction can need several pages at once, in each of many threads.
 pub const LOCAL_BYTES_MIN: u64 = 1 << 20;
+/// How many descriptors are set aside for the pager's ports and for reading `/proc`.
+const OWN_DESCRIPTORS: u64 = 256;
 /// How long the tracer polls after a stop. Stops come in bursts, and waking a sleeping core costs more than a stop.
 const SPIN: Duration = Duration::from_micros(300);
 /// The longest that the tracer goes without letting its caller look at the task's fate.
@@ -94,7 +96,8 @@ impl Tenant {
         setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
             .map_err(Failure::step("raise the limit on open files"))?;
         let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
-        let pager = Pager::new(remote, cap, descriptors.unwrap_or(u64::MAX)).map_err(Failure::step("start"))?;
+        let for_spaces = descriptors.map_or(u64::MAX, |all| all - OWN_DESCRIPTORS.min(all / 2));
+        let pager = Pager::new(remote, cap, for_spaces).map_err(Failure::step("start"))?;
         let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread);
         tracer.freeze();
         Ok(Self {
@@ -124,6 +127,11 @@ impl Tenant {
     /// Why the tenant cannot go on, if it cannot. The caller must then kill it.
     pub fn failure(&self) -> Option<&Failure> {
         self.pager.failure()
+    }
+
+    /// Takes the lines that tell the user of processes that cannot be paged.
+    pub fn take_notices(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.tracer.unpaged.notices)
     }
 
     /// Makes sure that no thread runs any more of its own code until [`Tenant::thaw`]. The tenant cannot tell.

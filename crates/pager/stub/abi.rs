@@ -56,6 +56,8 @@ pub mod trap {
     pub const CHANNEL: u64 = 0;
     /// The job is over. The second argument is zero or an error number.
     pub const DONE: u64 = 1;
+    /// Is added to that number if the error came from making the io_uring.
+    pub const FROM_IO_URING: u64 = 1 << 32;
 }
 
 /// How the evictor treats the pages of a [`Command`].

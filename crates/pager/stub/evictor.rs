@@ -21,7 +21,14 @@ const ADVISE_WIPEONFORK: u64 = 18;
 const ADVISE_COLD: u64 = 20;
 const ADVISE_POPULATE_WRITE: u64 = 23;
 
-/// Starts the evictor through a launcher that exits at once, so that it is not the tenant's child.
+// Resources that have limits.
+const CPU: u64 = 0;
+const DATA: u64 = 2;
+const PROCESSES: u64 = 6;
+const FILES: u64 = 7;
+const ADDRESS_SPACE: u64 = 9;
+
+/// Starts the evictor through a launcher that exits at once, which leaves it an orphan. Neither signals its end.
 pub fn start(base: u64) -> Result<()> {
     const SUSPEND_PARENT: u64 = 0x4000;
     const ANY_CHILD: u64 = 0x4000_0000;
@@ -52,8 +59,13 @@ fn prepare(base: u64) -> Result<()> {
     // SAFETY: each pointer is to a value of the size that its call expects, and the stack is the evictor's alone.
     unsafe {
         call(kernel::CLOSE_RANGE, [0, u32::MAX.into(), 0, 0, 0])?;
-        kernel::channel_to_pager(0)?;
+        for resource in [CPU, DATA, PROCESSES, FILES, ADDRESS_SPACE] {
+            raise_limit(resource)?;
+        }
+        core::mem::forget(kernel::channel_to_pager(0)?);
         call(kernel::SETSID, [0; 5])?;
+        // The tenant may want to unmount its working directory later. A failure costs only that.
+        let _ = call(kernel::CHDIR, [c"/".as_ptr() as u64, 0, 0, 0, 0]);
         // An evictor that could not confine itself would leave with orders unanswered.
         call(kernel::SECCOMP, [IS_VERDICT_KNOWN, 0, &raw const ALLOW as u64, 0, 0])?;
         call(kernel::PRCTL, [SET_NAME, c"fatewire-evict".as_ptr() as u64, 0, 0, 0])?;
@@ -67,6 +79,17 @@ fn prepare(base: u64) -> Result<()> {
     }
 }
 
+/// Raises a soft limit to the hard one, and returns that.
+fn raise_limit(resource: u64) -> Result {
+    let mut limits = [0_u64; 2];
+    // SAFETY: the limits are laid out as `rlimit`.
+    unsafe {
+        call(kernel::GETRLIMIT, [resource, &raw mut limits as u64, 0, 0, 0])?;
+        limits[0] = limits[1];
+        call(kernel::SETRLIMIT, [resource, &raw const limits as u64, 0, 0, 0]).map(|_| limits[1])
+    }
+}
+
 /// Allows only the calls that eviction needs. The tenant can rewrite this code, and may later drop privileges that
 /// the evictor keeps.
 fn confine() -> Result<()> {
@@ -76,9 +99,12 @@ fn confine() -> Result<()> {
     const fn allow(number: u64, skip: u64) -> u64 {
         number << 32 | skip << 16 | 0x15
     }
-    // The inherited filter already refuses the calls of other architectures.
-    static FILTER: [u64; 15] = [
+    static FILTER: [u64; 18] = [
+        // The calls of other architectures have other numbers.
+        4 << 32 | 0x20,
+        0xC000_003E << 32 | 14 << 24 | 0x15,
         0x20,
+        allow(kernel::PKEY_MPROTECT, 13),
         allow(kernel::READ, 12),
         allow(kernel::WRITE, 11),
         allow(kernel::IOCTL, 10),
@@ -104,7 +130,9 @@ fn confine() -> Result<()> {
 
 /// Obeys commands until the pager closes the channel.
 extern "C" fn serve(siding: u64) -> ! {
-    if confine().is_ok() {
+    // The tracer takes the id of an evictor's process group to be its own, and not its launcher's.
+    // SAFETY: the call takes no arguments.
+    if unsafe { call(kernel::SETSID, [0; 5]) }.and_then(|_| confine()).is_ok() {
         while obey(siding).is_ok() {}
     }
     kernel::exit(0)
@@ -184,8 +212,9 @@ fn take(pages: &[u64], bay: u64, outcomes: &mut [u8; BATCH_PAGES]) {
 fn take_unwritable(pages: &[u64], siding: u64, bay: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
     let mut set_all = |outcome| outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
-    // The advice fails on a locked mapping, whose pages must stay.
-    if advise(source, bytes, ADVISE_COLD).is_err() {
+    // The advice fails on a locked mapping, whose pages must stay. Under a limit on data, the kernel might refuse to
+    // make the siding writable, and the pages could not be put back.
+    if advise(source, bytes, ADVISE_COLD).is_err() || raise_limit(DATA) != Ok(u64::MAX) {
         set_all(outcome::BUSY);
         return Ok(());
     }
@@ -194,8 +223,11 @@ fn take_unwritable(pages: &[u64], siding: u64, bay: u64, outcomes: &mut [u8; BAT
         if advise(siding, bytes, ADVISE_WIPEONFORK).is_err() {
             set_all(outcome::ABSENT);
         } else {
+            // The mapping has brought its protection key along, and a move needs the bay's, which is zero. A machine
+            // without keys refuses the first call.
             // SAFETY: the addresses are the stub's own.
-            unsafe { call(kernel::MPROTECT, [siding, bytes, READABLE | WRITABLE, 0, 0]) }?;
+            let protect = |number| unsafe { call(number, [siding, bytes, READABLE | WRITABLE, 0, 0]) };
+            protect(kernel::PKEY_MPROTECT).or_else(|_| protect(kernel::MPROTECT))?;
             for (offset, place) in (0..bytes).step_by(PAGE as usize).zip(outcomes) {
                 set(place, take_once_unpinned(siding + offset, bay + offset)?);
             }
@@ -213,16 +245,13 @@ fn take_unwritable(pages: &[u64], siding: u64, bay: u64, outcomes: &mut [u8; BAT
 /// is taken in error has never been written.
 fn remap_if_unwritable(source: u64, bytes: u64, target: u64) -> Result<bool> {
     const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
-    const DATA: u64 = 2;
-    let mut limits = [0_u64; 2];
+    let tiny = [1, u64::MAX];
     // SAFETY: the limits are laid out as `rlimit`, the target is the stub's own, and the pager holds back any thread
     // that wants these pages.
     unsafe {
-        call(kernel::GETRLIMIT, [DATA, &raw mut limits as u64, 0, 0, 0])?;
-        let (tiny, most) = ([1, limits[1]], [limits[1]; 2]);
         call(kernel::SETRLIMIT, [DATA, &raw const tiny as u64, 0, 0, 0])?;
         let moved = call(kernel::MREMAP, [source, bytes, bytes, TO_ADDRESS_LEAVING_SOURCE, target]).is_ok();
-        call(kernel::SETRLIMIT, [DATA, &raw const most as u64, 0, 0, 0]).map(|_| moved)
+        raise_limit(DATA).map(|_| moved)
     }
 }
 

@@ -1,4 +1,6 @@
 //! System calls without a C library, for x86-64.
+//!
+//! A tenant's seccomp filter may kill for any of them, so `src/trace/stub_calls.rs` must list each that the stub makes.
 
 use core::arch::asm;
 
@@ -19,6 +21,7 @@ pub const SOCKETPAIR: u64 = 53;
 pub const CLONE: u64 = 56;
 pub const EXIT: u64 = 60;
 pub const WAIT4: u64 = 61;
+pub const CHDIR: u64 = 80;
 pub const GETRLIMIT: u64 = 97;
 pub const SETSID: u64 = 112;
 pub const MUNLOCK: u64 = 150;
@@ -26,6 +29,7 @@ pub const PRCTL: u64 = 157;
 pub const SETRLIMIT: u64 = 160;
 pub const SECCOMP: u64 = 317;
 pub const USERFAULTFD: u64 = 323;
+pub const PKEY_MPROTECT: u64 = 329;
 pub const IO_URING_SETUP: u64 = 425;
 pub const CLOSE_RANGE: u64 = 436;
 
@@ -94,9 +98,14 @@ pub unsafe fn spawn(flags: u64, stack: u64, entry: extern "C" fn(u64) -> !, argu
     decode(result)
 }
 
-pub fn close(fd: u64) {
-    // SAFETY: the call takes no pointers.
-    let _ = unsafe { call(CLOSE, [fd, 0, 0, 0, 0]) };
+/// A descriptor, which is closed when it is dropped.
+pub struct Fd(pub u64);
+
+impl Drop for Fd {
+    fn drop(&mut self) {
+        // SAFETY: the call takes no pointers.
+        let _ = unsafe { call(CLOSE, [self.0, 0, 0, 0, 0]) };
+    }
 }
 
 pub fn exit(code: u64) -> ! {
@@ -107,15 +116,15 @@ pub fn exit(code: u64) -> ! {
 }
 
 /// Makes a stream whose other end the pager takes, along with the descriptor `also` if it expects one.
-pub fn channel_to_pager(also: u64) -> Result {
+pub fn channel_to_pager(also: u64) -> Result<Fd> {
     const UNIX: u64 = 1;
     const STREAM: u64 = 1;
     let mut ends = [0_u32; 2];
     // SAFETY: the call stores two descriptors.
     unsafe { call(SOCKETPAIR, [UNIX, STREAM, 0, &raw mut ends as u64, 0]) }?;
     trap(crate::abi::trap::CHANNEL, ends[1].into(), also);
-    close(ends[1].into());
-    Ok(ends[0].into())
+    drop(Fd(ends[1].into()));
+    Ok(Fd(ends[0].into()))
 }
 
 fn decode(result: u64) -> Result {

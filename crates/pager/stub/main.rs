@@ -12,13 +12,28 @@ mod evictor;
 mod kernel;
 
 use abi::{PAGE, area, job, trap};
-use kernel::{EXECUTABLE, READABLE, Result, WRITABLE, call, close};
+use kernel::{Fd, READABLE, Result, WRITABLE, call};
 
+/// A new area is readable and executable, since a process may forbid memory that is, or was, writable code. So the
+/// first job has to make its own stack writable.
+#[unsafe(naked)]
 #[unsafe(no_mangle)]
 #[unsafe(link_section = ".text.entry")]
-extern "C" fn _start(job: u64, base: u64, argument: u64) -> ! {
+extern "C" fn _start() -> ! {
+    core::arch::naked_asm!(
+        "cmp rdi, {attach}", "jne {run}",
+        "lea rdi, [rsi + {code}]", "mov esi, {data}", "mov edx, {writable}", "mov eax, {mprotect}", "syscall",
+        "lea rsi, [rdi - {code}]", "mov edi, {attach}", "test rax, rax", "jz {run}",
+        "neg rax", "mov rsi, rax", "mov edi, {done}", "mov r10, -1", "xor r9d, r9d", "mov eax, {trap}", "syscall", "ud2",
+        attach = const job::ATTACH, code = const area::CODE_END, data = const area::BYTES - area::CODE_END,
+        writable = const READABLE | WRITABLE, mprotect = const kernel::MPROTECT, done = const trap::DONE,
+        trap = const abi::TRAP_CALL, run = sym run,
+    )
+}
+
+extern "C" fn run(job: u64, base: u64, argument: u64) -> ! {
     let result = match job {
-        job::ATTACH => attach(base),
+        job::ATTACH => attach(),
         job::START_EVICTOR => evictor::start(base),
         job::ENABLE_RING => enable_ring(argument),
         _ => Ok(()),
@@ -28,26 +43,25 @@ extern "C" fn _start(job: u64, base: u64, argument: u64) -> ! {
     }
 }
 
-/// Runs just after an exec, while the process has one thread. It leaves no descriptor behind.
-fn attach(base: u64) -> Result<()> {
+/// Runs just after an exec, while the process has one thread. It needs three descriptors, and leaves none behind.
+///
+/// The io_uring is mapped, so it lives as long as this address space, or any that is forked from it.
+fn attach() -> Result<()> {
     const NEW_USERFAULTFD: u64 = 0xAA00;
     const NONBLOCK_AND_CLOEXEC: u64 = 0o2_004_000;
-    // SAFETY: the area is the stub's own.
-    unsafe {
-        call(kernel::MPROTECT, [base, area::CODE_END, READABLE | EXECUTABLE, 0, 0])?;
-        call(kernel::MPROTECT, [base + area::CODE_END, area::BYTES - area::CODE_END, READABLE | WRITABLE, 0, 0])?;
-    }
-    let anchor = map_anchor()?;
-    let channel = kernel::channel_to_pager(anchor)?;
-    close(anchor);
-    let device = pass_descriptor(kernel::RECVMSG, channel, 0)?;
+    const SHARED: u64 = 1;
+    let mut parameters = [0_u64; 15];
+    // SAFETY: `parameters` has the size of `io_uring_params`.
+    let anchor = unsafe { call(kernel::IO_URING_SETUP, [1, &raw mut parameters as u64, 0, 0, 0]) };
+    let anchor = Fd(anchor.map_err(|error| error + trap::FROM_IO_URING)?);
+    let channel = kernel::channel_to_pager(anchor.0)?;
+    // SAFETY: the kernel chooses the address.
+    unsafe { kernel::map(0, PAGE, 0, SHARED, anchor.0) }?;
+    drop(anchor);
+    let device = Fd(pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
     // SAFETY: the request takes only flags.
-    let uffd = unsafe { call(kernel::IOCTL, [device, NEW_USERFAULTFD, NONBLOCK_AND_CLOEXEC, 0, 0]) }?;
-    close(device);
-    pass_descriptor(kernel::SENDMSG, channel, uffd)?;
-    close(uffd);
-    close(channel);
-    Ok(())
+    let uffd = Fd(unsafe { call(kernel::IOCTL, [device.0, NEW_USERFAULTFD, NONBLOCK_AND_CLOEXEC, 0, 0]) }?);
+    pass_descriptor(kernel::SENDMSG, channel.0, uffd.0).map(drop)
 }
 
 fn enable_ring(ring: u64) -> Result<()> {
@@ -55,17 +69,6 @@ fn enable_ring(ring: u64) -> Result<()> {
     const ENABLE_RINGS: u64 = 12;
     // SAFETY: the call takes no pointers.
     unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }.map(drop)
-}
-
-/// Makes an io_uring that lives as long as this address space, or any that is forked from it.
-fn map_anchor() -> Result {
-    const SHARED: u64 = 1;
-    let mut parameters = [0_u64; 15];
-    // SAFETY: `parameters` has the size of `io_uring_params`, and the kernel chooses the mapping's address.
-    unsafe {
-        let ring = call(kernel::IO_URING_SETUP, [1, &raw mut parameters as u64, 0, 0, 0])?;
-        kernel::map(0, PAGE, 0, SHARED, ring).map(|_| ring)
-    }
 }
 
 /// Sends or receives one byte with one descriptor attached, and returns that descriptor.

@@ -125,6 +125,22 @@ impl Tracee {
         unsafe { self.fetch(libc::PTRACE_GETREGS, 0) }
     }
 
+    /// The architecture, as audit numbers them, and the number of the call in a [`Stop::CallEntry`].
+    pub fn call(self) -> io::Result<(u32, i64)> {
+        const GET_SYSCALL_INFO: libc::c_uint = 0x420E;
+        const AT_SECCOMP_STOP: u32 = 3;
+        let mut words = [0_u32; 8];
+        // SAFETY: the request fills no more of a `ptrace_syscall_info` than the size given.
+        check(unsafe {
+            libc::syscall(libc::SYS_ptrace, u64::from(GET_SYSCALL_INFO), self.0, size_of_val(&words), &raw mut words)
+        })?;
+        // A kill has taken the thread to another stop.
+        if words[0] & 0xFF != AT_SECCOMP_STOP {
+            return Err(rustix::io::Errno::SRCH.into());
+        }
+        Ok((words[1], words[6].into()))
+    }
+
     /// Writes the registers.
     pub fn set_registers(self, registers: &Registers) -> io::Result<()> {
         self.command(libc::PTRACE_SETREGS, 0, std::ptr::from_ref(registers) as u64)

@@ -8,7 +8,6 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::advice::exit_guard;
 use super::mappings::{adopt, exit_mremap};
-use super::signals::again;
 use super::{Handled, Hitch, Image, Phase, Tracer, to};
 use crate::abi::PAGE;
 use crate::crew::lock;
@@ -80,7 +79,7 @@ impl Tracer {
         if image.owner.is_some_and(|owner| owner != id) {
             return Err(Hitch::Wait);
         }
-        let (space, has_had_evictor) = (Arc::clone(&image.space), image.has_had_evictor);
+        let space = Arc::clone(&image.space);
         let mut registers = id.registers()?;
         let given = (registers.rdi, registers.rdx, registers.r10);
         let call = match registers.orig_rax.cast_signed() {
@@ -101,16 +100,16 @@ impl Tracer {
                 self.enter_memory_file(id, &registers)?
             }
             libc::SYS_io_uring_setup => self.enter_ring_setup(id, &space, &registers)?,
-            libc::SYS_fork => Some(self.enter_fork(id, &space)?),
+            libc::SYS_fork => self.enter_fork(id, &space)?,
             libc::SYS_clone => {
                 // A thread that escaped the tracer would have its memory calls refused.
                 registers.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
                 let exit_word = if has(registers.rdi, libc::CLONE_CHILD_CLEARTID) { registers.r10 } else { 0 };
-                Some(if has(registers.rdi, libc::CLONE_VM) {
-                    Call::Clone { exit_word }
+                if has(registers.rdi, libc::CLONE_VM) {
+                    Some(Call::Clone { exit_word })
                 } else {
                     self.enter_fork(id, &space)?
-                })
+                }
             }
             libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
             libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => Some(Call::Affinity),
@@ -123,10 +122,6 @@ impl Tracer {
                 None
             }
             libc::SYS_io_uring_register => self.enter_ring_register(id, &registers).map(|()| None)?,
-            // The tenant's own filter may forbid all that starting an evictor takes.
-            libc::SYS_seccomp | libc::SYS_prctl if !has_had_evictor => {
-                return self.start_evictor(id, again(registers), false);
-            }
             libc::SYS_set_tid_address => {
                 self.set_exit_word(id, registers.rdi);
                 None
@@ -151,12 +146,17 @@ impl Tracer {
         self.resume(id, Resume::UntilCallExit)
     }
 
-    pub(super) fn enter_fork(&mut self, id: Tracee, space: &Space) -> Result<Call, Hitch> {
+    pub(super) fn enter_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<Option<Call>, Hitch> {
         self.pause_eviction(id, space)?;
+        let is_full = self.is_full();
+        if is_full && !self.prepare_unpaged_fork(id, space)? {
+            return Ok(None);
+        }
+        space.exclusive().leaves_child_unpaged = is_full;
         if self.image(id).is_some_and(|image| image.users > 1) {
             space.exclusive().forker = Some(id);
         }
-        Ok(Call::Fork)
+        Ok(Some(Call::Fork))
     }
 
     pub(super) fn exit_call(&mut self, id: Tracee) -> Handled {

@@ -6,8 +6,8 @@ use super::kept::{FUTEX_OPERATION, FUTEX_WRITES};
 use crate::abi::UNTRACED;
 
 pub const MADV_GUARD_INSTALL: i32 = 102;
-const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
-const X32_CALLS: u32 = 0x4000_0000;
+pub const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
+pub const X32_CALLS: u32 = 0x4000_0000;
 
 // Offsets in `seccomp_data`.
 const NUMBER: u32 = 0;
@@ -81,6 +81,12 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_exit, &[]),
         (SYS_seccomp, &[Is(argument(0), -1, SECCOMP_SET_MODE_FILTER.cast_signed())]),
         (SYS_prctl, &[Is(argument(0), -1, PR_SET_SECCOMP)]),
+        (SYS_prctl, &[Is(argument(0), -1, PR_SET_CHILD_SUBREAPER), IsNot(argument(1), -1, 0)]),
+        (SYS_unshare, &[Is(argument(0), CLONE_NEWPID, CLONE_NEWPID)]),
+        (SYS_wait4, &[]),
+        (SYS_waitid, &[]),
+        (SYS_kill, &[Is(argument(0), -1, -1)]),
+        (SYS_kill, &[Is(argument(1), -1, SIGKILL)]),
     ]
 };
 
@@ -101,9 +107,9 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
 
 /// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
 pub fn program() -> Vec<Instruction> {
-    let unknown = step(RETURN, libc::SECCOMP_RET_ERRNO | libc::ENOSYS.cast_unsigned());
+    let unknown = step(RETURN, libc::SECCOMP_RET_TRACE);
     let mut program = vec![
-        // The 32-bit calls have other numbers, and would get past the rows.
+        // The 32-bit calls have other numbers, and would get past the rows. So they all stop.
         step(LOAD, ARCHITECTURE),
         branch(IF_EQUAL, ARCHITECTURE_X86_64, 1, 0),
         unknown,

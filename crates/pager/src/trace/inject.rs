@@ -1,9 +1,11 @@
 //! Borrowing a stopped thread to run the stub: once after each exec, and once more if the space needs an evictor.
 
+use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -13,9 +15,10 @@ use fatewire_sys::uffd::Uffd;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
 };
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_getfd, pidfd_open, prlimit};
 
 use super::calls::open_page_map;
+use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
 use super::{Handled, Hitch, Phase, Thread, Tracer, to};
 use crate::Failure;
 use crate::abi::{TRAP_CALL, area, job, trap};
@@ -30,7 +33,8 @@ const _: () = assert!(STUB.len() as u64 <= area::CODE_END);
 
 /// `xchg eax, ebp; syscall; xchg rax, rbx; syscall`: makes the call in `ebp`, then traps with its result in `rbx`.
 const BOOTSTRAP: u64 = u64::from_le_bytes([0x95, 0x0F, 0x05, 0x48, 0x93, 0x0F, 0x05, 0xCC]);
-const CODE_SEGMENT_64_BIT: u64 = 0x33;
+/// Under a lower limit on address space or data, the stub's area could be what makes the program fail.
+const MEMORY_LIMIT_MIN: u64 = 16 << 20;
 /// Spaces go without an evictor while together they map less than the cap divided by this. Most processes are small
 /// and short-lived.
 const UNEVICTABLE_SHARE: u64 = 8;
@@ -42,18 +46,22 @@ pub struct Loan {
     /// Whether it has been let out of a group stop, to which it must return.
     group_stopped: bool,
     step: Step,
+    /// The limit on open files, if it has been lifted for the job: as it was, and as it was made.
+    files: Option<[Rlimit; 2]>,
 }
 
 enum Step {
-    /// It is mapping the stub's area, with a word of the program's code replaced.
+    /// It is mapping the stub's area, with a word of the vDSO replaced. Reading the program's own code could mean
+    /// waiting for a file system.
     Bootstrap {
+        vdso: u64,
         code: u64,
         segments: Vec<Range<u64>>,
     },
     Attach {
         stub: u64,
         segments: Vec<Range<u64>>,
-        handover: Option<(OwnedFd, Anchor)>,
+        handover: Option<io::Result<(OwnedFd, Anchor)>>,
     },
     /// The stub has finished, and the userfaultfd may be waiting for the processor blade to enable it.
     Enable {
@@ -72,34 +80,80 @@ impl Tracer {
     pub(super) fn begin_image(&mut self, id: Tracee) -> Handled {
         // A thread other than the first takes over the first one's id.
         let former = id.other()?;
+        let confinement = self.threads.get(&former).map(|thread| thread.confinement).unwrap_or_default();
         self.waiting.retain(|(waiter, _)| *waiter != former);
         for gone in [former, id] {
             self.leave_image(gone);
             self.threads.remove(&gone);
         }
-        self.threads.insert(id, Thread::new(id, Phase::Running));
+        self.threads.insert(id, Thread { confinement, ..Thread::new(id, Phase::Running) });
 
         let saved = Registers { rax: 0, ..id.registers()? };
-        if saved.cs != CODE_SEGMENT_64_BIT {
-            return Err(Hitch::Fatal(Failure::Not64Bit));
-        }
-        let segments = proc::zeroed_segments(id).map_err(to("read a program's mappings"))?;
-        let code = id.swap_word(saved.rip & !7, BOOTSTRAP).map_err(to("write to a program's code"))?;
+        let patch = |(segments, vdso)| Ok((segments, vdso, id.swap_word(vdso, BOOTSTRAP)?));
+        let patched = match self.obstacle_to_attaching(id, &saved) {
+            Some(obstacle) => Err(obstacle),
+            None => proc::first_mappings(id).and_then(patch).map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied => Obstacle::Uninspectable,
+                _ => Obstacle::Step("place its code there", error),
+            }),
+        };
+        let (segments, vdso, code) = match patched {
+            Ok(patched) => patched,
+            Err(obstacle) => {
+                self.leave_unpaged(id, &obstacle);
+                return self.resume(id, Resume::Run(0));
+            }
+        };
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
         let mapping = Registers {
-            rip: saved.rip & !7,
+            rip: vdso,
             rbp: libc::SYS_mmap.cast_unsigned(),
             rbx: TRAP_CALL.into(),
             rdi: 0,
             rsi: area::BYTES,
-            rdx: (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC).cast_unsigned().into(),
+            rdx: (libc::PROT_READ | libc::PROT_EXEC).cast_unsigned().into(),
             r10: flags.cast_unsigned().into(),
             r8: u64::MAX,
             r9: 0,
             ..saved
         };
-        self.borrow(id, saved, false, Step::Bootstrap { code, segments })?;
+        self.borrow(id, saved, false, Step::Bootstrap { vdso, code, segments })?;
         self.redirect(id, mapping)
+    }
+
+    /// What is known to keep the stub out of a new program, before it is tried.
+    fn obstacle_to_attaching(&self, id: Tracee, registers: &Registers) -> Option<Obstacle> {
+        let mut limits = proc::limits(id, ["Max address space", "Max data size"]).into_iter().flatten();
+        if registers.cs != CODE_SEGMENT_64_BIT {
+            Some(Obstacle::Not64Bit)
+        } else if self.is_full() {
+            Some(Obstacle::TooManyProcesses(self.pager.places))
+        } else if limits.any(|[soft, _]| soft < MEMORY_LIMIT_MIN) {
+            Some(Obstacle::LittleMemory)
+        } else {
+            self.threads[&id].confinement.against_attaching()
+        }
+    }
+
+    /// The same for an evictor that this thread would start.
+    fn obstacle_to_evicting(&self, id: Tracee) -> Option<Obstacle> {
+        let elsewhere = || proc::sends_children_elsewhere(id).then_some(Obstacle::OtherNamespace);
+        self.threads[&id].confinement.against_evicting().or_else(elsewhere)
+    }
+
+    /// Whether the thread's space lacks an evictor, and the thread could start one now.
+    pub(super) fn may_start_evictor(&mut self, id: Tracee) -> Result<bool, Hitch> {
+        match self.image(id) {
+            None => Ok(false),
+            Some(image) if image.owner.is_some_and(|owner| owner != id) => Err(Hitch::Wait),
+            Some(image) => Ok(!image.has_had_evictor && self.obstacle_to_evicting(id).is_none()),
+        }
+    }
+
+    /// Whether another thread of this one's space is starting an evictor.
+    pub(super) fn is_launching(&mut self, id: Tracee) -> bool {
+        let owner = self.image(id).and_then(|image| image.owner).and_then(|owner| self.threads.get(&owner));
+        owner.is_some_and(|owner| matches!(owner.phase, Phase::Borrowed(_)))
     }
 
     /// Lets a thread go on from a stop at which no call is under way, after starting an evictor if one is due.
@@ -131,6 +185,9 @@ impl Tracer {
         image.has_had_evictor = true;
         let stub = image.space.origin.stub;
         self.borrow(id, registers, group_stopped, Step::StartEvictor)?;
+        if let Some(obstacle) = self.obstacle_to_evicting(id) {
+            return self.end_job(id, Some(obstacle));
+        }
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))
     }
 
@@ -144,7 +201,8 @@ impl Tracer {
     fn borrow(&mut self, id: Tracee, registers: Registers, group_stopped: bool, step: Step) -> Handled {
         let signal_mask = id.swap_signal_mask(u64::MAX)?;
         self.own(id);
-        self.thread(id).phase = Phase::Borrowed(Box::new(Loan { registers, signal_mask, group_stopped, step }));
+        self.thread(id).phase =
+            Phase::Borrowed(Box::new(Loan { registers, signal_mask, group_stopped, step, files: None }));
         Ok(())
     }
 
@@ -163,13 +221,14 @@ impl Tracer {
                 let launcher = id.other()?;
                 if launcher.exists() {
                     self.threads.insert(launcher, Thread::new(launcher, Phase::Launcher));
+                    self.helpers.add_launcher(launcher);
                     place.inspect(|place| self.join_image(launcher, *place));
                 }
             }
             Stop::GroupStop(_) => loan.group_stopped = true,
             Stop::Signal(libc::SIGSTOP) => return self.resume(id, Resume::Run(libc::SIGSTOP)),
-            // Every other signal is blocked, so this one comes from a fault or from the tenant's own seccomp filter.
-            Stop::Signal(signal) => return Err(Hitch::Fatal(Failure::StubKilled(signal))),
+            // Every other signal is blocked, so this one comes from a fault or from a filter that the pager is under too.
+            Stop::Signal(signal) => return self.end_job(id, Some(Obstacle::Signal(signal))),
             _ => {}
         }
         self.resume(id, Resume::Run(0))
@@ -181,38 +240,55 @@ impl Tracer {
             return Ok(());
         };
         match &mut loan.step {
-            Step::Bootstrap { code, segments } => {
-                let stub = succeeded(now.rbx.wrapping_neg()).map(|()| now.rbx).map_err(to("map the stub"))?;
-                id.write(stub, STUB).map_err(to("copy the stub"))?;
-                id.swap_word(loan.registers.rip & !7, *code)?;
+            Step::Bootstrap { vdso, code, segments } => {
+                let stub = now.rbx;
+                let copy =
+                    |()| File::options().write(true).open(format!("/proc/{}/mem", id.0))?.write_all_at(STUB, stub);
+                if let Err(error) = succeeded(stub.wrapping_neg()).and_then(copy) {
+                    return self.end_job(id, Some(Obstacle::Step("place its code there", error)));
+                }
+                id.swap_word(*vdso, *code)?;
                 let start = entering(stub, job::ATTACH, loan.registers);
                 loan.step = Step::Attach { stub, segments: std::mem::take(segments), handover: None };
                 self.redirect(id, start)
             }
+            // If this fails, the stub finds its channel closed and gives up.
             Step::Attach { handover, .. } if now.rdi == trap::CHANNEL => {
-                let socket = take_descriptor(id, now.rsi).map_err(to("reach the stub"))?;
-
-                send_descriptor(&socket, self.privilege.device()).map_err(to("reach the stub"))?;
                 let anchor = take_descriptor(id, now.rdx).and_then(|ring| Anchor::new(ring, self.pager.places));
-                *handover = Some((socket, anchor.map_err(to("make an anchor"))?));
+                *handover = Some(anchor.and_then(|anchor| {
+                    let socket = take_descriptor(id, now.rsi)?;
+                    send_descriptor(&socket, self.privilege.device()).map(|()| (socket, anchor))
+                }));
                 self.resume(id, Resume::Run(0))
             }
-            Step::Attach { stub, segments, handover } => {
-                let Some((socket, anchor)) = handover.take() else {
-                    let error = succeeded(now.rsi).err().unwrap_or(io::ErrorKind::InvalidData.into());
-                    return Err(Hitch::Fatal(Failure::NoAnchor(error)));
-                };
-                let uffd = succeeded(now.rsi).and_then(|()| receive_descriptor(&socket));
-                let uffd = Uffd::from(uffd.map_err(to("make a userfaultfd in a new program"))?);
-                let (origin, segments) = (Origin { stub: *stub, anchor }, std::mem::take(segments));
-                loan.step = Step::Enable { uffd, origin, segments, asked: false };
-                self.follow_trap(id)
-            }
+            Step::Attach { stub, segments, handover } => match conclude_attaching(handover.take(), now.rsi) {
+                Ok((uffd, anchor)) => {
+                    let (origin, segments) = (Origin { stub: *stub, anchor }, std::mem::take(segments));
+                    loan.step = Step::Enable { uffd, origin, segments, asked: false };
+                    self.follow_trap(id)
+                }
+                Err(Obstacle::FewDescriptors) if loan.files.is_none() => {
+                    loan.files = lift_limit_on_files(id);
+                    let start = entering(*stub, job::ATTACH, loan.registers);
+                    match loan.files {
+                        Some(_) => self.redirect(id, start),
+                        None => self.end_job(id, Some(Obstacle::FewDescriptors)),
+                    }
+                }
+                // The first program is refused it, so no program of the task could be paged.
+                Err(Obstacle::NoIoUring(error)) if !self.started => Err(Hitch::Fatal(Failure::NoAnchor(error))),
+                Err(obstacle) => self.end_job(id, Some(obstacle)),
+            },
             Step::Enable { uffd, asked, .. } => {
                 *asked = *asked || self.privilege.enable(uffd).map_err(Hitch::Fatal)?;
                 if !uffd.is_enabled() {
                     return Err(Hitch::Wait);
                 }
+                // This thread owns no space, so forks may have taken the last place since its exec.
+                if self.is_full() {
+                    return self.end_job(id, Some(Obstacle::TooManyProcesses(self.pager.places)));
+                }
+                let Phase::Borrowed(loan) = &mut self.thread(id).phase else { return Ok(()) };
                 if let Step::Enable { uffd, origin, segments, .. } = std::mem::replace(&mut loan.step, Step::Done) {
                     self.attach(id, uffd, origin, segments)?;
                 }
@@ -220,17 +296,39 @@ impl Tracer {
             }
             Step::Done => Ok(()),
             Step::EnableRing => self.give_back(id, false),
-            // Without an evictor, the clock counts the space's cold pages as pinned.
             Step::StartEvictor => {
-                if let Some(image) = self.image(id) {
-                    // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
-                    lock(&image.space.evictor).take_if(|evictor| !evictor.has_process());
-                    image.space.under_clock.store(true, SeqCst);
-                }
-                self.pager.make_room();
-                self.give_back(id, false)
+                let has_evictor = self.image(id).is_some_and(|image| lock(&image.space.evictor).is_some());
+                let obstacle = match succeeded(now.rsi) {
+                    Ok(()) => (!has_evictor).then_some(Obstacle::Uninspectable),
+                    Err(error) => Some(match error.raw_os_error() {
+                        Some(libc::EAGAIN) => Obstacle::FewProcesses,
+                        Some(libc::EMFILE) => Obstacle::FewDescriptors,
+                        _ => Obstacle::Step("start an evictor", error),
+                    }),
+                };
+                self.end_job(id, obstacle)
             }
         }
+    }
+
+    /// Ends a job that has failed for a reason, or else that of starting an evictor.
+    fn end_job(&mut self, id: Tracee, obstacle: Option<Obstacle>) -> Handled {
+        let Phase::Borrowed(loan) = &self.thread(id).phase else { return Ok(()) };
+        if let Step::Bootstrap { vdso, code, .. } = loan.step {
+            id.swap_word(vdso, code)?;
+        }
+        if let Some(image) = self.image(id) {
+            // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
+            lock(&image.space.evictor).take_if(|evictor| !evictor.has_process());
+            // Without an evictor, the clock counts the space's cold pages as pinned.
+            image.space.under_clock.store(true, SeqCst);
+            self.pager.make_room();
+            obstacle.inspect(|obstacle| self.explain(id, obstacle));
+        } else if let Some(obstacle) = obstacle {
+            self.leave_unpaged(id, &obstacle);
+        }
+        self.forget_reaped_helpers();
+        self.give_back(id, false)
     }
 
     fn attach(&mut self, id: Tracee, uffd: Uffd, origin: Origin, segments: Vec<Range<u64>>) -> Handled {
@@ -255,6 +353,10 @@ impl Tracer {
         let Phase::Borrowed(loan) = &self.thread(id).phase else { return Ok(()) };
         id.set_registers(&Registers { orig_rax: u64::MAX, ..loan.registers })?;
         id.swap_signal_mask(loan.signal_mask)?;
+        if let Some([former, lifted]) = loan.files {
+            // Another process may have set the limit meanwhile, and then its choice stands.
+            let _ = set_files(id, former).map(|found| (found != lifted).then(|| set_files(id, found)));
+        }
         if loan.group_stopped {
             id.interrupt()?;
         }
@@ -265,6 +367,7 @@ impl Tracer {
     /// Takes the evictor's channel from its launcher, and then the evictor itself.
     pub(super) fn follow_launcher(&mut self, id: Tracee, stop: Stop) -> Handled {
         match stop {
+            Stop::Signal(signal) if signal == libc::SIGSYS || id.has_faulted() => id.signal_process(libc::SIGKILL)?,
             // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
             Stop::CallEntry => {
                 if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
@@ -277,6 +380,7 @@ impl Tracer {
                 let evictor = id.other()?;
                 if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
                     self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
+                    self.helpers.add_evictor(evictor, id);
                     lock(&self.images[&place].space.evictor).iter().for_each(|end| end.set_process(evictor));
                 }
             }
@@ -292,6 +396,35 @@ fn entering(stub: u64, job: u64, registers: Registers) -> Registers {
     // As if it had been called, with a return address on the stack.
     let rsp = stub + area::BORROWED_STACK - 8;
     Registers { rip: stub, rsp, rdi: job, rsi: stub, eflags: registers.eflags & !TRAP_AND_DIRECTION_FLAGS, ..registers }
+}
+
+/// Takes the userfaultfd from a stub that has attached, or else says why it has not. `result` is what it reported.
+fn conclude_attaching(
+    handover: Option<io::Result<(OwnedFd, Anchor)>>,
+    result: u64,
+) -> Result<(Uffd, Anchor), Obstacle> {
+    let step = |error| Obstacle::Step("make a userfaultfd there", error);
+    let handover = handover.transpose().map_err(step)?;
+    succeeded(result & !trap::FROM_IO_URING).map_err(|error| match error.raw_os_error() {
+        Some(libc::EMFILE | libc::ETOOMANYREFS) => Obstacle::FewDescriptors,
+        _ if result & trap::FROM_IO_URING != 0 => Obstacle::NoIoUring(error),
+        _ => step(error),
+    })?;
+    let (socket, anchor) = handover.ok_or_else(|| step(io::ErrorKind::InvalidData.into()))?;
+    Ok((receive_descriptor(&socket).map_err(step)?.into(), anchor))
+}
+
+/// Makes room for the stub's descriptors, which past the hard limit takes privilege. Returns the limit before and after.
+fn lift_limit_on_files(id: Tracee) -> Option<[Rlimit; 2]> {
+    let [soft, hard] = proc::limits(id, ["Max open files"])[0]?;
+    let most = Some(hard.max(soft.saturating_add(3)));
+    let lifted = Rlimit { current: most, maximum: most };
+    Some([set_files(id, lifted).ok()?, lifted])
+}
+
+/// Replaces a process's limit on open files, and returns the former one.
+fn set_files(id: Tracee, limit: Rlimit) -> io::Result<Rlimit> {
+    Ok(prlimit(Some(Pid::from_raw(id.0).ok_or(io::ErrorKind::NotFound)?), Resource::Nofile, limit)?)
 }
 
 fn succeeded(error_number: u64) -> io::Result<()> {

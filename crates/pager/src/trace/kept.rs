@@ -97,6 +97,10 @@ impl Tracer {
             if !self.keep(id, space, page)? {
                 return Ok(Some(0));
             }
+            // Reading would wait for a file system, whose server may be a process that the tracer has stopped.
+            if !is_present(space, page) {
+                return Ok(None);
+            }
         }
         Ok(id.read_word(address).ok())
     }

@@ -5,17 +5,23 @@
 
 mod advice;
 mod calls;
+mod confinement;
 pub mod debug;
 mod direct;
 pub mod filter;
+mod helpers;
 mod inject;
 mod kept;
+mod kill;
 mod mappings;
 mod memory_file;
 mod rings;
+mod screen;
 mod signals;
 mod starvation;
+mod stub_calls;
 mod threads;
+mod unpaged;
 
 use std::collections::VecDeque;
 use std::io;
@@ -24,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use fatewire_sys::ptrace::{Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use foldhash::{HashMap, HashSet};
 
 pub use self::inject::send_descriptor;
@@ -60,6 +66,8 @@ pub struct Tracer {
     direct_scans: direct::Scans,
     /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
     first_to_go: HashSet<Tracee>,
+    helpers: helpers::Helpers,
+    pub unpaged: unpaged::Unpaged,
     /// Where debuggers call, unless someone else has taken its name.
     door: Option<OwnedFd>,
     /// How many calls there came from users with no right.
@@ -75,7 +83,7 @@ pub struct Tracer {
 
 struct Thread {
     leads_process: bool,
-    /// `None` before the first exec, and from each exec until the stub has attached.
+    /// `None` before the first exec, from each exec until the stub has attached, and in a process that is not paged.
     image: Option<u32>,
     phase: Phase,
     /// How it goes on once the tenant is thawed.
@@ -84,6 +92,8 @@ struct Thread {
     exit_word: u64,
     /// The pages kept local on its behalf.
     kept: Vec<u64>,
+    confinement: confinement::Confinement,
+    broadcast: Option<Box<kill::Broadcast>>,
     /// Since when its stop has waited for pages that may never come.
     waits_since: Option<Instant>,
 }
@@ -108,6 +118,10 @@ enum Phase {
     Dumping {
         asked: Vec<u64>,
     },
+    /// It is making a call of the tracer's in place of its own, and then goes on with these registers.
+    Substituting(Box<Registers>),
+    /// It is installing a seccomp filter.
+    Confining,
     /// It is running the stub.
     Borrowed(Box<inject::Loan>),
 }
@@ -160,6 +174,8 @@ impl Thread {
             parked: None,
             exit_word: 0,
             kept: Vec::new(),
+            confinement: confinement::Confinement::default(),
+            broadcast: None,
             waits_since: None,
         }
     }
@@ -179,6 +195,8 @@ impl Tracer {
             accesses: HashMap::default(),
             direct_scans: direct::Scans::default(),
             first_to_go: HashSet::default(),
+            helpers: helpers::Helpers::default(),
+            unpaged: unpaged::Unpaged::default(),
             door: debug::listen().ok(),
             strangers: 0,
             session: None,
@@ -203,6 +221,7 @@ impl Tracer {
             self.attempt(id, stop);
         }
         self.relieve_starvation();
+        self.count_unpaged();
         self.scan_descriptors();
         for (place, _) in self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT) {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
@@ -257,6 +276,7 @@ impl Tracer {
     }
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
+        self.watch_helpers(id, stop)?;
         if let Stop::Exited(_) | Stop::Killed(_) | Stop::Exec = stop {
             self.lose_debuggee(id, stop);
         }
@@ -280,6 +300,8 @@ impl Tracer {
         }
         let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
         let is_held_back = self.is_held_back(id);
+        let is_from_helper = stop == Stop::Signal(libc::SIGCHLD) && self.is_signal_from_helper(id);
+        let is_32_bit = self.is_32_bit(id);
         let alone = self.threads.len() <= 1;
         let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(Instant::now())));
         if self.dying {
@@ -297,13 +319,18 @@ impl Tracer {
             (Phase::Running, Stop::Paused) if is_held_back => Err(Hitch::Wait),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
+            (Phase::Substituting(_), _) => self.follow_substitute(id, stop),
+            (Phase::Confining, _) => self.follow_seccomp(id, stop),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::Borrowed(_), _) => self.follow_stub(id, stop),
             (&Phase::Newborn { forked }, _) => self.admit(id, stop, forked),
-            (_, Stop::CallEntry) => self.enter_futex(id).unwrap_or_else(|| self.enter_call(id)),
+            (_, Stop::CallEntry) => self.screen_call(id),
             (_, Stop::CallExit) => self.exit_call(id),
             (_, Stop::Spawned) => self.claim_child(id),
             (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),
+            (_, Stop::Signal(libc::SIGCHLD)) if is_from_helper => self.resume_interrupted(id, 0),
+            (_, Stop::Signal(signal)) if is_32_bit => self.resume_32_bit(id, signal),
+            _ if is_32_bit => self.resume_32_bit(id, 0),
             (_, Stop::Signal(signal)) => self.trap(id, signal).unwrap_or_else(|| self.resume_interrupted(id, signal)),
             _ => self.resume_interrupted(id, 0),
         }

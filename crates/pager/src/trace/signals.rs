@@ -158,7 +158,7 @@ impl Tracer {
 }
 
 /// The pages from `first` on that have contents and are not local.
-fn missing(table: &Table, first: u64) -> impl Iterator<Item = u64> {
+pub(super) fn missing(table: &Table, first: u64) -> impl Iterator<Item = u64> {
     let chunks = std::iter::successors(table.next_chunk(first / CHUNK_PAGES), |chunk| table.next_chunk(chunk + 1));
     chunks.flat_map(move |chunk| first.max(chunk * CHUNK_PAGES)..(chunk + 1) * CHUNK_PAGES).filter(|page| {
         let entry = table.get(*page);

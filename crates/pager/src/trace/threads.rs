@@ -23,7 +23,7 @@ impl Tracer {
             _ if flags.is_none_or(|flags| has(flags, libc::CLONE_UNTRACED)) => {
                 refuse(id, registers, libc::ENOSYS).map(|()| None)?
             }
-            (Some(flags), _) if !has(flags, libc::CLONE_VM) => Some(self.enter_fork(id, space)?),
+            (Some(flags), _) if !has(flags, libc::CLONE_VM) => self.enter_fork(id, space)?,
             (Some(flags), Some(word)) if has(flags, libc::CLONE_CHILD_CLEARTID) => {
                 Some(Call::Clone { exit_word: word })
             }
@@ -55,7 +55,8 @@ impl Tracer {
         let phase = Phase::Newborn { forked };
         // It may have been killed and collected already.
         let exists = child.exists();
-        self.threads.insert(child, Thread::new(child, phase));
+        let confinement = self.thread(id).confinement;
+        self.threads.insert(child, Thread { confinement, ..Thread::new(child, phase) });
         place.inspect(|place| self.join_image(child, *place));
         self.set_exit_word(child, exit_word);
         if !exists {

@@ -1,0 +1,333 @@
+/* Scenes in which a program supervises or confines processes. Each passes natively too, and is played with 4 MiB local.
+ * With no argument this lists the scenes that are paged throughout. */
+#include "check.h"
+
+#include <linux/fuse.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+enum { LARGE = 12 * MIB, SET_MDWE = 65, NOBODY = 65534 };
+static char **words;
+
+static char *grow_by(size_t bytes) {
+    char *memory = map(bytes, 0);
+    for (size_t at = 0; at < bytes; at += PAGE) stamp(memory + at, mix(at + 1));
+    return memory;
+}
+
+static void verify(char *memory, size_t bytes) {
+    for (size_t at = 0; at < bytes; at += PAGE) expect(memory + at, mix(at + 1), "verify");
+}
+
+/* Uses more than the cap. If the test says that it is paged, most of that must have left. */
+static void grow(void) {
+    char *memory = grow_by(LARGE);
+    unsigned char present[LARGE / PAGE];
+    verify(memory, LARGE);
+    MUST(!mincore(memory, LARGE, present));
+    size_t local = 0;
+    for (size_t page = 0; page < sizeof present; page++) local += present[page] & 1;
+    if (getenv("PAGED") && local * PAGE > LARGE * 2 / 3) WRONG("%zu KiB are local", local * 4);
+}
+
+static pid_t spawn(void (*body)(void), int flags) {
+    pid_t child = flags ? syscall(SYS_clone, flags | SIGCHLD, 0, 0, 0, 0) : fork();
+    MUST(child >= 0);
+    if (child == 0) body(), _exit(0);
+    return child;
+}
+
+static void exec_scene(char *scene) { MUST(!execl("/proc/self/exe", "sandboxes", scene, NULL)); }
+
+static void expect_no_child(void) {
+    siginfo_t info;
+    for (int nohang = 0; nohang <= WNOHANG; nohang += WNOHANG) {
+        MUST(waitpid(-1, NULL, nohang) == -1 && errno == ECHILD);
+        MUST(waitpid(-1, NULL, nohang | __WALL) == -1 && errno == ECHILD);
+        MUST(waitid(P_ALL, 0, &info, nohang | WEXITED | WSTOPPED | __WALL) == -1 && errno == ECHILD);
+    }
+}
+
+static int count_children(void) {
+    FILE *list = fopen("/proc/thread-self/children", "r");
+    int count = 0;
+    MUST(list);
+    for (int pid; fscanf(list, "%d", &pid) == 1;) count++;
+    return fclose(list), count;
+}
+
+static volatile int signals;
+static void count_signal(int number) { signals += number == SIGCHLD; }
+static void pause_after_growing(void) { grow(), raise(SIGSTOP); }
+
+/* The caller adopts orphans. It must hear of each of its own children once, and of nothing else. */
+static void supervise(void) {
+    grow();
+    expect_no_child();
+    MUST(!sigaction(SIGCHLD, &(struct sigaction){.sa_handler = count_signal, .sa_flags = SA_RESTART}, NULL));
+    for (int round = 1; round <= 4; round++) {
+        pid_t child = spawn(grow, 0);
+        siginfo_t info;
+        int status = 0;
+        if (round % 2) MUST(waitpid(-1, &status, __WALL) == child && !status);
+        else MUST(!waitid(P_ALL, 0, &info, WEXITED) && info.si_pid == child && !info.si_status);
+        expect_no_child();
+        usleep(20000);
+        MUST(signals == round);
+    }
+}
+
+static void a_subreaper_hears_only_of_its_own_children(void) {
+    MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1));
+    grow();
+    MUST(count_children() == 0);
+    supervise();
+}
+
+static void a_subreaper_that_has_execed_does_too(void) {
+    MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1));
+    exec_scene("supervise");
+}
+
+static void the_first_process_of_a_namespace_does_too(void) { reap(spawn(supervise, CLONE_NEWPID)); }
+
+static void *wait_for_all(void *reaped) {
+    while (waitpid(-1, NULL, __WALL) > 0) __atomic_add_fetch((int *)reaped, 1, __ATOMIC_RELAXED);
+    MUST(errno == ECHILD);
+    return NULL;
+}
+
+static void wait_in_threads(void) {
+    pthread_t threads[3];
+    int reaped = 0, gate[2];
+    MUST(!pipe(gate));
+    for (int i = 0; i < 3; i++) {
+        if (fork() == 0) close(gate[1]), MUST(read(gate[0], &reaped, 1) == 0), grow(), _exit(0);
+    }
+    for (int i = 0; i < 3; i++) MUST(!pthread_create(&threads[i], NULL, wait_for_all, &reaped));
+    grow();
+    close(gate[1]);
+    for (int i = 0; i < 3; i++) MUST(!pthread_join(threads[i], NULL));
+    MUST(reaped == 3);
+    /* With the signal ignored, a wait lasts until the last child has gone. */
+    signal(SIGCHLD, SIG_IGN);
+    spawn(grow, 0);
+    MUST(wait(NULL) == -1 && errno == ECHILD);
+}
+
+static void every_waiting_thread_learns_that_no_child_is_left(void) { reap(spawn(wait_in_threads, CLONE_NEWPID)); }
+
+static void kill_all(void) {
+    int status;
+    /* Anywhere else, this would kill the machine's processes. */
+    MUST(getpid() == 1);
+    char *memory = grow_by(LARGE);
+    MUST(kill(-1, 0) == -1 && errno == ESRCH && kill(-1, SIGKILL) == -1 && errno == ESRCH);
+    for (pid_t pid = 2; pid < 10; pid++) MUST(kill(pid, SIGKILL) == -1 && kill(-pid, SIGKILL) == -1);
+    for (int i = 0; i < 2; i++) MUST(waitpid(spawn(pause_after_growing, 0), &status, WUNTRACED) > 0 && WIFSTOPPED(status));
+    MUST(!kill(-1, SIGKILL));
+    for (int i = 0; i < 2; i++) MUST(wait(&status) > 0 && status == SIGKILL);
+    expect_no_child();
+    usleep(300000);
+    verify(memory, LARGE);
+    grow();
+}
+
+static void killing_every_process_spares_the_callers_paging(void) { reap(spawn(kill_all, CLONE_NEWPID)); }
+
+static void leave_a_child_behind(void) {
+    grow();
+    MUST(waitpid(spawn(pause_after_growing, 0), NULL, WUNTRACED) > 0);
+}
+
+static void a_namespace_ends_with_its_first_process(void) { reap(spawn(leave_a_child_behind, CLONE_NEWPID)), grow(); }
+
+static void be_first(void) { MUST(getpid() == 1), grow(); }
+
+static void unshare_and_fork(void) {
+    MUST(!unshare(CLONE_NEWUSER | CLONE_NEWPID));
+    grow();
+    reap(spawn(be_first, 0));
+    grow();
+}
+
+static void a_new_namespaces_first_process_is_the_programs_own(void) { reap(spawn(unshare_and_fork, 0)); }
+static void a_large_process_can_unshare(void) { grow(), unshare_and_fork(); }
+
+static void writable_code_is_denied(void) {
+    MUST(!prctl(SET_MDWE, 1, 0, 0, 0));
+    exec_scene("grow");
+}
+
+static void limit(int resource, rlim_t soft, rlim_t hard) { MUST(!setrlimit(resource, &(struct rlimit){soft, hard})); }
+
+static void check_descriptors(void) {
+    struct rlimit files;
+    MUST(!getrlimit(RLIMIT_NOFILE, &files) && files.rlim_cur == 4 && files.rlim_max == 64 && dup(0) == 3);
+    grow();
+}
+
+static void one_descriptor_is_free(void) {
+    MUST(!syscall(SYS_close_range, 3, ~0U, 0));
+    limit(RLIMIT_NOFILE, 4, 64);
+    exec_scene("check_descriptors");
+}
+
+static void a_filter_kills_for_a_call_that_paging_does_not_need(void) {
+    filter(500, SYS_reboot, SECCOMP_RET_KILL_PROCESS);
+    exec_scene("grow");
+}
+
+/* Serves one file, with this program's contents. Each answer needs the tracer, and none may be cached. */
+static void serve_file(int device) {
+    static char in[1 << 17], data[1 << 17];
+    struct stat self;
+    int source = open("/proc/self/exe", O_RDONLY);
+    MUST(!fstat(source, &self) && !prctl(PR_SET_PDEATHSIG, SIGKILL));
+    /* If the tracer hangs, only this process's end can free it. */
+    MUST(!timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGKILL}, (timer_t *)data));
+    MUST(!timer_settime(*(timer_t *)data, 0, &(struct itimerspec){.it_value.tv_sec = 60}, NULL));
+    while (read(device, in, sizeof in) > 0) {
+        struct fuse_in_header *request = (void *)in;
+        struct fuse_out_header header = {.unique = request->unique};
+        struct fuse_read_in *range = (void *)(request + 1);
+        size_t bytes = 0;
+        MUST(!munmap(map(PAGE, 0), PAGE));
+        if (request->opcode == FUSE_INIT) {
+            struct fuse_init_out init = {.major = 7, .minor = 31, .max_write = PAGE};
+            memcpy(data, &init, bytes = sizeof init);
+        } else if (request->opcode == FUSE_GETATTR) {
+            struct fuse_attr_out file = {.attr = {.ino = 1, .size = self.st_size, .mode = S_IFREG | 0755, .nlink = 1}};
+            memcpy(data, &file, bytes = sizeof file);
+        } else if (request->opcode == FUSE_OPEN) {
+            memset(data, 0, bytes = sizeof(struct fuse_open_out));
+        } else if (request->opcode == FUSE_READ) {
+            bytes = pread(source, data, range->size, range->offset);
+        } else {
+            header.error = -ENOSYS;
+        }
+        header.len = sizeof header + bytes;
+        if (writev(device, (struct iovec[]){{&header, sizeof header}, {data, bytes}}, 2) < 0) continue;
+    }
+}
+
+/* The test links this program statically, so that its first instruction lies in the served file. */
+static void a_program_maps_and_runs_a_file_that_its_own_child_serves(void) {
+    char options[99];
+    MUST(!unshare(CLONE_NEWNS) && !mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL));
+    int device = open("/dev/fuse", O_RDWR | O_CLOEXEC);
+    sprintf(options, "fd=%d,rootmode=100000,user_id=0,group_id=0", device);
+    MUST(!close(creat("served", 0600)) && !mount("scene", "served", "fuse", 0, options));
+    if (fork() == 0) serve_file(device), _exit(0);
+    close(device);
+    int file = open("served", O_RDONLY | O_CLOEXEC);
+    char *contents = mmap(NULL, 16 * PAGE, RW, MAP_PRIVATE, file, 0);
+    MUST(contents != MAP_FAILED);
+    /* The tracer reads the arguments of `clone3`. These are not valid, and lie in a page that has yet to be served. */
+    MUST(syscall(SYS_clone3, contents, 64) == -1);
+    pid_t child = fork();
+    if (child == 0) MUST(!execl("served", "sandboxes", "grow", NULL));
+    reap(child);
+}
+
+/* In the scenes from here on, some process cannot be paged. */
+
+static void a_filter_kills_for_io_uring(void) {
+    filter(500, SYS_io_uring_setup, SECCOMP_RET_KILL_PROCESS);
+    exec_scene("grow");
+}
+
+static void a_filter_kills_for_userfaultfd(void) {
+    filter(500, SYS_userfaultfd, SECCOMP_RET_KILL_PROCESS);
+    reap(spawn(grow, 0));
+}
+
+static void no_process_may_be_started(void) {
+    limit(RLIMIT_NPROC, 0, 0);
+    MUST(!setuid(NOBODY));
+    grow();
+}
+
+static void nothing(void) {}
+static void data_is_limited(void) { limit(RLIMIT_DATA, MIB, MIB), exec_scene("nothing"); }
+static void grow_and_fork(void) { grow(), reap(spawn(nothing, 0)); }
+static void an_exec_follows_an_unshare(void) { MUST(!unshare(CLONE_NEWPID)), exec_scene("grow_and_fork"); }
+
+static void hold_local_memory(void) { grow(), puts("grown"), fflush(stdout), pause(); }
+
+static void an_unpaged_process_waits(void) {
+    filter(500, SYS_io_uring_setup, SECCOMP_RET_ERRNO | EPERM);
+    exec_scene("hold_local_memory");
+}
+
+static void read_only_memory(void) {
+    char *memory = grow_by(2 * MIB);
+    MUST(!mprotect(memory, MIB, PROT_READ));
+    verify(memory, 2 * MIB);
+}
+
+/* Prints how a program ends under a filter that kills for each call in turn. Play it with 1 MiB local. */
+static void each_call_is_forbidden_in_turn(void) {
+    limit(RLIMIT_CORE, 0, 0);
+    for (int call = 0; call < 470; call += call == 334 ? 90 : 1) {
+        int status;
+        pid_t child = fork();
+        if (child == 0) filter(500, call, SECCOMP_RET_KILL_PROCESS), exec_scene("read_only_memory");
+        MUST(waitpid(child, &status, 0) == child);
+        if (status) printf("%d ends it with %#x\n", call, status & 0xFF7F), fflush(stdout);
+    }
+}
+
+/* Keeps as many children as it can get, up to a number, and then checks them all. It has the given MiB itself. */
+static void many_children(void) {
+    int gate[2], count = 0;
+    size_t bytes = atoi(words[3]) * MIB;
+    char *memory = grow_by(bytes);
+    MUST(!pipe(gate));
+    for (pid_t child; count < atoi(words[2]) && (child = fork()) >= 0; count++) {
+        if (child == 0) close(gate[1]), MUST(read(gate[0], gate, 1) == 0), verify(memory, MIB), _exit(0);
+    }
+    printf("%d children\n", count), close(gate[1]);
+    for (int status; count--;) MUST(wait(&status) > 0 && !status);
+}
+
+/* Fills memory with a protection key, makes it read-only and pushes it out. A machine may have no keys. */
+static void keyed_memory_is_made_read_only(void) {
+    char *memory = grow_by(MIB);
+    int key = pkey_alloc(0, 0);
+    MUST(!pkey_mprotect(memory, MIB, PROT_READ, key));
+    grow();
+    verify(memory, MIB);
+}
+
+#define SCENE(name) {#name, name}
+static const struct {
+    const char *name;
+    void (*play)(void);
+} scenes[] = {
+    SCENE(a_subreaper_hears_only_of_its_own_children), SCENE(a_subreaper_that_has_execed_does_too),
+    SCENE(the_first_process_of_a_namespace_does_too), SCENE(every_waiting_thread_learns_that_no_child_is_left),
+    SCENE(killing_every_process_spares_the_callers_paging), SCENE(a_namespace_ends_with_its_first_process),
+    SCENE(a_new_namespaces_first_process_is_the_programs_own), SCENE(a_large_process_can_unshare),
+    SCENE(writable_code_is_denied), SCENE(one_descriptor_is_free), SCENE(keyed_memory_is_made_read_only),
+    SCENE(a_filter_kills_for_a_call_that_paging_does_not_need),
+    SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
+    /* The list ends here. */
+    SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),
+    SCENE(hold_local_memory), SCENE(read_only_memory), SCENE(a_filter_kills_for_io_uring), SCENE(data_is_limited),
+    SCENE(a_filter_kills_for_userfaultfd), SCENE(no_process_may_be_started), SCENE(an_exec_follows_an_unshare),
+    SCENE(an_unpaged_process_waits), SCENE(each_call_is_forbidden_in_turn),
+};
+
+int main(int count, char **arguments) {
+    words = arguments;
+    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
+        if (count == 1 && scenes[i].play == nothing) return 0;
+        if (count == 1) puts(scenes[i].name);
+        else if (!strcmp(arguments[1], scenes[i].name)) return scenes[i].play(), 0;
+    }
+    return 2;
+}

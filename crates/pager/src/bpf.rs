@@ -1,0 +1,97 @@
+//! An interpreter of classic BPF, as far as seccomp allows it.
+
+use libc::{
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_DIV, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD,
+    BPF_LDX, BPF_LEN, BPF_LSH, BPF_MEM, BPF_MISC, BPF_MUL, BPF_NEG, BPF_OR, BPF_RET, BPF_RSH, BPF_ST, BPF_STX, BPF_SUB,
+    BPF_X, BPF_XOR,
+};
+
+/// The bytes of a `sock_filter`, as one word.
+pub type Instruction = u64;
+
+const RETURN_A: u32 = 0x10;
+const X_TO_A: u32 = 0x80;
+
+/// Runs a program on `data`. Returns `None` if it does something that seccomp does not allow, or divides by zero.
+pub fn run(program: &[Instruction], data: &[u8]) -> Option<u32> {
+    let (mut a, mut x, mut memory, mut next) = (0_u32, 0_u32, [0_u32; 16], 0);
+    // Every jump is forwards, so this ends.
+    loop {
+        let [low, high, if_so, if_not, k @ ..] = program.get(next)?.to_le_bytes();
+        let (code, k) = (u32::from(u16::from_le_bytes([low, high])), u32::from_le_bytes(k));
+        let (class, mode, operation) = (code & 0x07, code & 0xE0, code & 0xF0);
+        let operand = if code & BPF_X == 0 { k } else { x };
+        next += 1;
+        match class {
+            BPF_LD | BPF_LDX => {
+                *(if class == BPF_LD { &mut a } else { &mut x }) = match mode {
+                    BPF_ABS => u32::from_le_bytes(*data.get(k as usize..)?.first_chunk()?),
+                    BPF_IMM => k,
+                    BPF_MEM => *memory.get(k as usize)?,
+                    BPF_LEN => u32::try_from(data.len()).ok()?,
+                    _ => return None,
+                };
+            }
+            BPF_ST => *memory.get_mut(k as usize)? = a,
+            BPF_STX => *memory.get_mut(k as usize)? = x,
+            BPF_ALU => a = calculate(operation, a, operand)?,
+            BPF_JMP if operation == BPF_JA => next += k as usize,
+            BPF_JMP => next += usize::from(if compare(operation, a, operand)? { if_so } else { if_not }),
+            BPF_RET => return Some(if code & RETURN_A == 0 { k } else { a }),
+            BPF_MISC if code & X_TO_A == 0 => x = a,
+            _ => a = x,
+        }
+    }
+}
+
+fn calculate(operation: u32, a: u32, b: u32) -> Option<u32> {
+    Some(match operation {
+        BPF_ADD => a.wrapping_add(b),
+        BPF_SUB => a.wrapping_sub(b),
+        BPF_MUL => a.wrapping_mul(b),
+        BPF_DIV => a.checked_div(b)?,
+        BPF_OR => a | b,
+        BPF_AND => a & b,
+        BPF_XOR => a ^ b,
+        BPF_LSH => a.wrapping_shl(b),
+        BPF_RSH => a.wrapping_shr(b),
+        BPF_NEG => a.wrapping_neg(),
+        _ => return None,
+    })
+}
+
+fn compare(operation: u32, a: u32, b: u32) -> Option<bool> {
+    Some(match operation {
+        BPF_JEQ => a == b,
+        BPF_JGT => a > b,
+        BPF_JGE => a >= b,
+        BPF_JSET => a & b != 0,
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn step(code: u32, k: u32, if_so: u8, if_not: u8) -> Instruction {
+        u64::from(code) | u64::from(if_so) << 16 | u64::from(if_not) << 24 | u64::from(k) << 32
+    }
+
+    #[test]
+    fn a_program_loads_calculates_and_branches() {
+        let program = [
+            step(BPF_LD | BPF_ABS, 4, 0, 0),
+            step(BPF_ST, 3, 0, 0),
+            step(BPF_LDX | BPF_MEM, 3, 0, 0),
+            step(BPF_JMP | BPF_JSET, 1, 0, 2),
+            step(BPF_ALU | BPF_MUL | BPF_X, 0, 0, 0),
+            step(BPF_RET | RETURN_A, 0, 0, 0),
+            step(BPF_ALU | BPF_DIV | BPF_X, 0, 0, 0),
+            step(BPF_RET, 77, 0, 0),
+        ];
+        let results = [5, 4, 0].map(|word| run(&program, &[9, 9, 9, 9, word, 0, 0, 0]));
+        assert_eq!(results, [Some(25), Some(77), None]);
+        assert_eq!(run(&program, &[0; 7]), None);
+    }
+}
