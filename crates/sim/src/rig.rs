@@ -26,6 +26,9 @@ pub(crate) const READER: Class = Class { name: "reader", depends_on: DependsOn::
 /// Beside the built-in classes: a taintable region with three copies.
 pub(crate) const TRIPLE: Class = Class { name: "triple", taintable: true, ..Class::MIRRORED };
 
+/// The same for a volume, which cannot be taintable.
+pub(crate) const TRIPLE_VOLUME: Class = Class { name: "triple-volume", ..Class::MIRRORED };
+
 /// How long a healthy rack may take over anything. Only a hang reaches it.
 pub(crate) const PATIENCE: Nanos = 60 * SECOND;
 
@@ -128,6 +131,7 @@ impl Rig {
         let reader = class::Class { depends_on: class::DependsOn::Read, ..spec.classes["process"] };
         let triple = class::Class { replicas: 3, taintable: true, ..spec.classes["mirrored"] };
         spec.classes.extend([(READER.name.into(), reader), (TRIPLE.name.into(), triple)]);
+        spec.classes.insert(TRIPLE_VOLUME.name.into(), class::Class { taintable: false, ..triple });
         spec.classes
             .values_mut()
             .for_each(|class| (class.detect, class.rebuild_rate) = (self.shape.detect, self.shape.rebuild_rate));
@@ -277,7 +281,8 @@ impl Rig {
         self.command(Command::Create(wish)).is_ok().then_some(region)
     }
 
-    pub(crate) fn region_name(&self, region: RegionIndex) -> RegionName {
+    /// The name by which commands know a region.
+    pub fn region_name(&self, region: RegionIndex) -> RegionName {
         RegionName { tenant: DEFAULT_TENANT.into(), name: self.diary.borrow().record.regions[region].name.clone() }
     }
 
@@ -387,6 +392,11 @@ impl Rig {
                 self.order(task, Order::Burst(count));
             }
         }
+    }
+
+    /// Has a task unmap a region, or map it if it does not.
+    pub fn toggle(&mut self, task: TaskIndex, region: RegionIndex) {
+        self.order(task, Order::Toggle(region));
     }
 
     /// Has a task end cleanly.

@@ -4,8 +4,8 @@
 //! the faults wait for a particular message and hit its sender or receiver, since a step of the protocol lasts
 //! microseconds and a random time would seldom fall inside one.
 
-use crate::client::{Order, Verb};
-use crate::rig::{READER, TRIPLE};
+use crate::client::Verb;
+use crate::rig::{READER, TRIPLE, TRIPLE_VOLUME};
 use crate::world::Weather;
 use crate::{Fault, Layout, MILLISECOND, PartIndex, Report, Rig, SECOND, Shape, TaskWish, log_uniform};
 use fatewire_check::oracle::Class;
@@ -18,10 +18,10 @@ use rand::prelude::*;
 use std::time::Duration;
 
 /// Messages at which a fault may strike.
-const MOMENTS: [&str; 26] = [
+const MOMENTS: [&str; 27] = [
     "Write", "Write", "Applied", "Data", "Reply", "Sync", "Synced", "Hold", "Held", "Declare", "Update", "Notice",
     "Promote", "Report", "Claim", "Open", "Opened", "Tail", "Adopt", "Done", "Export", "Patch", "Import", "Whole",
-    "Settle", "Join",
+    "Settle", "Join", "Survey",
 ];
 
 /// What can happen next.
@@ -178,6 +178,11 @@ impl Storm {
             true => self.pick(&[Class::TAINTED, Class::TAINTED, TRIPLE, Class::MIRRORED, Class::UNMIRRORED]),
             false => self.pick(&[Class::MIRRORED, Class::MIRRORED, Class::MIRRORED, Class::TAINTED, TRIPLE]),
         };
+        let class = match class {
+            TRIPLE if durable => TRIPLE_VOLUME,
+            Class::TAINTED if durable => Class::PROCESS,
+            other => other,
+        };
         // A rebuild takes several chunks only if many pages hold data.
         let large = !self.crowded() && self.random.random_ratio(1, 12);
         let (count, spread) =
@@ -220,6 +225,24 @@ impl Storm {
         self.rig.start_task(wish);
     }
 
+    /// Starts a short job that reads one taintable region and writes another, as the steps of a build do.
+    fn add_job(&mut self) {
+        let mut regions = self.regions.clone();
+        regions.retain(|region| self.rig.diary.borrow().record.regions[*region].class.taintable);
+        let processor = self.pick(&self.rig.parts(PartKind::Processor));
+        let Some(maps) = regions.choose_multiple_array::<_, 2>(&mut self.random) else { return };
+        if !self.rig.world.is_alive(self.rig.parts[processor].process) {
+            return;
+        }
+        let (class, program) = (self.pick(&[Class::TAINTED, Class::MIRRORED, READER]), self.random.random());
+        let job = self.rig.start_task(TaskWish { class, program, depth: 1, ..TaskWish::on(processor, &maps) });
+        for (verb, region) in [Verb::Read, Verb::Write].into_iter().zip(maps) {
+            let page = self.rig.diary.borrow().pages[region][0];
+            self.rig.request(job, verb, region, page);
+        }
+        self.rig.close_task(job);
+    }
+
     fn blow(&mut self) {
         let weather = Weather {
             hop: self.span(20_000, 400_000),
@@ -251,6 +274,9 @@ impl Storm {
             }
             if self.random.random_ratio(1, 3) {
                 self.churn();
+            }
+            if self.crowded() {
+                (0..self.random.random_range(0..3)).for_each(|_| self.add_job());
             }
         }
         self.pass(self.faults.iter().map(|(until, _)| until.saturating_sub(self.rig.now())).max().unwrap_or(0), None);
@@ -436,7 +462,7 @@ impl Storm {
         let (task, region) = (self.random.random_range(0..self.rig.tasks.len()), self.pick(&self.regions.clone()));
         match self.random.random_range(0..8) {
             0 => self.rig.close_task(task),
-            1..3 => self.rig.order(task, Order::Toggle(region)),
+            1..3 => self.rig.toggle(task, region),
             3..5 => self.rig.remedy(region).into_iter().for_each(|remedy| _ = self.rig.consensus.order(remedy)),
             _ => self.add_task(),
         }

@@ -8,7 +8,7 @@ use fatewire_check::Promise;
 use fatewire_check::record::{self, Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
 use fatewire_rack::query::EventKind;
 use fatewire_wire::command::{Command, Refusal, Reply, Shift, Way};
-use fatewire_wire::domain::Verdict;
+use fatewire_wire::domain::{Break, Verdict};
 use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
 use fatewire_wire::{GroupId, Identity, Incarnation, MapId, Position, RegionId, Version};
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,7 +103,16 @@ impl Rig {
             }
             (Command::Balance { .. }, _) => self.cover("regions moved off a busy blade"),
             (Command::Promote { replacing, .. }, _) if replacing.0 > 0 => self.cover("switch failovers"),
+            (Command::Survey { .. }, _) => {
+                for change in &update.changes {
+                    if let Change::Link(_, maker) = change {
+                        self.cover(if maker.is_some() { "links made" } else { "links whose sources closed" });
+                    }
+                }
+            }
             (Command::Declare { proposal, .. }, _) => {
+                let derived = proposal.held.broken.values().filter(|how| matches!(how, Break::Derived(_)));
+                derived.for_each(|_| self.cover("regions tainted through a link"));
                 proposal.seeds.parts.iter().for_each(|(life, verdict)| self.check_cause_of_death(*life, verdict));
             }
             _ => {}

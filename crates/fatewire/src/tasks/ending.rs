@@ -2,12 +2,16 @@
 
 use crate::cli::{self, Global};
 use anyhow::bail;
-use fatewire_client::{Cause, Error, Task};
+use fatewire_client::{Cause, Error, Event, Task};
 use fatewire_pager::{Ending, Exit};
 use fatewire_rack::status::{TaskHealth, TaskStatus};
+use fatewire_wire::class::FailsOn;
 use std::time::{Duration, Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The longest wait for the declaration of a failure that is certain already.
+const NOTICE_WAIT: Duration = Duration::from_secs(3);
 
 /// Ends `task` as its program ended, and returns the end that the rack has recorded.
 ///
@@ -18,6 +22,7 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
         Ending::Fate(_) => return Ok(ending),
         Ending::Exit(Exit::Signal { number, forwarded: false }) => {
             task.crash(Cause::Crashed(format!("its program was killed by signal {number}")));
+            await_notice(task);
             return Ok(ending);
         }
         Ending::Exit(exit) => exit.status(),
@@ -26,6 +31,10 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
     loop {
         let obstacle = match task.close(status.into()) {
             Ok(()) => return Ok(ending),
+            Err(Error::Failed(cause)) if status != 0 && task.admission().mitigation.fails_on == FailsOn::Error => {
+                cli::complain(&format!("task {name} failed: {}", await_notice(task).unwrap_or(cause)));
+                return Ok(ending);
+            }
             // It was in a domain, whatever its program made of its last moments.
             Err(Error::Failed(cause)) => return Ok(Ending::Fate(cause)),
             Err(obstacle) => obstacle,
@@ -45,6 +54,21 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
             );
         }
         std::thread::sleep(RETRY_DELAY);
+    }
+}
+
+/// Waits until a task whose program has ended is declared dead, so that the caller's next command sees what it tainted.
+fn await_notice(task: &Task) -> Option<String> {
+    let (mut events, deadline) = (task.events().ok()?, Instant::now() + NOTICE_WAIT);
+    loop {
+        match events.next(Some(deadline.saturating_duration_since(Instant::now())))? {
+            Event::Held(hold) => task.frozen(hold),
+            Event::Failed(cause) => {
+                task.signalled();
+                return Some(cause);
+            }
+            _ => {}
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod balance;
 mod deaths;
 mod departures;
+mod derived;
 mod hosts;
 mod ids;
 mod lives;

@@ -19,6 +19,7 @@ fn two_thousand_storms_break_no_promise_and_reach_the_hard_cases() {
         "switch failovers",
         "copies rebuilt",
         "regions tainted",
+        "links made",
         "regions moved off a busy pipeline",
         "stale proposals",
         "hosts taken down",

@@ -1,0 +1,158 @@
+//! Output that a finished job built on unfinished work. `t0` is the writer that still runs.
+
+use crate::scene::{Scene, play_on};
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
+use fatewire_sim::Verb::{Read, Write};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+use fatewire_wire::command::Command;
+
+fn play(script: impl Fn(&mut Scene)) {
+    play_on(Class::TAINTED, false, |it| {
+        it.complete(it.t0, Write, 0);
+        script(it);
+    });
+}
+
+/// Starts a job on `p1` that reads `source` and writes a new region, and returns both.
+fn copy(it: &mut Scene, source: RegionIndex) -> (TaskIndex, RegionIndex) {
+    let output = it.rig.create(Class::TAINTED, vec![0], |_| {}).unwrap();
+    let job = it.rig.start_task(TaskWish::on(it.p1, &[source, output]));
+    it.rig.request(job, Read, source, 0);
+    it.rig.request(job, Write, output, 0);
+    it.answered(job);
+    (job, output)
+}
+
+#[track_caller]
+fn finish(it: &mut Scene, task: TaskIndex) {
+    it.rig.close_task(task);
+    it.rig.require("a clean end", |rig| rig.task(task).closed.end != NEVER);
+}
+
+/// A new region that is derived from `source`.
+fn derive(it: &mut Scene, source: RegionIndex) -> RegionIndex {
+    let (job, output) = copy(it, source);
+    finish(it, job);
+    output
+}
+
+/// Crashes a task, and says which of these regions are broken afterwards.
+fn crash<const N: usize>(it: &mut Scene, task: TaskIndex, regions: [RegionIndex; N]) -> [bool; N] {
+    it.rig.crash_task(task);
+    it.rig.run_for(3 * SECOND);
+    regions.map(|region| it.rig.remedy(region).is_some())
+}
+
+#[test]
+fn taint_follows_a_chain_of_finished_jobs_across_a_failover_and_a_controller_restart() {
+    play(|it| {
+        let first = derive(it, it.region);
+        it.fail_over();
+        let second = derive(it, first);
+        let blackout = it.fault(Fault::PowerLoss(it.controllers()));
+        it.rig.run_for(10 * MILLISECOND);
+        it.lift(&blackout);
+        let user = it.rig.start_task(TaskWish::on(it.p0, &[second]));
+        it.rig.request(user, Read, second, 0);
+        it.answered(user);
+        assert_eq!(crash(it, it.t0, [first, second]), [true; 2]);
+        assert!(it.has_failed(user));
+    });
+}
+
+#[test]
+fn a_link_ends_with_the_last_writer_and_not_before() {
+    for (unmaps, overlaps) in [(false, false), (false, true), (true, false), (true, true)] {
+        play(|it| {
+            let first = derive(it, it.region);
+            let second = derive(it, first);
+            if overlaps {
+                it.complete(it.t1, Write, 1);
+            }
+            if unmaps {
+                it.rig.toggle(it.t0, it.region);
+                it.answered(it.t0);
+            } else {
+                finish(it, it.t0);
+            }
+            it.complete(it.t1, Write, 1);
+            assert_eq!(crash(it, it.t1, [it.region, first, second]), [true, overlaps, overlaps]);
+        });
+    }
+}
+
+#[test]
+fn a_job_s_outputs_are_not_derived_from_each_other() {
+    play(|it| {
+        let [binary, log] = [(); 2].map(|()| it.rig.create(Class::TAINTED, vec![0], |_| {}).unwrap());
+        let [job, logger] = [(); 2].map(|()| it.rig.start_task(TaskWish::on(it.p1, &[it.region, binary, log])));
+        it.complete(job, Read, 0);
+        [binary, log].into_iter().for_each(|output| it.rig.request(job, Write, output, 0));
+        it.answered(job);
+        finish(it, job);
+        it.rig.request(logger, Write, log, 0);
+        it.answered(logger);
+        assert_eq!(crash(it, logger, [binary, log]), [false, true]);
+    });
+}
+
+#[test]
+fn a_reset_ends_the_links_further_down() {
+    play(|it| {
+        let first = derive(it, it.region);
+        let second = derive(it, first);
+        it.rig.command(Command::Reset(it.rig.region_name(it.region))).unwrap();
+        it.rig.run_for(20 * MILLISECOND);
+        let writer = it.rig.start_task(TaskWish::on(it.p0, &[first]));
+        it.rig.request(writer, Write, first, 0);
+        it.answered(writer);
+        assert_eq!(crash(it, writer, [first, second]), [true, false]);
+    });
+}
+
+#[test]
+fn the_output_is_tainted_whichever_of_the_end_and_the_crash_comes_first() {
+    for lead in (0..3000).step_by(150) {
+        play(|it| {
+            let (job, output) = copy(it, it.region);
+            it.rig.close_task(job);
+            it.rig.run_for(lead * MILLISECOND / 1000);
+            assert_eq!(crash(it, it.t0, [output]), [true]);
+        });
+    }
+}
+
+#[test]
+fn the_switch_or_the_leader_may_die_or_pause_at_each_step_of_a_clean_end() {
+    for step in ["EndTasks", "Update", "Survey"] {
+        for (fault, hits_switch) in
+            [Fault::Crash, Fault::Pause].into_iter().flat_map(|fault| [(fault, true), (fault, false)])
+        {
+            play(|it| {
+                let (job, output) = copy(it, it.region);
+                it.rig.close_task(job);
+                it.until(step);
+                it.fault(fault(if hits_switch { it.s0 } else { it.rig.leader() }));
+                it.rig.run_for(3 * SECOND);
+                assert_ne!(it.rig.task(job).closed.end, NEVER);
+                assert_eq!(crash(it, it.t0, [output]), [true]);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_new_switch_surveys_only_once_the_job_s_processor_has_said_what_it_read() {
+    play(|it| {
+        let (job, output) = copy(it, it.region);
+        let slow = it.delay(it.p1, it.s1);
+        it.fault(Fault::Crash(it.s0));
+        it.rig.close_task(job);
+        it.await_takeover(it.s0);
+        it.rig.run_for(100 * MILLISECOND);
+        it.lift(&slow);
+        it.rig.require("a clean end", |rig| rig.task(job).closed.end != NEVER);
+        assert_eq!(crash(it, it.t0, [output]), [true]);
+    });
+}
