@@ -27,6 +27,8 @@ pub(crate) struct Session {
     /// How long a call waits. The processor refuses sooner, unless it is itself paused.
     patience: Duration,
     gate: OnceLock<Gate>,
+    /// The channel of [`FromTask::Favour`].
+    favours: OnceLock<PacketSocket>,
     inbox: Mutex<Inbox>,
     /// Held for the length of a call. It says whether an earlier call gave up on an answer that is still to come.
     calling: Mutex<bool>,
@@ -49,8 +51,8 @@ impl Session {
             advice: VecDeque::new(),
             ended: false,
         };
-        let (gate, calling) = Default::default();
-        Self { socket, processor: processor.into(), patience, gate, inbox: Mutex::new(inbox), calling }
+        let (gate, favours, calling) = Default::default();
+        Self { socket, processor: processor.into(), patience, gate, favours, inbox: Mutex::new(inbox), calling }
     }
 
     /// The gate, which arrives with the welcome.
@@ -86,18 +88,22 @@ impl Session {
         Ok(answer)
     }
 
-    /// See [`FromTask::Favour`].
-    pub fn ask_favour(&self, given: Option<BorrowedFd<'_>>) -> io::Result<()> {
-        self.socket.send(&encode(&FromTask::Favour), given)
-    }
-
-    /// It must be the first favour that is asked.
+    /// Opens the channel of [`FromTask::Favour`], and returns the device that comes first on it.
     pub fn borrow_device(&self) -> Result<Option<OwnedFd>, Error> {
         let waiter = Waiter::new(self)?;
         self.read()?;
-        self.ask_favour(None)?;
+        self.socket.send(&encode(&FromTask::Favour), None)?;
         let done = self.await_mail(&waiter, Instant::now() + self.patience, |inbox| inbox.favour.take())?;
-        Ok(done.map_err(Refusal::Invalid)?)
+        let Some(channel) = done.map_err(Refusal::Invalid)? else { return Ok(None) };
+        match self.favours.get_or_init(|| channel.into()).receive(&mut [0]) {
+            Received::Packet(_, device) => Ok(device),
+            Received::Nothing | Received::End => Ok(None),
+        }
+    }
+
+    /// Sends a userfaultfd to be enabled, and says whether it went. [`Session::borrow_device`] must come first.
+    pub fn send_userfaultfd(&self, userfaultfd: BorrowedFd<'_>) -> bool {
+        self.favours.get().is_some_and(|channel| channel.send(&[0], Some(userfaultfd)).is_ok())
     }
 
     fn await_mail<T>(&self, waiter: &Waiter, deadline: Instant, take: fn(&mut Inbox) -> Option<T>) -> Result<T, Error> {
@@ -143,7 +149,7 @@ impl Session {
                 Received::Packet(length, file) => (decode(&inbox.buffer[..length]).ok(), file),
             };
             match message {
-                Some(FromProcessor::Ring) => {}
+                Some(FromProcessor::Ring | FromProcessor::Stopping(_) | FromProcessor::Stopped(_)) => {}
                 Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.gate(), file) {

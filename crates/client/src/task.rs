@@ -195,7 +195,7 @@ impl Task {
     /// For a `run` task without privilege: asks the processor blade to enable a userfaultfd. It does not wait, since
     /// the caller has a lease to watch. Returns false if it must be asked again.
     pub fn enable_userfaultfd(&self, userfaultfd: BorrowedFd<'_>) -> bool {
-        self.session().ask_favour(Some(userfaultfd)).is_ok()
+        self.session().send_userfaultfd(userfaultfd)
     }
 
     pub(crate) fn session(&self) -> &Session {

@@ -5,7 +5,8 @@ use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
 use crate::task::{Stage, Task};
 use fatewire_port::gate::{MAPPINGS_PER_TASK_MAX, State};
-use fatewire_wire::command::{Command, FAILED_STATUS, NewTask, Outcome, Refusal, Reply};
+use fatewire_wire::class::FailsOn;
+use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::service::Account;
@@ -14,6 +15,10 @@ use fatewire_wire::{Incarnation, MapId, TaskId, Time};
 
 /// The most that a task may say about its own crash.
 const CAUSE_CHARACTERS_MAX: usize = 300;
+
+/// The tasks and services that one tenant may have asked for, and that the controller has yet to answer. Those whose
+/// clients have hung up count too.
+const ADMISSIONS_PER_TENANT_MAX: usize = 256;
 
 /// An admission that the controller has yet to answer.
 pub(crate) struct Admitting {
@@ -26,7 +31,8 @@ impl<H: Host> Processor<H> {
         let (client, message) = match local {
             Local::Message(client, message) => (client, message),
             Local::Gone(client) => return self.on_gone(now, client),
-            Local::Shutdown => return self.shut_down(now),
+            Local::Shutdown => return self.shut_down(now, None, None),
+            Local::OperatorShutdown(client, timeout) => return self.shut_down(now, Some(client), timeout),
             Local::Exited { service, attempt, status } => return self.services.on_exit(service, attempt, status),
             Local::Reply(link, answer) => return self.replies.push((link, answer)),
             Local::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
@@ -48,11 +54,17 @@ impl<H: Host> Processor<H> {
     fn on_gone(&mut self, now: Time, client: ClientId) {
         self.callers.remove(&client);
         self.closers.remove(&client);
+        if let Some(shutdown) = &mut self.shutdown {
+            shutdown.on_client_gone(client);
+        }
         let Some(id) = self.clients.remove(&client) else { return };
         self.task(id).client = None;
         self.unfrozen.remove(&id);
         self.on_signalled(now, id);
         self.crash(now, id, Cause::Crashed("its connection ended without a close".into()));
+        if self.tasks[&id].forgotten {
+            self.answer_stoppers(id, None);
+        }
         self.drop_if_done(id);
     }
 
@@ -106,11 +118,21 @@ impl<H: Host> Processor<H> {
         if row.state != PartState::Live {
             return Err(Refusal::Busy(format!("{name} is about to be declared dead; try again")));
         }
-        if self.leave_by.is_some() {
+        if self.shutdown.is_some() {
             return Err(Refusal::Fenced(format!("{name} is shutting down; use another, or `fatewire up`")));
         }
         if row.drained {
             return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
+        }
+        let is_tenants = |errand: &&Errand| match errand {
+            Errand::Admit(admitting) => admitting.task.tenant == tenant,
+            Errand::Detach(_, owner) => owner == tenant,
+            _ => false,
+        };
+        if self.errands.values().filter(is_tenants).count() >= ADMISSIONS_PER_TENANT_MAX {
+            return Err(Refusal::Busy(format!(
+                "{name} is already starting {ADMISSIONS_PER_TENANT_MAX} tasks of tenant {tenant}; try again"
+            )));
         }
         Ok(processor)
     }
@@ -120,7 +142,8 @@ impl<H: Host> Processor<H> {
         if self.callers.insert(client) {
             match self.greet(client, &service.tenant, &credential) {
                 Ok(processor) => {
-                    self.propose(now, Command::AddService { processor, caller, service }, Errand::Detach(client))
+                    let errand = Errand::Detach(client, service.tenant.clone());
+                    self.propose(now, Command::AddService { processor, caller, service }, errand)
                 }
                 Err(refusal) => self.answer(client, Err(refusal)),
             }
@@ -154,21 +177,23 @@ impl<H: Host> Processor<H> {
         let failure = self.strays.claim(id);
         if !self.callers.contains(&client) {
             // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
-            return self.ends.add(now, (id, FAILED_STATUS));
+            return self.ends.add(now, (id, TaskEnd::Confirmed));
         }
         let gate = match self.host.new_gate(client, &admission.maps) {
             Ok(gate) => gate,
             Err(reason) => {
-                self.ends.add(now, (id, FAILED_STATUS));
+                self.ends.add(now, (id, TaskEnd::Confirmed));
                 return self.answer(client, Err(Refusal::Fenced(reason)));
             }
         };
         let withdrawn = self.services.adopt(id, &asked);
         let mut task = Task {
             client: Some(client),
+            name: admission.name.clone(),
             tenant: asked.tenant,
             kind: asked.kind,
             grace: admission.mitigation.grace,
+            fails_on: admission.mitigation.fails_on,
             gate,
             cells: Vec::new(),
             has_private: admission.private.is_some(),
@@ -176,7 +201,9 @@ impl<H: Host> Processor<H> {
             holds: 0,
             forgotten: false,
             chase: None,
+            stop_timeout: admission.mitigation.stop_timeout,
             stop_at: None,
+            killed: None,
             stoppers: Vec::new(),
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
@@ -194,8 +221,8 @@ impl<H: Host> Processor<H> {
         } else if self.held.contains(&id) {
             self.hold(now, id);
         }
-        if withdrawn || self.leave_by.is_some() {
-            self.stop(now, id);
+        if withdrawn || self.shutdown.is_some() {
+            self.stop(now, id, None);
         }
         let welcome = Welcome { admission, rack: self.rack, ticket: self.host.ticket(id), timing: self.timing };
         self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));
@@ -227,16 +254,25 @@ impl<H: Host> Processor<H> {
         task.client.into_iter().for_each(|client| self.answer(client, answer.clone()));
     }
 
-    /// Ends a running task cleanly. Its gate shuts first, since its edges are about to go.
+    /// Ends a running task, or fails it if its class counts this status as a failure. At an end its gate shuts first,
+    /// since its edges are about to go.
     pub(crate) fn close(&mut self, now: Time, id: TaskId, status: i32) {
         let task = self.task(id);
-        if task.stage == Stage::Running {
+        if task.stage == Stage::Running && task.fails_on == FailsOn::Error && status != 0 && !task.obeyed_stop() {
+            task.stage = Stage::Crashed;
+            let cause = task.killed.clone().unwrap_or_else(|| format!("ended with status {status}"));
+            if let Some(closer) = task.client.filter(|client| self.closers.remove(client)) {
+                self.answer(closer, Err(Refusal::Fenced(format!("it {cause}"))));
+            }
+            self.crashes.add(now, (id, Cause::Error(cause)));
+        } else if task.stage == Stage::Running {
             task.stage = Stage::Closing;
             task.gate.set_state(State::Ended);
             self.unfrozen.remove(&id);
             self.to_ring.push(id);
-            self.services.task_ended(id, self.leave_by.is_some());
-            self.ends.add(now, (id, status));
+            self.services.task_ended(id, self.shutdown.is_some());
+            let cause = self.tasks[&id].killed.as_ref().map(|what| format!("it {what}"));
+            self.ends.add(now, (id, TaskEnd::Exited { status, cause }));
         }
     }
 
@@ -245,10 +281,6 @@ impl<H: Host> Processor<H> {
         if task.stage != Stage::Running {
             return;
         }
-        if task.stop_at.is_some() {
-            return self.close(now, id, 0);
-        }
-        task.stage = Stage::Crashed;
         // The words are the task's own, and reach other tenants' operators.
         let plain = |text: &str| text.chars().filter(|it| !it.is_control()).take(CAUSE_CHARACTERS_MAX).collect();
         let cause = match cause {
@@ -256,6 +288,10 @@ impl<H: Host> Processor<H> {
             Cause::Crashed(text) => Cause::Crashed(plain(&text)),
             _ => Cause::Crashed("it gave up".into()),
         };
+        if let (Some(_), Cause::Crashed(text)) = (task.stop_at, &cause) {
+            return self.end_as_killed(now, id, format!("died while it was stopping ({text})"));
+        }
+        task.stage = Stage::Crashed;
         self.crashes.add(now, (id, cause));
     }
 

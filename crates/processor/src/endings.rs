@@ -4,7 +4,7 @@ use crate::Processor;
 use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
-use fatewire_wire::command::{Command, FAILED_STATUS, Outcome, Refusal, TaskEnd};
+use fatewire_wire::command::{Command, Outcome, Refusal, TaskEnd};
 use fatewire_wire::local::Answer;
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
@@ -47,13 +47,13 @@ impl<T> Batch<T> {
 impl<H: Host> Processor<H> {
     /// Tells the controller, soon, that a task has had its notice.
     pub(crate) fn confirm_notice(&mut self, now: Time, id: TaskId) {
-        self.ends.add(now + CONFIRM_DELAY, (id, FAILED_STATUS));
+        self.ends.add(now + CONFIRM_DELAY, (id, TaskEnd::Confirmed));
     }
 
     /// Proposes what is due, and returns when more will be.
     pub(crate) fn propose_endings(&mut self, now: Time) -> Time {
         for orphan in self.strays.orphans() {
-            self.ends.add(now + CONFIRM_DELAY, (orphan, FAILED_STATUS));
+            self.ends.add(now + CONFIRM_DELAY, (orphan, TaskEnd::Confirmed));
         }
         // Each batch of crashes makes the switch compute a domain, so the next gathers until the last is committed.
         if !self.condemning
@@ -63,31 +63,22 @@ impl<H: Host> Processor<H> {
             self.propose(now, Command::Condemn { tasks: tasks.clone() }, Errand::Condemn(tasks));
         }
         if let Some(tasks) = self.ends.take(now) {
-            self.propose(now, self.end_command(&tasks), Errand::End(tasks));
+            self.propose(now, Command::EndTasks { tasks: tasks.clone() }, Errand::End(tasks));
         }
         if self.condemning { self.ends.due } else { self.crashes.due.min(self.ends.due) }
     }
 
-    /// A task that is closing may have any status, [`FAILED_STATUS`] included.
-    fn end_command(&self, tasks: &[(TaskId, i32)]) -> Command {
-        let closes = |id| self.tasks.get(&id).is_some_and(|task| task.stage == Stage::Closing);
-        let end = |&(id, status): &(TaskId, i32)| {
-            (id, if status == FAILED_STATUS && !closes(id) { TaskEnd::Confirmed } else { TaskEnd::exited(status) })
-        };
-        Command::EndTasks { tasks: tasks.iter().map(end).collect() }
-    }
-
-    pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, i32)>, outcome: &Outcome) {
-        for (id, status) in tasks {
+    pub(crate) fn ends_answered(&mut self, now: Time, tasks: Vec<(TaskId, TaskEnd)>, outcome: &Outcome) {
+        for (id, end) in tasks {
             let refusal = match self.pending.follow(now, id, outcome) {
                 Ok(again) => {
-                    self.ends.add(again, (id, status));
+                    self.ends.add(again, (id, end));
                     continue;
                 }
                 Err(refusal) => refusal,
             };
             if refusal.is_some() {
-                self.ends.retry(now, [(id, status)]);
+                self.ends.retry(now, [(id, end)]);
             }
             let Some(task) = self.tasks.get_mut(&id) else { continue };
             let answer = match (&task.stage, &refusal) {

@@ -7,6 +7,7 @@ use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::processor::{Answer, LogRange};
 use fatewire_wire::service::{Account, ServiceRow};
 use fatewire_wire::{LinkId, ServiceId, TaskId};
+use std::time::Duration;
 
 /// One connection from a local process. A processor never sees the same id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,8 +20,10 @@ pub enum Local {
     Message(ClientId, FromTask),
     /// A client's connection has ended.
     Gone(ClientId),
-    /// The processor is to stop every task cleanly, and then exit.
+    /// The processor is to stop every task, and then exit.
     Shutdown,
+    /// A client that has shown the operator's credential has sent [`FromTask::Shutdown`], with this timeout.
+    OperatorShutdown(ClientId, Option<Duration>),
     /// A client has asked for [`Call::Detach`], and the kernel says that it is this user.
     Detach(ClientId, Account, Call),
     /// The process of a [`Chore::Launch`] has ended, or could not start.

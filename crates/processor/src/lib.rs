@@ -3,6 +3,7 @@
 //! [`Processor`] is the protocol, with no I/O inside. It reaches other parts through [`fatewire_wire::Io`], and its own
 //! tasks through a [`Host`]. [`run`] drives it on real sockets.
 
+mod askers;
 mod calls;
 mod endings;
 mod fate;
@@ -12,6 +13,7 @@ mod pending;
 mod questions;
 mod services;
 mod shell;
+mod shutdown;
 mod stops;
 mod strays;
 mod switch_link;

@@ -1,17 +1,19 @@
 //! The processor's state, and the routing of its events.
 
+use crate::askers::Askers;
 use crate::calls::Admitting;
 use crate::endings::Batch;
 use crate::host::{Chore, ClientId, Host, Local};
 use crate::pending::Pending;
 use crate::services::{Over, Services};
+use crate::shutdown::Shutdown;
 use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
 use crate::volumes::Volumes;
 use fatewire_port::gate::Switch;
 use fatewire_uplink::{Heard, Uplink};
-use fatewire_wire::command::{Command, Join, Outcome, Refusal};
+use fatewire_wire::command::{Command, Join, Outcome, Refusal, TaskEnd};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
@@ -29,8 +31,9 @@ pub(crate) enum Errand {
     Attach(TaskId),
     Unmap(TaskId, MapId),
     Condemn(Vec<(TaskId, Cause)>),
-    End(Vec<(TaskId, i32)>),
-    Detach(ClientId),
+    End(Vec<(TaskId, TaskEnd)>),
+    /// It holds the client and its tenant.
+    Detach(ClientId, String),
     EndAttempts(Vec<Over>),
 }
 
@@ -44,7 +47,7 @@ pub struct Processor<H> {
     /// The processor blades that its host has for each core, and at least one.
     pub(crate) crowd: u32,
     /// Set once it has been asked to shut down.
-    pub(crate) leave_by: Option<Time>,
+    pub(crate) shutdown: Option<Shutdown>,
     exit: Option<Exit>,
 
     pub(crate) uplink: Uplink,
@@ -53,7 +56,7 @@ pub struct Processor<H> {
     pub(crate) crashes: Batch<(TaskId, Cause)>,
     /// A batch of them is with the controller.
     pub(crate) condemning: bool,
-    pub(crate) ends: Batch<(TaskId, i32)>,
+    pub(crate) ends: Batch<(TaskId, TaskEnd)>,
     pub(crate) pending: Pending,
 
     pub(crate) link: SwitchLink,
@@ -80,7 +83,7 @@ pub struct Processor<H> {
     pub(crate) services: Services,
     pub(crate) chores: Vec<Chore>,
 
-    askers: BTreeMap<LinkId, Identity>,
+    pub(crate) askers: Askers,
     pub(crate) replies: Vec<(LinkId, Answer)>,
 }
 
@@ -94,7 +97,7 @@ impl<H: Host> Processor<H> {
             rack,
             timing,
             crowd: 1,
-            leave_by: None,
+            shutdown: None,
             exit: None,
             uplink: Uplink::new(rack, controllers, timing, join),
             errands: BTreeMap::new(),
@@ -118,7 +121,7 @@ impl<H: Host> Processor<H> {
             last_signal: Time(0),
             services: Services::new(),
             chores: Vec::new(),
-            askers: BTreeMap::new(),
+            askers: Askers::default(),
             replies: Vec::new(),
         }
     }
@@ -208,7 +211,7 @@ impl<H: Host> Processor<H> {
                 self.crashes.retry(now, tasks.into_iter().filter(|_| outcome.is_err()));
             }
             Some(Errand::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
-            Some(Errand::Detach(client)) => self.detach_answered(client, outcome),
+            Some(Errand::Detach(client, _)) => self.detach_answered(client, outcome),
             Some(Errand::End(tasks)) => self.ends_answered(now, tasks, &outcome),
             Some(Errand::EndAttempts(_)) | None => {}
         }
@@ -240,16 +243,21 @@ impl<H: Host> Processor<H> {
             if let Ok(message) = decode(frame) {
                 return self.hear_switch(now, message);
             }
-        } else if let Some((asker, question)) = self.askers.get(&link).cloned().zip(decode(frame).ok()) {
-            return self.on_question(now, link, &asker, question, io);
+        } else if self.askers.may_ask(link, frame.len(), io.queued(link))
+            && let Ok(question) = decode(frame)
+        {
+            if let Some(question) = self.askers.queue(link, question) {
+                self.on_question(now, link, question, io);
+            }
+            return;
         }
-        tracing::warn!("closing a link after a malformed frame");
+        tracing::debug!("closing a link after a frame that is malformed or out of turn");
         io.close(link);
         self.on_closed(now, link);
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
-        self.askers.remove(&link);
+        self.askers.remove(link);
         if self.link.is(link) {
             self.link.lost(now);
         }
@@ -290,7 +298,7 @@ impl<H: Host> Machine for Processor<H> {
                 Event::Frame(link, frame) => self.on_frame(now, link, frame, io),
                 Event::Closed { link, .. } => self.on_closed(now, link),
                 Event::Accepted(link, Identity::Port(..)) => io.close(link),
-                Event::Accepted(link, asker) => drop(self.askers.insert(link, asker)),
+                Event::Accepted(link, asker) => self.askers.add(link, asker),
             }
         }
         self.ring();
@@ -304,17 +312,18 @@ impl<H: Host> Machine for Processor<H> {
         if self.tasks_due <= now {
             self.tasks_due = self.force_stops(now).min(self.chase_laggards(now));
         }
-        self.ring();
-        self.replies.drain(..).for_each(|(link, answer)| io.say(link, &answer));
-        if self.has_shut_down(now) {
+        self.answer_questions(now, io);
+        if self.advance_shutdown(now) {
             self.exit = Some(Exit::Stopped);
         }
+        self.ring();
         let due = self
             .propose_endings(now)
             .min(self.repeat_unmaps(now))
             .min(self.keep_services(now))
             .min(self.keep_switch_link(now, io));
-        due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.leave_by.unwrap_or(Time::NEVER))
+        let due = due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.askers.due());
+        due.min(self.shutdown.as_ref().map_or(Time::NEVER, Shutdown::due))
     }
 
     fn exit(&self) -> Option<Exit> {

@@ -6,21 +6,25 @@ use crate::task::{Stage, Task};
 use fatewire_port::gate::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Identity, Io, LinkId, TaskId, Time};
+use fatewire_wire::{Identity, Io, LinkId, TaskId, Time, encode};
 use std::sync::atomic::Ordering::Relaxed;
-
-/// The most who may wait for one task to stop.
-const STOPPERS_MAX: usize = 64;
+use std::time::Duration;
 
 impl<H: Host> Processor<H> {
-    pub(crate) fn on_question(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        asker: &Identity,
-        question: Question,
-        io: &mut impl Io<Local>,
-    ) {
+    /// Answers the tenants' questions whose turn has come, and sends every answer that is ready.
+    pub(crate) fn answer_questions(&mut self, now: Time, io: &mut impl Io<Local>) {
+        for (link, question) in self.askers.take_due(now, self.tasks.len()) {
+            self.on_question(now, link, question, io);
+        }
+        for (link, answer) in self.replies.drain(..) {
+            let frame = encode(&answer);
+            self.askers.answered(now, link, frame.len());
+            io.send(link, &frame, &[]);
+        }
+    }
+
+    pub(crate) fn on_question(&mut self, now: Time, link: LinkId, question: Question, io: &mut impl Io<Local>) {
+        let Some(asker) = &self.askers.identity(link).cloned() else { return };
         let answer = match question {
             Question::Tasks => {
                 let visible = self.tasks.iter().filter(|(_, task)| acts_for(asker, &task.tenant) || is_part(asker));
@@ -45,16 +49,23 @@ impl<H: Host> Processor<H> {
                 Answer::Refused("these credentials may not ask that".into())
             }
             // Another tenant's task gets the same answer as one that has gone.
-            Question::Stop(id) => match self.tasks.get_mut(&id).filter(|task| acts_for(asker, &task.tenant)) {
-                Some(task) if task.stoppers.len() >= STOPPERS_MAX => {
-                    Answer::Refused("the task is being stopped already".into())
-                }
-                Some(task) if matches!(task.stage, Stage::Running | Stage::Closing) => {
-                    task.stoppers.push(link);
-                    return self.stop(now, id);
-                }
-                _ => Answer::Stopped,
-            },
+            Question::Stop(id, _) | Question::AwaitStop(id)
+                if !self.tasks.get(&id).is_some_and(|task| acts_for(asker, &task.tenant) && !task.forgotten) =>
+            {
+                Answer::Stopped
+            }
+            // A shutdown has said how long it will take, so a caller can only make that shorter.
+            Question::Stop(id, timeout) => {
+                let left = |task: &Task| task.stop_at.map_or(Duration::ZERO, |at| at.since(now));
+                let allowed = |timeout: &Duration| self.shutdown.is_none() || *timeout < left(&self.tasks[&id]);
+                self.stop(now, id, timeout.filter(allowed));
+                Answer::Stopping(left(&self.tasks[&id]))
+            }
+            Question::AwaitStop(id) => {
+                let stoppers = &mut self.tasks.get_mut(&id).expect("it was just looked up").stoppers;
+                stoppers.retain(|stopper| self.askers.identity(*stopper).is_some());
+                return stoppers.push(link);
+            }
         };
         self.replies.push((link, answer));
     }

@@ -90,7 +90,11 @@ impl<H: Host> Processor<H> {
             }
             (None, Some(known)) => {
                 known.withdrawn = true;
-                known.task.filter(|task| self.tasks.contains_key(task)).into_iter().for_each(|it| self.stop(now, it));
+                known
+                    .task
+                    .filter(|task| self.tasks.contains_key(task))
+                    .into_iter()
+                    .for_each(|it| self.stop(now, it, None));
             }
             (None, None) => {}
         }
@@ -112,7 +116,7 @@ impl<H: Host> Processor<H> {
         let (Services { attempts, over, .. }, mut due) = (&mut self.services, Time::NEVER);
         attempts.retain(|id, attempt| {
             // What a processor that is leaving has not started goes elsewhere once it has been declared dead.
-            if !attempt.launched && !attempt.withdrawn && self.leave_by.is_none() {
+            if !attempt.launched && !attempt.withdrawn && self.shutdown.is_none() {
                 if attempt.start_at > now {
                     due = due.min(attempt.start_at);
                     return true;

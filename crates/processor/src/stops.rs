@@ -1,67 +1,76 @@
-//! Clean ends that come from outside a task: `fatewire stop`, and the processor's own shutdown.
+//! Ends that are asked for from outside a task. The task gets its timeout, and is killed if it lets that pass.
 
 use crate::Processor;
 use crate::host::{Host, Signal};
-use crate::task::{Stage, Task};
+use crate::task::Stage;
 use fatewire_wire::command::{Refusal, TaskKind};
-use fatewire_wire::local::STOP_GRACE;
 use fatewire_wire::processor::Answer;
+use fatewire_wire::stop::{KILLED_STATUS, LEAVE_WAIT, TIMEOUT_MAX};
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
 
-/// The time that a process has to leave once its task has been ended for it.
-const STOP_KILL_AFTER: Duration = Duration::from_secs(1);
-
-/// How long a shutdown waits for tasks to go, and for their ends to be committed.
-const SHUTDOWN_MAX: Duration = Duration::from_secs(12);
-
 impl<H: Host> Processor<H> {
-    /// Asks a program or an export to close. A library task ends at once: its process may be doing much else, and
-    /// need not be listening.
-    pub(crate) fn stop(&mut self, now: Time, id: TaskId) {
+    /// Asks a program, an export or a mount to close. A library task ends at once: its process may be doing much else,
+    /// and need not be listening.
+    ///
+    /// A `timeout` counts from now, and replaces the class's and any earlier one.
+    pub(crate) fn stop(&mut self, now: Time, id: TaskId, timeout: Option<Duration>) {
         let task = self.task(id);
         if task.kind == TaskKind::Library {
             return self.close(now, id, 0);
         }
+        if task.stage != Stage::Running || (task.stop_at.is_some() && timeout.is_none()) {
+            return;
+        }
+        task.stop_timeout = timeout.unwrap_or(task.stop_timeout).min(TIMEOUT_MAX);
+        let (at, answer) = (now + task.stop_timeout, Answer::Stopping(task.stop_timeout));
+        task.stop_at = Some(at);
         task.gate.ask_stop();
-        let at = *task.stop_at.get_or_insert(now + STOP_GRACE);
         self.tasks_due = self.tasks_due.min(at);
         self.to_ring.push(id);
+        self.tell_stoppers(id, &answer);
     }
 
-    pub(crate) fn shut_down(&mut self, now: Time) {
-        self.leave_by.get_or_insert(now + SHUTDOWN_MAX);
-        let ids: Vec<_> = self.tasks.keys().copied().collect();
-        ids.into_iter().for_each(|id| self.stop(now, id));
-    }
-
-    /// Whether a shutdown has nothing left to wait for.
-    pub(crate) fn has_shut_down(&self, now: Time) -> bool {
-        let gone =
-            |task: &Task| task.stage != Stage::Closing && (task.client.is_none() || task.kind == TaskKind::Library);
-        self.leave_by.is_some_and(|at| at <= now || self.tasks.values().all(gone))
-    }
-
-    /// Ends the tasks that have let their time to stop pass, and returns when the next will have.
+    /// Kills the tasks that have let their timeout pass, and returns when the next will have.
     pub(crate) fn force_stops(&mut self, now: Time) -> Time {
         let stopping = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Running);
         let (late, waiting): (Vec<_>, _) =
             stopping.filter_map(|(id, task)| Some((*id, task.stop_at?))).partition(|(_, at)| *at <= now);
         for (id, _) in late {
-            self.close(now, id, 0);
-            self.chase(id, now + STOP_KILL_AFTER, Signal::Kill);
+            let cause = format!("did not stop within {:?}, and was killed", self.tasks[&id].stop_timeout);
+            self.end_as_killed(now, id, cause);
+            self.chase(id, now + LEAVE_WAIT, Signal::Kill);
         }
         waiting.into_iter().map(|(_, at)| at).min().unwrap_or(Time::NEVER)
     }
 
+    /// Ends a running task that was asked to stop, and that was late or died instead.
+    pub(crate) fn end_as_killed(&mut self, now: Time, id: TaskId, cause: String) {
+        if let Some(shutdown) = &mut self.shutdown {
+            shutdown.note_kill(&self.tasks[&id].name, &format!("it {cause}"));
+        }
+        self.task(id).killed = Some(cause);
+        self.close(now, id, KILLED_STATUS);
+    }
+
+    /// Says how the recording of a task's end went. Those who wait for a killed task hear once its process has gone.
     pub(crate) fn answer_stoppers(&mut self, id: TaskId, refusal: Option<&Refusal>) {
-        let answer = match refusal {
-            None => Answer::Stopped,
-            Some(Refusal::Fenced(cause)) => Answer::Refused(format!("the task failed before it could stop: {cause}")),
-            Some(refusal) => {
+        let task = &self.tasks[&id];
+        let answer = match (&task.killed, refusal) {
+            (Some(_), _) if task.client.is_some() => return,
+            (Some(cause), _) => Answer::Killed(format!("it {cause}")),
+            (None, None) => Answer::Stopped,
+            (None, Some(Refusal::Fenced(cause))) => {
+                Answer::Refused(format!("the task failed before it could stop: {cause}"))
+            }
+            (None, Some(refusal)) => {
                 Answer::Refused(format!("the task has stopped, but its end is not recorded yet: {refusal}"))
             }
         };
+        self.tell_stoppers(id, &answer);
+    }
+
+    fn tell_stoppers(&mut self, id: TaskId, answer: &Answer) {
         let stoppers = std::mem::take(&mut self.task(id).stoppers);
         self.replies.extend(stoppers.into_iter().map(|link| (link, answer.clone())));
     }

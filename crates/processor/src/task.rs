@@ -2,6 +2,7 @@
 
 use crate::host::{ClientId, Signal};
 use fatewire_port::gate::{Cell, Gate, MAPPINGS_PER_TASK_MAX};
+use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::{LinkId, MapId, Time};
@@ -24,10 +25,12 @@ pub(crate) enum Stage {
 pub(crate) struct Task {
     /// `None` once its connection has ended.
     pub client: Option<ClientId>,
+    pub name: String,
     pub tenant: String,
     pub kind: TaskKind,
     /// The time from its signal to SIGKILL.
     pub grace: Duration,
+    pub fails_on: FailsOn,
     pub gate: Gate,
     /// The mapping in each cell of the gate.
     pub cells: Vec<Option<MapId>>,
@@ -40,8 +43,12 @@ pub(crate) struct Task {
     pub forgotten: bool,
     /// What its process gets, and when, unless it does as it was told.
     pub chase: Option<(Time, Signal)>,
-    /// When it is ended for it, after `fatewire stop`.
+    /// The time from a stop to its kill: its class's, until a caller gives another.
+    pub stop_timeout: Duration,
+    /// When it is killed, once it has been asked to stop.
     pub stop_at: Option<Time>,
+    /// What happened to it, as words that follow "it", if it was asked to stop and did not end by itself in time.
+    pub killed: Option<String>,
     /// Who waits for it to stop.
     pub stoppers: Vec<LinkId>,
 }
@@ -50,6 +57,11 @@ impl Task {
     /// Whether it has a program to freeze and to signal.
     pub fn runs_program(&self) -> bool {
         self.kind == TaskKind::Run
+    }
+
+    /// Whether it was asked to stop, and has been neither late nor killed.
+    pub fn obeyed_stop(&self) -> bool {
+        self.stop_at.is_some() && self.killed.is_none()
     }
 
     pub fn has_free_cell(&self) -> bool {

@@ -151,9 +151,9 @@ impl History {
         Some(incident.chain.sentences(&region.title(), *incident.broken_links.get(at)?))
     }
 
-    /// Tasks that ended cleanly, newest first, each with its status.
-    pub fn exits(&self) -> impl Iterator<Item = (&Ended, &i32)> {
-        self.exited.iter().map(|exit| (&exit.task, &exit.status))
+    /// Tasks that ended without failing, newest first.
+    pub fn exits(&self) -> impl Iterator<Item = &Exit> {
+        self.exited.iter()
     }
 }
 

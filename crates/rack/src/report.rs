@@ -177,15 +177,18 @@ impl Rack {
 
         let history = &self.state.history;
         let failed = history.failed().map(|(task, incident, link)| (task, Err((incident, link))));
-        let mut ended: Vec<_> = failed.chain(history.exits().map(|(task, status)| (task, Ok(*status)))).collect();
+        let mut ended: Vec<_> = failed.chain(history.exits().map(|exit| (&exit.task, Ok(exit)))).collect();
         ended.sort_unstable_by_key(|(task, _)| std::cmp::Reverse(task.id));
         let mut listed: BTreeSet<_> = self.state.tasks.values().map(|info| (&info.tenant, &info.name)).collect();
         for (Ended { id, info, processor, blades }, end) in ended {
             if visible(info) && listed.insert((&info.tenant, &info.name)) {
                 statuses.push(TaskStatus {
                     state: if end.is_ok() { TaskHealth::Exited } else { TaskHealth::Failed },
-                    exit_status: end.ok(),
-                    cause: end.err().map(|(incident, link)| incident.chain.line("it", link)),
+                    exit_status: end.ok().map(|exit| exit.status),
+                    cause: match end {
+                        Ok(exit) => exit.cause.clone(),
+                        Err((incident, link)) => Some(incident.chain.line("it", link)),
+                    },
                     ..self.task_status(*id, info, *processor, blades)
                 });
             }

@@ -122,7 +122,7 @@ pub struct PartStatus {
 pub enum TaskHealth {
     /// Admitted, and not declared dead.
     Running,
-    /// It ended cleanly.
+    /// It ended without failing. If it was killed during a stop, it has a cause.
     Exited,
     /// Declared dead.
     Failed,
@@ -145,7 +145,7 @@ pub struct TaskStatus {
     pub tenant: String,
     /// Its fate class.
     pub class: String,
-    /// Why it failed.
+    /// Why it failed, or was killed during a stop.
     pub cause: Option<String>,
     /// Memory on its processor blade.
     pub local_bytes: u64,

@@ -144,6 +144,13 @@ pub(crate) const KEYS: &[Key] = &[
         set: |class, value| class.mitigation.grace = Duration::from_nanos(value),
     },
     Key {
+        name: "stop_timeout",
+        about: "For a task: the time that it has to end at `stop`, `down` or `restart`, before it is killed.",
+        kind: Kind::Time(Duration::ZERO..=fatewire_wire::stop::TIMEOUT_MAX),
+        get: |class| nanos(class.mitigation.stop_timeout),
+        set: |class, value| class.mitigation.stop_timeout = Duration::from_nanos(value),
+    },
+    Key {
         name: "restart",
         about: "For a detached task: whether it starts again, on another processor, after it fails.",
         kind: Kind::Flag,

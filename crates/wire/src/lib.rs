@@ -15,6 +15,7 @@ pub mod machine;
 pub mod page;
 pub mod processor;
 pub mod service;
+pub mod stop;
 pub mod stored;
 pub mod switch;
 #[cfg(test)]

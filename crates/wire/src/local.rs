@@ -15,9 +15,6 @@ use std::time::Duration;
 /// The largest packet in either direction.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;
 
-/// How long a `run` task or an export has to close after `fatewire stop`, before its processor ends it.
-pub const STOP_GRACE: Duration = Duration::from_secs(10);
-
 /// From a task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromTask {
@@ -29,9 +26,19 @@ pub enum FromTask {
     Signalled,
     /// The task has failed by itself, in this way.
     Crash(Cause),
-    /// A pager without privilege asks for a step that needs it: to enable the userfaultfd that the packet carries, or
-    /// with none, for an open `/dev/userfaultfd`. It does not wait behind a call.
+    /// A pager without privilege asks, once, for a channel for the steps that need it. It does not wait behind a call.
+    ///
+    /// The channel's first packet carries an open `/dev/userfaultfd`. The pager then sends each userfaultfd that is to
+    /// be enabled, and gets a `Ring` when that is done. No other packet to a processor may carry a descriptor.
     Favour,
+    /// From the operator, in place of a task: stop every program. The other tasks are stopped at SIGTERM, or when this
+    /// connection ends, and then the processor exits. Each of the two steps sends `Stopping` and then `Stopped`.
+    Shutdown {
+        /// The operator's token.
+        credential: Vec<u8>,
+        /// The timeout for every task, in place of its class's.
+        timeout: Option<Duration>,
+    },
 }
 
 impl FromTask {
@@ -75,8 +82,12 @@ pub enum FromProcessor {
     Ring,
     /// A region that it maps has broken, and its class lets it live.
     Advice(String),
-    /// How a [`FromTask::Favour`] ended. The packet carries the device, if that was asked for.
+    /// How a [`FromTask::Favour`] ended. The packet carries the channel.
     Favour(Result<(), String>),
+    /// A step of a shutdown has begun, and its tasks have at most this long.
+    Stopping(Duration),
+    /// That step is over. It lists the names of tasks that were killed, each with the cause.
+    Stopped(Vec<(String, String)>),
 }
 
 /// What a call yields.

@@ -1,20 +1,24 @@
 //! What a controller replica, an operator or a tenant can ask on a processor blade's control lane.
 //!
-//! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks.
+//! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks, and must
+//! read each answer before it asks again on that link.
 
 use crate::page::Mark;
 use crate::service::{Output, Progress};
 use crate::{Boot, GroupId, MapId, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// To a processor blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     /// How its tasks are doing. Answered by `Tasks`.
     Tasks,
-    /// Ends a task cleanly. Answered by `Stopped` once it has ended.
-    Stop(TaskId),
+    /// Asks a task to end, within this timeout or else its class's. Answered at once, by `Stopping` or as `AwaitStop` is.
+    Stop(TaskId, Option<Duration>),
+    /// Answered by `Stopped` or `Killed` once the task has ended, or by `Stopping` if its timeout is changed.
+    AwaitStop(TaskId),
     /// How far a service's attempt has come. Answered by `Progress`.
     Progress(ServiceId),
     /// What a detached task has printed on this host. Answered by `Output`.
@@ -62,6 +66,10 @@ pub enum Answer {
     Tasks(Vec<Usage>),
     /// The task is no longer running.
     Stopped,
+    /// The task has this much longer to end.
+    Stopping(Duration),
+    /// The task is no longer running, and did not end by itself, for this reason.
+    Killed(String),
     /// The attempt's progress.
     Progress(Progress),
     /// `None` if no detached task of that name has run on this host.

@@ -114,7 +114,7 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
     }
 
     let turn = super::take_turn(&config.folder)?;
-    process::stop_all(&config.folder, [name])?;
+    process::stop_all(&config.folder, [name], None)?;
     let log = config.data_dir(part).join(LOG_FILE);
     match std::fs::rename(&log, log.with_extension("replaced")) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}

@@ -1,39 +1,52 @@
 //! `fatewire down`.
 
-use super::process;
+use super::process::{self, Stopped};
 use crate::cli::Global;
 use crate::part::lock;
+use crate::tasks::stop::Timeout;
 use fatewire_config::{Config, Folder};
 use fatewire_wire::view::PartKind;
+use std::time::Duration;
 
 /// The mark that `down` leaves among the locks. No part's name starts with a dot.
 const STOPPED: &str = ".stopped";
 
 /// Stop this host's parts and their tasks, and keep volumes
+///
+/// Tasks end as at `fatewire stop`. If one has to be killed, everything still stops, and this command then fails.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire down
+  fatewire down --timeout 10m
   fatewire down --dir /srv/rack")]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    limit: Timeout,
+}
 
-pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let folder = Folder::at(&global.dir)?;
-    let stopped = stop_everything(&folder)?;
-    global.print(&serde_json::json!({ "stopped": stopped }), || match stopped {
+    let Stopped { parts: stopped, killed } = stop_within(&folder, args.limit.timeout)?;
+    global.print(&killed.add_to(serde_json::json!({ "stopped": stopped })), || match stopped {
         0 => format!("nothing runs in {}", folder.root().display()),
         1 => "stopped 1 part; `fatewire up` brings the cluster back".to_owned(),
         _ => format!("stopped {stopped} parts; `fatewire up` brings the cluster back"),
-    })
+    })?;
+    killed.check()
 }
 
-/// Stops every part that runs in the folder, and says how many did.
-pub fn stop_everything(folder: &Folder) -> anyhow::Result<usize> {
+/// Stops every part that runs in the folder.
+pub fn stop_everything(folder: &Folder) -> anyhow::Result<Stopped> {
+    stop_within(folder, None)
+}
+
+fn stop_within(folder: &Folder, timeout: Option<Duration>) -> anyhow::Result<Stopped> {
     if lock::names(folder)?.is_empty() {
-        return Ok(0);
+        return Ok(Stopped::default());
     }
     let _turn = super::take_turn(folder)?;
     std::fs::File::create(folder.lock(STOPPED))?;
-    stop_in_order(folder, &lock::names(folder)?)
+    stop_in_order(folder, &lock::names(folder)?, timeout)
 }
 
 /// Whether the folder's parts were stopped on purpose since the last `up`. Otherwise those that are gone have crashed.
@@ -48,13 +61,19 @@ pub fn forget(folder: &Folder) -> std::io::Result<()> {
 
 /// Processors go first, while the rack can still take their tasks' last writes. Switches and controllers go
 /// before the other blades, so that nobody is left to declare those dead and start rebuilds.
-pub fn stop_in_order(folder: &Folder, names: &[String]) -> anyhow::Result<usize> {
+pub fn stop_in_order(folder: &Folder, names: &[String], timeout: Option<Duration>) -> anyhow::Result<Stopped> {
     let config = Config::load(folder.root()).ok();
     let wave = |name: &str| match config.as_ref().and_then(|config| config.part(name).ok()).map(|part| part.kind) {
         Some(PartKind::Processor) => 0,
         Some(PartKind::Switch | PartKind::Controller) => 1,
         Some(PartKind::Memory | PartKind::Storage) | None => 2,
     };
-    let stop = |now| process::stop_all(folder, names.iter().map(String::as_str).filter(|name| wave(name) == now));
-    (0..=2).map(|now| Ok(stop(now)?.len())).sum()
+    let mut all = Stopped::default();
+    for now in 0..=2 {
+        let names = names.iter().map(String::as_str).filter(|name| wave(name) == now);
+        let stopped = process::stop_all(folder, names, timeout)?;
+        all.parts += stopped.parts;
+        all.killed.0.extend(stopped.killed.0);
+    }
+    Ok(all)
 }

@@ -9,6 +9,7 @@ use super::{down, local_parts, take_turn};
 use crate::cli::complain;
 use crate::part::lock;
 use fatewire_config::{Config, Folder, Part};
+use libsystemd::daemon::{self, NotifyState};
 use rustix::fs::FlockOperation;
 use rustix::process::{Signal, WaitOptions};
 use signal_hook::consts::{SIGTERM, SIGUSR1};
@@ -51,7 +52,10 @@ pub fn stay(folder: &Folder, mut children: Children, respawn: bool, interrupted:
         // If another has the lock, that one is the service.
         let _ = rustix::fs::fcntl_lock(&service, FlockOperation::NonBlockingLockExclusive);
     }
-    sd_notify::notify(&[sd_notify::NotifyState::Ready])?;
+    // The parts serve whether or not the service manager hears of it, and they must not be left without this process.
+    if let Err(error) = daemon::notify(false, &[NotifyState::Ready]) {
+        complain(&format!("cannot tell the service manager that the cluster has started: {error}"));
+    }
 
     let mut respawned = Instant::now();
     while !interrupted.load(Relaxed) {
@@ -70,7 +74,7 @@ pub fn stay(folder: &Folder, mut children: Children, respawn: bool, interrupted:
         }
         std::thread::sleep(WATCH_INTERVAL);
     }
-    down::stop_everything(folder).map(drop)
+    down::stop_everything(folder)?.killed.check()
 }
 
 /// Forgets the children that have exited, and reports those that were not asked to.

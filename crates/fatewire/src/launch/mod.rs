@@ -10,6 +10,7 @@ mod loopback;
 pub mod process;
 pub mod ready;
 pub mod restart;
+mod shutdown;
 pub mod start;
 mod topology;
 pub mod up;
@@ -70,7 +71,7 @@ fn local_parts<'a>(config: &'a Config, names: &[String]) -> anyhow::Result<Vec<&
 /// Stops a part if it runs here, and takes it out of this host's description. Its data folder stays.
 pub fn forget(folder: &Folder, name: &str) -> anyhow::Result<()> {
     let _turn = take_turn(folder)?;
-    process::stop_all(folder, [name])?;
+    process::stop_all(folder, [name], None)?;
     let mut config = Config::load(folder.root())?;
     config.parts.retain(|part| part.name != name);
     Ok(config.save()?)

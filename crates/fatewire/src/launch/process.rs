@@ -1,8 +1,10 @@
 //! The processes of parts: starting, finding and stopping them.
 
+use super::shutdown::{Killed, Shutdowns};
 use crate::part::{self, lock};
 use anyhow::{Context, bail};
 use fatewire_config::{Config, Folder, Part};
+use fatewire_wire::stop::PART_WAIT;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal};
@@ -15,8 +17,6 @@ use std::process::{Child, Stdio};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-/// How long a part has between SIGTERM and SIGKILL. A processor blade spends it on its tasks' own grace.
-const TERM_GRACE: Duration = Duration::from_secs(15);
 /// How long the kernel may take to end a killed process, which may have many gigabytes to free.
 const KILL_WAIT: Duration = Duration::from_secs(120);
 /// A log that has grown past this is set aside when its part starts, in place of the one set aside before.
@@ -127,22 +127,42 @@ fn is_exiting(pid: Pid) -> bool {
     flags & PF_EXITING != 0 || pending >> (Signal::KILL.as_raw() - 1) & 1 == 1
 }
 
-/// Stops those of the parts that run, all at once, and returns their names when they have gone.
-pub fn stop_all<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Vec<&'a str>> {
+/// What stopping some parts came to.
+#[derive(Default)]
+pub struct Stopped {
+    /// How many of them ran.
+    pub parts: usize,
+    pub killed: Killed,
+}
+
+/// Stops those of the parts that run, all at once, and returns when they have gone. Their tasks get `timeout`, or else
+/// that of their classes.
+pub fn stop_all<'a>(
+    folder: &Folder,
+    names: impl IntoIterator<Item = &'a str>,
+    timeout: Option<Duration>,
+) -> anyhow::Result<Stopped> {
     fatewire_net::raise_descriptor_limit();
     let found = names.into_iter().filter_map(|name| Running::find(folder, name).transpose());
     let mut running = found.collect::<anyhow::Result<Vec<_>>>()?;
-    let stopped = running.iter().map(|part| part.name).collect();
-    for (signal, wait) in [(Signal::TERM, TERM_GRACE), (Signal::KILL, KILL_WAIT)] {
+    let names: Vec<_> = running.iter().map(|part| part.name).collect();
+    let mut shutdowns = Shutdowns::begin(folder, &names, timeout);
+    for part in running.iter().filter(|part| shutdowns.includes(part.name)) {
+        part.signal(Signal::CONT)?;
+    }
+    // Programs end first, and SIGTERM then ends the exports and mounts that they may have been saving to.
+    shutdowns.await_step();
+    for (signal, wait) in [(Signal::TERM, PART_WAIT), (Signal::KILL, KILL_WAIT)] {
         for part in &running {
             part.signal(signal)?;
             part.signal(Signal::CONT)?;
         }
+        shutdowns.await_step();
         let deadline = Instant::now() + wait;
         running.retain(|part| !part.ends_by(deadline));
     }
     match running.first() {
         Some(part) => bail!("{} outlived SIGKILL; it may be stuck on its disk", part.name),
-        None => Ok(stopped),
+        None => Ok(Stopped { parts: names.len(), killed: shutdowns.killed }),
     }
 }

@@ -1,10 +1,12 @@
 //! `fatewire restart`.
 
+use super::shutdown::Killed;
 use super::{controller, process, ready};
 use crate::cli::{self, Global};
 use crate::operate::domain;
 use crate::operate::{Session, parts};
 use crate::part::lock;
+use crate::tasks::stop::Timeout;
 use anyhow::{bail, ensure};
 use fatewire_config::{Config, Part};
 use fatewire_rack::status::{PartHealth, Status};
@@ -13,11 +15,13 @@ use fatewire_wire::view::PartKind;
 use signal_hook::consts::SIGINT;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 /// Stop parts and start them afresh, one at a time, as for an upgrade
 ///
 /// Each is drained first, and the next waits until it has rejoined and every rebuild has ended. So only the tasks
-/// on restarted processor blades end. Ctrl-C stops after the part in hand.
+/// on restarted processor blades end, as at `fatewire stop`. If one has to be killed, the restarts go on, and this
+/// command then fails. Ctrl-C stops after the part in hand.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire restart r0-mem1
@@ -32,6 +36,8 @@ pub struct Args {
     /// Do not drain or ask what it would cost, so that tasks and data may die as at a crash
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    limit: Timeout,
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
@@ -50,25 +56,35 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     signal_hook::flag::register_conditional_default(SIGINT, interrupted.clone())?;
     signal_hook::flag::register(SIGINT, interrupted.clone())?;
 
+    let mut stops = Stops { timeout: args.limit.timeout, killed: Killed::default() };
     for (done, part) in chosen.iter().enumerate() {
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted before {}", part.name);
         if args.force || lock::holder(&config.folder, &part.name)?.is_none() {
-            replace_process(&config, part)?;
+            replace_process(&config, part, &mut stops)?;
         } else {
-            restart_gently(global, &mut session, part)?;
+            restart_gently(global, &mut session, part, &mut stops)?;
         }
         if chosen.len() > 1 {
             cli::complain(&format!("restarted {} ({} of {})", part.name, done + 1, chosen.len()));
         }
     }
     let names: Vec<_> = chosen.iter().map(|part| part.name.as_str()).collect();
-    global.print(&serde_json::json!({ "restarted": names }), || format!("restarted {}", names.join(", ")))
+    let result = stops.killed.add_to(serde_json::json!({ "restarted": names }));
+    global.print(&result, || format!("restarted {}", names.join(", ")))?;
+    stops.killed.check()
+}
+
+/// The timeout for the tasks of restarted processor blades, and those that have overrun it so far.
+struct Stops {
+    timeout: Option<Duration>,
+    killed: Killed,
 }
 
 /// Stops the part if it runs, starts it, and waits until it has joined and its rack serves.
-fn replace_process(config: &Config, part: &Part) -> anyhow::Result<()> {
+fn replace_process(config: &Config, part: &Part, stops: &mut Stops) -> anyhow::Result<()> {
     let turn = super::take_turn(&config.folder)?;
-    process::stop_all(&config.folder, [part.name.as_str()])?;
+    let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout)?;
+    stops.killed.0.extend(stopped.killed.0);
     super::foreground::start(config, &[part], turn)?;
     match ready::wait(ready::PATIENCE, || ready::serving(config, &[part]))? {
         None => Ok(()),
@@ -76,7 +92,7 @@ fn replace_process(config: &Config, part: &Part) -> anyhow::Result<()> {
     }
 }
 
-fn restart_gently(global: &Global, session: &mut Session, part: &Part) -> anyhow::Result<()> {
+fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &mut Stops) -> anyhow::Result<()> {
     let name = &part.name;
     let before = await_rebuilds(session, part, u64::MAX)?;
     let config = session.config.clone();
@@ -90,7 +106,7 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part) -> anyhow
     let undrain = live && row.is_some_and(|row| !row.drained);
 
     let handed_over = if live { hand_over(global, session, part) } else { Ok(()) };
-    let restarted = handed_over.and_then(|()| replace_process(&config, part));
+    let restarted = handed_over.and_then(|()| replace_process(&config, part, stops));
     restarted.and(if undrain { parts::undrain_part(session, name) } else { Ok(()) })?;
     await_rebuilds(session, part, degraded_groups(&before)).map(drop)
 }

@@ -152,12 +152,12 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
     let waited =
         spawned.and_then(|spawned| Ok((by_pid(spawned), await_service(&config, parts, patience, interrupted)?)));
-    let (children, (lack, exited)) = waited.inspect_err(|_| drop(down::stop_in_order(&folder, &idle)))?;
+    let (children, (lack, exited)) = waited.inspect_err(|_| drop(down::stop_in_order(&folder, &idle, None)))?;
 
     let why = |name: &String| format!("{name} stopped: {}", process::last_words(&folder, name));
     let trouble = exited.first().map(why).or(lack.clone());
     if let Some(trouble) = trouble.filter(|_| fresh && (alone || !exited.is_empty())) {
-        down::stop_in_order(&folder, &idle)?;
+        down::stop_in_order(&folder, &idle, None)?;
         bail!("the cluster did not start: {trouble}");
     }
     // A used folder has data to serve, so the parts that can run go on, and the operator can mend the rest.

@@ -159,7 +159,8 @@ pub fn why(global: &Global, Why { name: task, region }: Why) -> anyhow::Result<(
     };
     let value = json!({ "task": task, "tenant": known.tenant, "rack": known.rack, "cause": known.cause, "chain": [] });
     global.print(&value, || match (&known.cause, known.exit_status) {
-        (Some(cause), _) => format!("task {task} failed: {cause}"),
+        (Some(cause), Some(_)) => format!("task {task} did not end cleanly: {cause}"),
+        (Some(cause), None) => format!("task {task} failed: {cause}"),
         (None, Some(status)) => format!("task {task} did not fail: it ended cleanly, with status {status}"),
         (None, None) => format!("task {task} has not failed: it is running"),
     })

@@ -1,27 +1,31 @@
 //! The connections of local processes, as a [`Host`].
 
+use super::favours::Favours;
 use crate::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
 use fatewire_port::Marks;
 use fatewire_port::gate::Gate;
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
-use fatewire_sys::uffd::{Uffd, open_device};
+use fatewire_sys::untrusted;
 use fatewire_wire::command::{Attachment, Refusal};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
 use fatewire_wire::service::Account;
+use fatewire_wire::stop::TIMEOUT_MAX;
 use fatewire_wire::{Identity, RackId, TaskId, Time, decode, encode};
 use rustix::net::UCred;
 use rustix::process::{self, Resource};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Connections that have no task, and await none. Beyond this the oldest is closed, so strangers lock nobody out.
 const STRANGERS_MAX: usize = 1024;
 
-/// Descriptors that are kept for links, and those that each client may need: its socket, its process and its gate.
+/// Descriptors that are kept for links, and those that each client may need: its socket, its process, and its gate
+/// or its channel for favours.
 const DESCRIPTORS_RESERVED: u64 = 256;
 const DESCRIPTORS_PER_CLIENT: u64 = 3;
 
@@ -29,7 +33,7 @@ const DESCRIPTORS_PER_CLIENT: u64 = 3;
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
 
 struct Client {
-    socket: PacketSocket,
+    socket: Arc<PacketSocket>,
     peer: UCred,
     /// Signals go through this, so that they never reach a later process with the same pid. Before Linux 6.5
     /// there is none, and no `run` either, whose pagers are what needs chasing.
@@ -40,16 +44,6 @@ struct Client {
 }
 
 impl Client {
-    /// Takes, for a client that has shown a tenant's credential, a step of its pager's that needs root.
-    fn do_favour(&self, userfaultfd: Option<OwnedFd>) {
-        let done = match userfaultfd.map(Uffd::from) {
-            Some(uffd) => uffd.enable().map(|()| None),
-            None => open_device().map(Some),
-        };
-        let packet = encode(&FromProcessor::Favour(done.as_ref().map(drop).map_err(ToString::to_string)));
-        let _ = self.socket.send(&packet, done.iter().flatten().next().map(AsFd::as_fd));
-    }
-
     fn account(&self) -> io::Result<Account> {
         Ok(Account { uid: self.peer.uid.as_raw(), gid: self.peer.gid.as_raw(), groups: peer_groups(&self.socket)? })
     }
@@ -64,6 +58,9 @@ pub(super) struct Clients {
     last: ClientId,
     strangers: BTreeSet<ClientId>,
     unsent: BTreeMap<ClientId, FromProcessor>,
+    favours: Favours,
+    /// The sockets of clients that have been removed, until they are no longer watched.
+    closing: Vec<Arc<PacketSocket>>,
     buffer: Vec<u8>,
 }
 
@@ -80,19 +77,27 @@ impl Clients {
             last: ClientId(0),
             strangers: BTreeSet::new(),
             unsent: BTreeMap::new(),
+            favours: Favours::default(),
+            closing: Vec::new(),
             buffer: vec![0; PACKET_BYTES_MAX],
         }
     }
 
     /// Takes a new connection, or tells it that there is no room.
     pub fn add(&mut self, socket: PacketSocket, driver: &Driver<Local>, heard: &mut Vec<Local>) -> io::Result<()> {
+        let socket = Arc::new(socket);
+        self.admit(socket.clone(), driver, heard).inspect_err(|_| untrusted::close(socket))
+    }
+
+    fn admit(&mut self, socket: Arc<PacketSocket>, driver: &Driver<Local>, heard: &mut Vec<Local>) -> io::Result<()> {
         let full = self.clients.len() >= self.clients_max;
         if let Some(&oldest) = self.strangers.first().filter(|_| full || self.strangers.len() >= STRANGERS_MAX) {
             self.remove(oldest, heard);
         } else if full {
             let (name, most) = (&self.name, self.clients_max);
             let text = format!("{name} has its {most} tasks; add processors, or raise its limit on open files");
-            return socket.send(&encode(&FromProcessor::Answer(Err(Refusal::Fenced(text)))), None);
+            socket.send(&encode(&FromProcessor::Answer(Err(Refusal::Fenced(text.clone())))), None)?;
+            return Err(io::Error::other(text));
         }
         let peer = rustix::net::sockopt::socket_peercred(&socket)?;
         let process = peer_process(&socket).ok();
@@ -107,24 +112,43 @@ impl Clients {
     pub fn read(&mut self, id: ClientId, most: usize, heard: &mut Vec<Local>) {
         for _ in 0..most {
             let Some(client) = self.clients.get(&id) else { return };
-            match client.socket.receive(&mut self.buffer) {
+            match client.socket.receive_plain(&mut self.buffer) {
                 Received::Nothing => return,
                 Received::Packet(length, _) if let Err(other) = FromTask::check_version(&self.buffer[..length]) => {
                     let refusal = FromProcessor::Answer(Err(Refusal::Invalid(other.to_string())));
                     let _ = client.socket.send(&encode(&refusal), None);
                     self.remove(id, heard);
                 }
-                Received::Packet(length, file) if let Ok(message) = decode(&self.buffer[..length]) => match message {
+                Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => match message {
                     FromTask::Call(call @ Call::Detach { .. }) => match client.account() {
                         Ok(account) => heard.push(Local::Detach(id, account, call)),
                         Err(_) => self.remove(id, heard),
                     },
-                    FromTask::Favour if !self.strangers.contains(&id) => client.do_favour(file),
+                    FromTask::Favour if client.has_task => {
+                        let is_connected = |other| self.clients.contains_key(&other);
+                        self.favours.start(id, client.peer.uid.as_raw(), &client.socket, is_connected);
+                    }
+                    FromTask::Shutdown { credential, timeout } => match self.identify(&credential) {
+                        Some(Identity::Operator) => {
+                            self.strangers.remove(&id);
+                            heard.push(Local::OperatorShutdown(id, timeout.map(|timeout| timeout.min(TIMEOUT_MAX))));
+                        }
+                        _ => self.remove(id, heard),
+                    },
                     message => heard.push(Local::Message(id, message)),
                 },
                 Received::Packet(..) | Received::End => self.remove(id, heard),
             }
         }
+    }
+
+    /// Closes the sockets of the clients that have been removed.
+    pub fn close_removed(&mut self, driver: &Driver<Local>) -> io::Result<()> {
+        for socket in self.closing.drain(..) {
+            driver.unwatch(&socket)?;
+            untrusted::close(socket);
+        }
+        Ok(())
     }
 
     /// Offers again the answers that found no room, and returns when to call again.
@@ -142,8 +166,12 @@ impl Clients {
         Ok(memory)
     }
 
+    fn identify(&self, credential: &[u8]) -> Option<Identity> {
+        self.authority.check_token(str::from_utf8(credential).ok()?)
+    }
+
     fn remove(&mut self, id: ClientId, heard: &mut Vec<Local>) {
-        self.clients.remove(&id);
+        self.closing.extend(self.clients.remove(&id).map(|client| client.socket));
         self.strangers.remove(&id);
         heard.push(Local::Gone(id));
     }
@@ -151,7 +179,7 @@ impl Clients {
 
 impl Host for Clients {
     fn authenticate(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<(), String> {
-        match str::from_utf8(credential).ok().and_then(|token| self.authority.check_token(token)) {
+        match self.identify(credential) {
             Some(Identity::Operator) => {}
             Some(Identity::Tenant(name)) if name == tenant => {}
             _ => return Err(format!("that is not tenant {tenant:?}'s credential for this cluster; ask the operator")),

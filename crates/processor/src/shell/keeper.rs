@@ -5,11 +5,13 @@ use crate::{Chore, Local};
 use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
 use fatewire_net::{Authority, Mailbox};
 use fatewire_sys::account;
+use fatewire_sys::workers::Workers;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::service::{Account, ServiceRow, User};
 use fatewire_wire::{RackId, ServiceId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
+use std::collections::BTreeMap;
 use std::ffi::CString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -17,14 +19,17 @@ use std::os::unix::fs::{PermissionsExt, chown, fchown};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
 /// The status of a `fatewire run` that could not start.
 const CANNOT_START: i32 = 125;
 
-/// Chores under way at once. An attempt's lasts as long as its process.
-const CHORES_MAX: usize = 2048;
+/// The attempts that one tenant may have running at once. Each has a thread.
+const ATTEMPTS_PER_TENANT_MAX: usize = 2048;
+
+/// One thread reads each tenant's logs.
+static LOG_READERS: Workers<String> = Workers::new("logs");
 
 /// How often an attempt's log is cut down to size.
 const TRIM_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -38,6 +43,8 @@ pub(super) struct Keeper {
     authority: Authority,
     logs: Logs,
     mailbox: Mailbox<Local>,
+    /// Each running attempt holds a reference to its tenant's entry.
+    attempts: Mutex<BTreeMap<String, Arc<()>>>,
 }
 
 impl Keeper {
@@ -48,20 +55,30 @@ impl Keeper {
         fs::create_dir_all(&keys)?;
         keys.ancestors().take(2).try_for_each(|folder| fs::set_permissions(folder, Permissions::from_mode(0o711)))?;
         let logs = Logs::new(&config.folder, part.rack);
-        Ok(Arc::new(Self { processor: part.name.clone(), rack: part.rack, cluster, keys, authority, logs, mailbox }))
+        let (processor, attempts) = (part.name.clone(), Mutex::default());
+        Ok(Arc::new(Self { processor, rack: part.rack, cluster, keys, authority, logs, mailbox, attempts }))
     }
 
     /// Starts a chore. Its result comes back as mail.
     pub fn start(self: &Arc<Self>, chore: Chore) {
-        let failure = match &chore {
-            Chore::Launch(service, row) => {
-                Local::Exited { service: *service, attempt: row.attempt, status: CANNOT_START }
-            }
-            Chore::ReadLog(link, _) => Local::Reply(*link, Answer::Refused(format!("{} is too busy", self.processor))),
-        };
         let keeper = self.clone();
-        let work = move || keeper.mailbox.post(keeper.perform(chore));
-        if Arc::strong_count(self) > CHORES_MAX || thread::Builder::new().name("keeper".into()).spawn(work).is_err() {
+        let (service, row) = match &chore {
+            Chore::ReadLog(_, wanted) => {
+                return LOG_READERS.run(wanted.tenant.clone(), move || keeper.mailbox.post(keeper.perform(chore)));
+            }
+            Chore::Launch(service, row) => (*service, row),
+        };
+        let failure = Local::Exited { service, attempt: row.attempt, status: CANNOT_START };
+        let mut attempts = self.attempts.lock().unwrap_or_else(PoisonError::into_inner);
+        let permit = attempts.entry(row.tenant.clone()).or_default().clone();
+        let has_room = Arc::strong_count(&permit) - 1 <= ATTEMPTS_PER_TENANT_MAX;
+        let work = move || {
+            let ended = keeper.perform(chore);
+            drop(permit);
+            keeper.mailbox.post(ended);
+        };
+        if !has_room || thread::Builder::new().name("keeper".into()).spawn(work).is_err() {
+            tracing::warn!(service = service.0, "no thread is left for a tenant's detached task");
             self.mailbox.post(failure);
         }
     }

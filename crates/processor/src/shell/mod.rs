@@ -1,6 +1,10 @@
 //! The processor on real sockets: one thread for its links and all its tasks' connections.
+//!
+//! That thread also sends the heartbeats, so it does nothing that a client could make block, and gives clients a
+//! bounded part of each turn.
 
 mod clients;
+mod favours;
 mod keeper;
 mod logs;
 
@@ -9,14 +13,17 @@ use clients::Clients;
 use fatewire_config::{Config, socket};
 use fatewire_net::{Driver, Interest, Listener, now, run_urgently};
 use fatewire_sys::packet::PacketListener;
+use fatewire_sys::untrusted;
 use fatewire_wire::machine::Exit;
-use fatewire_wire::{Event, Machine};
+use fatewire_wire::{Event, Machine, Time};
 use keeper::Keeper;
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Duration;
 
 /// The tokens of watched descriptors. Those of clients are their ids, which count from one.
 const LISTENER: u64 = 0;
@@ -25,6 +32,12 @@ const TERMINATION: u64 = 1 << 62;
 /// What one turn takes from the listener and from each client, so that neither delays a notice for long.
 const ACCEPTS_PER_TURN: usize = 32;
 const PACKETS_PER_TURN: usize = 4;
+
+/// How long one turn reads clients' packets. The next turn goes on with the next client.
+const READING_PER_TURN: Duration = Duration::from_millis(1);
+
+/// How long new connections wait while the closing of earlier ones is behind.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
 /// Why a processor blade cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -61,9 +74,14 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     run_urgently();
 
     let (mut heard, mut inherited) = (Vec::new(), true);
+    let (mut readable, mut last_read, mut accept_again) = (BTreeSet::new(), ClientId(0), Time::NEVER);
     loop {
         // After mail, a turn must not wait: its tick sends what the mail led to.
-        let until = if heard.is_empty() { processor.host().resend(now()) } else { now() };
+        let until = if heard.is_empty() && readable.is_empty() {
+            processor.host().resend(now()).min(accept_again)
+        } else {
+            now()
+        };
         heard.drain(..).for_each(|local| processor.handle(now(), Event::Mail(local), &mut driver));
         driver.turn(&mut processor, until);
         if let Some(exit) = processor.exit() {
@@ -73,14 +91,31 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
         inherited = inherited && keeper::reap_inherited();
         for ready in driver.take_ready() {
             match ready.token {
+                LISTENER if untrusted::closes_are_behind() => {
+                    driver.unwatch(&listener)?;
+                    accept_again = now() + ACCEPT_PAUSE;
+                }
                 LISTENER => accept(&listener, processor.host(), &driver, &mut heard),
                 TERMINATION => {
                     driver.unwatch(&termination)?;
                     heard.push(Local::Shutdown);
                 }
-                id => processor.host().read(ClientId(id), PACKETS_PER_TURN, &mut heard),
+                id => drop(readable.insert(ClientId(id))),
             }
         }
+        if accept_again <= now() {
+            accept_again = Time::NEVER;
+            driver.watch(&listener, LISTENER, Interest::Read)?;
+        }
+        let until = now() + READING_PER_TURN;
+        while now() < until
+            && let Some(&client) = readable.range(ClientId(last_read.0 + 1)..).next().or(readable.first())
+        {
+            readable.remove(&client);
+            last_read = client;
+            processor.host().read(client, PACKETS_PER_TURN, &mut heard);
+        }
+        processor.host().close_removed(&driver)?;
     }
 }
 
@@ -88,6 +123,7 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
 fn listen(path: &Path) -> io::Result<PacketListener> {
     fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
     let listener = socket::shortened(path, PacketListener::bind)?;
+    untrusted::allow_descriptors(&listener, false);
     fs::set_permissions(path, Permissions::from_mode(0o666))?;
     Ok(listener)
 }

@@ -253,7 +253,7 @@ fn a_tenant_neither_opens_nor_sees_nor_stops_another_tenants_task() {
         bench.event(Event::Accepted(link, Identity::Tenant(tenant.into())));
         bench.event(Event::Frame(link, &encode(&Question::Tasks)));
         assert!(matches!(&bench.take(link)[..], [processor::Answer::Tasks(tasks)] if tasks.len() == visible));
-        bench.event(Event::Frame(link, &encode(&Question::Stop(TaskId(10)))));
+        bench.event(Event::Frame(link, &encode(&Question::Stop(TaskId(10), None))));
         assert_eq!(gate.state(), state);
     }
     let (request, _) = bench.proposal();

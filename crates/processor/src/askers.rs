@@ -1,0 +1,132 @@
+//! Who asks questions on the control lane, and the share of the processor that each tenant's questions get.
+//!
+//! A tenant has one question in flight on each link, and one queue over all its links. Each answer is charged to the
+//! tenant as time, and its queue waits while the charges run ahead of the clock. Parts and the operator never wait.
+
+use fatewire_wire::processor::Question;
+use fatewire_wire::{Identity, LinkId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// How far a tenant's charges may run ahead of the clock.
+const BURST: Duration = Duration::from_millis(5);
+
+/// The charges, each several times what the work takes: for a question, for each task that `Tasks` looks at, and for
+/// each KiB of an answer.
+const QUESTION_COST: Duration = Duration::from_micros(200);
+const TASK_COST: Duration = Duration::from_micros(1);
+const KIB_COST: Duration = Duration::from_micros(8);
+
+/// The largest question from a tenant.
+const QUESTION_BYTES_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Askers {
+    links: BTreeMap<LinkId, Asker>,
+    tenants: BTreeMap<String, Share>,
+}
+
+struct Asker {
+    identity: Identity,
+    awaits_answer: bool,
+}
+
+#[derive(Default)]
+struct Share {
+    waiting: VecDeque<(LinkId, Question)>,
+    /// The time up to which the tenant has been charged.
+    charged_until: Time,
+    /// The link whose log is being read, even if it has closed since.
+    reading: Option<LinkId>,
+}
+
+impl Share {
+    /// The place of the first question that waits for nothing but its turn.
+    fn first_ready(&self) -> Option<usize> {
+        self.waiting.iter().position(|(_, question)| self.reading.is_none() || !matches!(question, Question::Log(_)))
+    }
+
+    fn next_turn(&self) -> Time {
+        Time(self.charged_until.since(Time(0) + BURST).as_nanos().try_into().unwrap_or(u64::MAX))
+    }
+
+    fn charge(&mut self, now: Time, unit: Duration, count: usize) {
+        self.charged_until = self.charged_until.max(now) + unit * u32::try_from(count).unwrap_or(u32::MAX);
+    }
+}
+
+impl Askers {
+    pub fn add(&mut self, link: LinkId, identity: Identity) {
+        self.links.insert(link, Asker { identity, awaits_answer: false });
+    }
+
+    pub fn remove(&mut self, link: LinkId) {
+        if let Some(Asker { identity: Identity::Tenant(tenant), awaits_answer: true }) = self.links.remove(&link)
+            && let Some(share) = self.tenants.get_mut(&tenant)
+        {
+            share.waiting.retain(|(other, _)| *other != link);
+        }
+    }
+
+    pub fn identity(&self, link: LinkId) -> Option<&Identity> {
+        self.links.get(&link).map(|asker| &asker.identity)
+    }
+
+    /// Whether a link may ask a question of this size, given the bytes of earlier answers that it has left unread.
+    pub fn may_ask(&self, link: LinkId, bytes: usize, unread: usize) -> bool {
+        self.links.get(&link).is_some_and(|asker| match asker.identity {
+            Identity::Tenant(_) => !asker.awaits_answer && unread == 0 && bytes <= QUESTION_BYTES_MAX,
+            _ => true,
+        })
+    }
+
+    /// Queues a tenant's question. Anyone else's is given back, to be answered now.
+    pub fn queue(&mut self, link: LinkId, question: Question) -> Option<Question> {
+        let Some(Asker { identity: Identity::Tenant(tenant), awaits_answer }) = self.links.get_mut(&link) else {
+            return Some(question);
+        };
+        *awaits_answer = true;
+        self.tenants.entry(tenant.clone()).or_default().waiting.push_back((link, question));
+        None
+    }
+
+    /// Takes the questions whose turn has come, on a processor that has so many `tasks`.
+    pub fn take_due(&mut self, now: Time, tasks: usize) -> Vec<(LinkId, Question)> {
+        let mut due = Vec::new();
+        self.tenants.retain(|_, share| {
+            while share.next_turn() <= now
+                && let Some((link, question)) = share.first_ready().and_then(|place| share.waiting.remove(place))
+            {
+                share.charge(now, QUESTION_COST, 1);
+                match question {
+                    Question::Tasks => share.charge(now, TASK_COST, tasks),
+                    Question::Log(_) => share.reading = Some(link),
+                    _ => {}
+                }
+                due.push((link, question));
+            }
+            share.charged_until > now || share.reading.is_some() || !share.waiting.is_empty()
+        });
+        due
+    }
+
+    /// Notes an answer of this size.
+    pub fn answered(&mut self, now: Time, link: LinkId, bytes: usize) {
+        let asker = self.links.get_mut(&link).map(|asker| {
+            asker.awaits_answer = false;
+            &asker.identity
+        });
+        for (tenant, share) in &mut self.tenants {
+            let was_read = share.reading.take_if(|reader| *reader == link).is_some();
+            if was_read || matches!(asker, Some(Identity::Tenant(name)) if name == tenant) {
+                share.charge(now, KIB_COST, bytes >> 10);
+            }
+        }
+    }
+
+    /// When the next question's turn comes.
+    pub fn due(&self) -> Time {
+        let ready = self.tenants.values().filter(|share| share.first_ready().is_some());
+        ready.map(Share::next_turn).min().unwrap_or(Time::NEVER)
+    }
+}

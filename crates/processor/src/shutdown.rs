@@ -1,0 +1,116 @@
+//! The processor's own end. It stops its programs first, and then the exports and mounts that they may save to.
+//!
+//! A program may use a mount on another processor of the host, so the operator can hold back the second step until
+//! every processor has finished the first.
+
+use crate::Processor;
+use crate::host::{ClientId, Host};
+use crate::task::{Stage, Task};
+use fatewire_wire::Time;
+use fatewire_wire::command::TaskKind;
+use fatewire_wire::local::FromProcessor;
+use fatewire_wire::stop::END_WAIT;
+use std::time::Duration;
+
+/// The most kills that one step reports, so that they fit in a packet. `fatewire status` has them all.
+const KILLS_LISTED_MAX: usize = 64;
+
+/// A shutdown that is under way.
+pub(crate) struct Shutdown {
+    /// The operator's connection, which hears of each step.
+    caller: Option<ClientId>,
+    timeout: Option<Duration>,
+    /// Whether the second step may begin.
+    released: bool,
+    step: Step,
+    /// When the step stops waiting.
+    due: Time,
+    killed: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Programs,
+    HeldBack,
+    Others,
+}
+
+impl Step {
+    fn covers(self, task: &Task) -> bool {
+        self == Self::Others || task.runs_program()
+    }
+}
+
+impl Shutdown {
+    pub fn note_kill(&mut self, name: &str, cause: &str) {
+        if self.killed.len() < KILLS_LISTED_MAX {
+            self.killed.push((name.into(), cause.into()));
+        }
+    }
+
+    pub fn on_client_gone(&mut self, client: ClientId) {
+        self.released |= self.caller == Some(client);
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+}
+
+impl<H: Host> Processor<H> {
+    /// Begins a shutdown for the operator's connection. Without one it is SIGTERM, which also releases the second step.
+    pub(crate) fn shut_down(&mut self, now: Time, caller: Option<ClientId>, timeout: Option<Duration>) {
+        match (&mut self.shutdown, caller) {
+            (Some(shutdown), None) => shutdown.released = true,
+            (earlier, _) => {
+                let released = caller.is_none() || earlier.as_ref().is_some_and(|it| it.released);
+                let killed = earlier.take().map_or_else(Vec::new, |it| it.killed);
+                self.begin_step(now, Shutdown { caller, timeout, released, step: Step::Programs, due: now, killed });
+            }
+        }
+    }
+
+    fn begin_step(&mut self, now: Time, mut shutdown: Shutdown) {
+        let (step, timeout) = (shutdown.step, shutdown.timeout);
+        let ids: Vec<_> = self.tasks.iter().filter(|(_, task)| step.covers(task)).map(|(id, _)| *id).collect();
+        let running = ids.iter().map(|id| &self.tasks[id]).filter(|task| task.stage == Stage::Running);
+        let left = |task: &Task| timeout.or(task.stop_at.map(|at| at.since(now))).unwrap_or(task.stop_timeout);
+        let longest = running.filter(|task| task.kind != TaskKind::Library).map(left).max().unwrap_or_default();
+        shutdown.due = now + longest + END_WAIT;
+        if let Some(caller) = shutdown.caller {
+            self.host.send(caller, FromProcessor::Stopping(longest));
+        }
+        self.shutdown = Some(shutdown);
+        for id in ids {
+            self.stop(now, id, timeout);
+        }
+    }
+
+    /// Takes a shutdown as far as it can go, and says whether it is over.
+    pub(crate) fn advance_shutdown(&mut self, now: Time) -> bool {
+        let Some(shutdown) = &mut self.shutdown else { return false };
+        let step = shutdown.step;
+        if step != Step::HeldBack {
+            let mut tasks = self.tasks.values().filter(|task| step.covers(task));
+            if !tasks.clone().any(|task| task.stage == Stage::Running) {
+                shutdown.due = shutdown.due.min(now + END_WAIT);
+            }
+            let gone =
+                |task: &Task| task.stage != Stage::Closing && (task.client.is_none() || task.kind == TaskKind::Library);
+            if now < shutdown.due && !tasks.all(gone) {
+                return false;
+            }
+            let killed = std::mem::take(&mut shutdown.killed);
+            if let Some(caller) = shutdown.caller {
+                self.host.send(caller, FromProcessor::Stopped(killed));
+            }
+            if step == Step::Others {
+                return true;
+            }
+            (shutdown.step, shutdown.due) = (Step::HeldBack, Time::NEVER);
+        }
+        let Some(shutdown) = self.shutdown.take_if(|it| it.released) else { return false };
+        self.begin_step(now, Shutdown { step: Step::Others, ..shutdown });
+        self.advance_shutdown(now)
+    }
+}
