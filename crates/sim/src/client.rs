@@ -62,8 +62,13 @@ pub struct SimulatedHost {
     pub marks: Option<Marks>,
 }
 
+/// One of the connections of a process that makes several. The id of a process's only connection is the process's own.
+pub fn client_of(process: ProcessId, connection: u32) -> ClientId {
+    ClientId(u64::from(connection) << 32 | process as u64)
+}
+
 fn process_of(client: ClientId) -> ProcessId {
-    usize::try_from(client.0).expect("the simulator made this id")
+    usize::try_from(client.0 & u64::from(u32::MAX)).expect("the simulator made this id")
 }
 
 impl Host for SimulatedHost {

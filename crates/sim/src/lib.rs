@@ -8,6 +8,7 @@ mod consensus;
 mod diary;
 mod disk;
 mod fault;
+mod greedy;
 mod hosts;
 mod parts;
 mod recovery;
@@ -19,6 +20,7 @@ mod world;
 
 pub use client::Verb;
 pub use fault::Fault;
+pub use greedy::{Greedy, Takings};
 pub use hosts::Layout;
 pub use parts::{PartIndex, Shape};
 pub use recovery::Report;

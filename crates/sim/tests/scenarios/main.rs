@@ -6,6 +6,7 @@
 mod balance;
 mod failover;
 mod fate;
+mod greedy;
 mod hosts;
 mod marks;
 mod path;
