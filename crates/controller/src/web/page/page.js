@@ -80,9 +80,10 @@ function condition(rack) {
   const inState = (wanted) => rack.parts.filter((part) => part.state === wanted).length;
   if (rack.stale) return ["warn", "stale"];
   if (!rack.serving) return ["bad", "not serving"];
-  if (inState("dead")) return ["bad", `${inState("dead")} dead`];
-  if (inState("suspect")) return ["warn", `${inState("suspect")} suspect`];
-  if (rack.colocated_groups) return ["warn", "degraded: copies share a host"];
+  const exposed = rack.colocated_groups ? ", copies share a host" : "";
+  if (inState("dead")) return ["bad", `${inState("dead")} dead${exposed}`];
+  if (inState("suspect")) return ["warn", `${inState("suspect")} suspect${exposed}`];
+  if (rack.colocated_groups) return ["warn", `degraded${exposed}`];
   if (rack.rebuilding_groups) return ["warn", "rebuilding"];
   return rack.degraded_groups ? ["warn", "degraded"] : ["good", "healthy"];
 }
@@ -106,7 +107,7 @@ function partButton(part, picked, share) {
   const room = part.capacity ? `: ${bytes(part.placed)} of ${bytes(part.capacity)} placed` : "";
   const attributes = { id: `part-${part.name}`, "data-part": part.name, "aria-pressed": part.name === picked };
   return html("button", { ...attributes, class: [part.kind, part.state], title: part.name + room, style: { "--load": share(part) } },
-    html("b", {}, part.name.replace(/^r\d+-/, "")), html("small", {}, words));
+    html("b", {}, part.name.replace(/(^|-)r\d+-/, "$1")), html("small", {}, words));
 }
 
 function forecastPanel(picked, forecast) {
