@@ -82,3 +82,16 @@ fn a_move_to_another_host_outlives_a_second_fault_on_any_part_that_it_needs() {
         story.finish();
     }
 }
+
+#[test]
+fn three_copies_on_two_hosts_need_one_move_to_reach_three() {
+    let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(3), ..Shape::default() }, 0);
+    // The first copy is alone on its host, and the other two share one.
+    let on = ["mem1", "mem0", "mem3"].map(String::from).into();
+    let triple = Class { name: "triple", taintable: true, ..Class::MIRRORED };
+    rig.create(triple, vec![0], |wish| wish.on = on).unwrap();
+    rig.require("the copies to move apart", |rig| rig.colocated_groups() == 0);
+    let row = rig.view().groups.values().next().unwrap();
+    let blades: Vec<_> = row.members.iter().map(|life| &*rig.view().parts[&life.part].name).collect();
+    assert_eq!(blades, ["mem1", "mem0", "mem2"]);
+}
