@@ -257,6 +257,8 @@ impl Config {
 
 /// The cores that the calling thread may run on.
 pub fn allowed_cores() -> Vec<usize> {
-    let set = rustix::thread::sched_getaffinity(None).expect("a thread may read its own affinity");
+    let Ok(set) = rustix::thread::sched_getaffinity(None) else {
+        return (0..std::thread::available_parallelism().map_or(1, usize::from)).collect();
+    };
     (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
 }

@@ -6,6 +6,7 @@ use crate::units::show_size;
 use fatewire_config::Config;
 use fatewire_pager::{Failure, OwnPrivilege};
 use fatewire_rack::status::PartHealth;
+use fatewire_sys::kernel::{IO_URING_CALLS, LINK_CALLS, MAP_CALLS, PAGER_CALLS, PART_CALLS, require};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::uffd;
 use fatewire_wire::view::PartKind;
@@ -46,26 +47,11 @@ struct Check {
 }
 
 pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
-    let mut findings = vec![
-        ("kernel", kernel()),
-        ("paging", paging()),
-        ("files", files()),
-        ("descriptors", descriptors()),
-        ("priority", priority()),
-    ];
-    let mut serves = false;
-    match Config::load(&global.dir) {
-        Ok(config) => {
-            let cluster = cluster(&config, &mut serves);
-            findings.extend([("memory", memory(&config)), ("cluster", cluster)]);
-        }
-        Err(error @ fatewire_config::Error::NoCluster(_)) => {
-            findings.push(("cluster", (Verdict::Ok, error.to_string())))
-        }
-        Err(error) => findings.push(("cluster", (Verdict::Failed, error.to_string()))),
+    let mut findings = vec![("kernel", kernel())];
+    // The other checks use those calls themselves.
+    if findings[0].1.0 == Verdict::Ok {
+        findings.extend(examine(global)?);
     }
-    findings.push(("run", if serves { trial(global)? } else { privilege() }));
-
     let checks: Vec<_> =
         findings.into_iter().map(|(name, (verdict, detail))| Check { name, verdict, detail }).collect();
     global.print(&serde_json::json!({ "checks": checks }), || {
@@ -78,12 +64,30 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
     Ok(u8::from(checks.iter().any(|check| check.verdict == Verdict::Failed)).into())
 }
 
+fn examine(global: &Global) -> anyhow::Result<Vec<(&'static str, Finding)>> {
+    let mut findings =
+        vec![("paging", paging()), ("files", files()), ("descriptors", descriptors()), ("priority", priority())];
+    let mut serves = false;
+    match Config::load(&global.dir) {
+        Ok(config) => {
+            let cluster = cluster(&config, &mut serves);
+            findings.extend([("memory", memory(&config)), ("cluster", cluster)]);
+        }
+        Err(error @ fatewire_config::Error::NoCluster(_)) => {
+            findings.push(("cluster", (Verdict::Ok, error.to_string())))
+        }
+        Err(error) => findings.push(("cluster", (Verdict::Failed, error.to_string()))),
+    }
+    findings.push(("run", if serves { trial(global)? } else { privilege() }));
+    Ok(findings)
+}
+
 fn kernel() -> Finding {
     let (release, (major, minor)) = (fatewire_sys::kernel::release(), KERNEL_MIN);
-    if fatewire_sys::kernel::is_at_least(KERNEL_MIN) {
-        (Verdict::Ok, format!("Linux {release}"))
-    } else {
-        (Verdict::Failed, format!("Linux {release} is too old; parts need {major}.{minor} or later"))
+    match require(&[LINK_CALLS, PART_CALLS]) {
+        Ok(()) => (Verdict::Ok, format!("Linux {release}")),
+        Err(error) if fatewire_sys::kernel::is_at_least(KERNEL_MIN) => (Verdict::Failed, error.to_string()),
+        Err(_) => (Verdict::Failed, format!("Linux {release} is too old; parts need {major}.{minor} or later")),
     }
 }
 
@@ -94,11 +98,14 @@ fn sysctl(name: &str) -> Option<u64> {
 /// What `run` needs of the kernel.
 fn paging() -> Finding {
     let failed = |why: &dyn ToString| (Verdict::Failed, why.to_string());
+    if let Err(error) = require(&[PAGER_CALLS]) {
+        return failed(&format!("`run` cannot work, since {error}"));
+    }
     match uffd::can_move_pages() {
         Err(error) => failed(&Failure::NoUserfaultfd(error)),
         Ok(false) => failed(&Failure::OldKernel),
-        _ if sysctl("kernel.io_uring_disabled") == Some(2) => {
-            failed(&"`run` needs io_uring; set kernel.io_uring_disabled to 0")
+        _ if require(&[IO_URING_CALLS]).is_err() => {
+            failed(&"`run` needs io_uring; set kernel.io_uring_disabled to 0, and allow io_uring_setup in a container")
         }
         _ if sysctl("kernel.yama.ptrace_scope") == Some(3) => {
             failed(&"`run` needs ptrace; boot with kernel.yama.ptrace_scope below 3")
@@ -132,6 +139,9 @@ fn files() -> Finding {
     if let Err(error) = fatewire_files::Maps::check_kernel() {
         return (Verdict::Warning, error.to_string());
     }
+    if let Err(error) = require(&[MAP_CALLS]) {
+        return (Verdict::Warning, format!("`run --map` cannot work, since {error}"));
+    }
     let closed = |device: &str| std::fs::File::options().read(true).write(true).open(device).err();
     match (closed("/dev/fuse"), closed("/dev/loop-control")) {
         (Some(error), _) => (Verdict::Warning, format!("`run --map` and `volume mount` need /dev/fuse: {error}")),
@@ -160,8 +170,9 @@ fn priority() -> Finding {
 
 /// Blades are sparse, so they may promise more than the host has. That is harmless until tenants fill them.
 fn memory(config: &Config) -> Finding {
-    let system = rustix::system::sysinfo();
-    let ram = system.totalram * u64::from(system.mem_unit);
+    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let kib = info.strip_prefix("MemTotal:").and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
+    let Some(ram) = kib.map(|kib| kib << 10) else { return (Verdict::Warning, "cannot read /proc/meminfo".into()) };
     let blades = config.local().filter(|part| part.kind == PartKind::Memory);
     let promised = blades.fold(0, |sum: u64, part| sum.saturating_add(part.capacity));
     let sizes = format!("this host's memory blades offer {}, and it has {}", show_size(promised), show_size(ram));

@@ -21,6 +21,7 @@ mod tasks;
 mod units;
 
 use clap::Parser;
+use fatewire_sys::kernel::{self, LINK_CALLS, PAGER_CALLS, PART_CALLS};
 use std::process::ExitCode;
 
 /// Declares the subcommands. Each has an `Args`, whose doc comment is its help, and a function
@@ -77,6 +78,20 @@ commands! {
     Part(part::Args) => part::run,
 }
 
+impl Command {
+    /// Fails before the command has done anything, if it would need a system call that this host refuses.
+    fn check_calls(&self) -> anyhow::Result<()> {
+        Ok(kernel::require(match self {
+            Self::Doctor(_) | Self::Completions(_) => &[],
+            Self::Up(_) | Self::Start(_) | Self::Restart(_) | Self::Part(_) | Self::Demo(_) => {
+                &[LINK_CALLS, PART_CALLS]
+            }
+            Self::Run(_) => &[LINK_CALLS, PAGER_CALLS],
+            _ => &[LINK_CALLS],
+        })?)
+    }
+}
+
 /// An emulated disaggregated rack, in which you choose what dies together.
 #[derive(Parser)]
 #[command(name = "fatewire", version, after_help = EXAMPLES)]
@@ -95,7 +110,11 @@ const EXAMPLES: &str = "Examples:
 
 fn main() -> ExitCode {
     match Cli::try_parse() {
-        Ok(cli) => cli.command.run(&cli.global).unwrap_or_else(|error| cli::report(&error)),
+        Ok(cli) => cli
+            .command
+            .check_calls()
+            .and_then(|()| cli.command.run(&cli.global))
+            .unwrap_or_else(|error| cli::report(&error)),
         Err(error) => cli::report_usage(&error),
     }
 }

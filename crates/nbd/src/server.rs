@@ -125,11 +125,12 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
 fn accept(listener: &Socket) -> io::Result<Socket> {
     let (socket, peer) = listener.accept()?;
     socket.set_nonblocking(true)?;
+    // The connection works without these options, so a refusal is ignored.
     if peer.as_socket().is_some() {
-        socket.set_tcp_nodelay(true)?;
-        socket.set_keepalive(true)?;
+        let _ = socket.set_tcp_nodelay(true);
+        let _ = socket.set_keepalive(true);
     } else {
-        socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+        let _ = socket.set_send_buffer_size(SEND_BUFFER_BYTES);
     }
     Ok(socket)
 }

@@ -51,8 +51,8 @@ impl Listener {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
-        // Accepted sockets inherit this.
-        socket.set_tcp_nodelay(true)?;
+        // Accepted sockets inherit this. A refusal costs only speed.
+        let _ = socket.set_tcp_nodelay(true);
         socket.bind(&address.into())?;
         // A failover redials every port at once. The kernel trims this to its own maximum.
         socket.listen(i32::MAX)?;

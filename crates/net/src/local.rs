@@ -26,16 +26,17 @@ pub fn listen(address: SocketAddr) -> io::Result<Socket> {
     socket.listen(i32::MAX).map(|()| socket)
 }
 
-/// Prepares either end of a connection.
-pub fn widen(socket: &Socket) -> io::Result<()> {
-    socket.set_send_buffer_size(SEND_BUFFER_BYTES)
+/// Prepares either end of a connection. If the option is refused, a batch takes more calls.
+pub fn widen(socket: &Socket) {
+    let _ = socket.set_send_buffer_size(SEND_BUFFER_BYTES);
 }
 
 /// Connects to the part at `address`, which [is here](is_here). Any user could take the name of a part that is elsewhere.
 pub fn connect(address: SocketAddr) -> io::Result<Socket> {
     let socket = socket()?;
     socket.connect(&name(address)?)?;
-    widen(&socket).map(|()| socket)
+    widen(&socket);
+    Ok(socket)
 }
 
 /// Whether traffic from `own` to `peer` never leaves this host.

@@ -85,7 +85,7 @@ impl Stream {
         let from = from.as_socket();
         let socket = LinkSocket::new(socket, from.is_none());
         if from.is_none() {
-            local::widen(&socket)?;
+            local::widen(&socket);
         }
         Ok((Self::new(socket, from.is_none()), from))
     }
@@ -98,7 +98,8 @@ impl Stream {
     /// Starts to connect. A failure may also come from a later read or write.
     pub fn connect(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        socket.set_tcp_nodelay(true)?;
+        // A refusal costs only speed.
+        let _ = socket.set_tcp_nodelay(true);
         match socket.connect(&address.into()) {
             Err(error) if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::INPROGRESS) => Err(error),
             // The kernel may pick the very port that a dead part left, and connect the socket to itself.
@@ -125,8 +126,10 @@ impl Stream {
         self.tls = Some(Box::new(session.into()));
         fatewire_sys::tcp::bound_back_off(self.socket(), BACK_OFF_MAX);
         // Without this, the kernel would give up after fifteen of those.
-        self.socket().set_tcp_user_timeout(Some(2 * KEEPALIVE))?;
-        self.socket().set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9))
+        let _ = self.socket().set_tcp_user_timeout(Some(2 * KEEPALIVE));
+        // Heartbeats find dead peers, so a refusal of these options only delays the freeing of their links.
+        let _ = self.socket().set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9));
+        Ok(())
     }
 
     /// What the two ends agree on only if nobody stands between them: the TLS session, or the address dialled.

@@ -6,7 +6,13 @@ use std::io;
 ///
 /// A daemon that inherited its caller's pipe or lock would hold it open for as long as it ran.
 pub fn withhold_descriptors() -> io::Result<()> {
-    // SAFETY: the call takes no pointers, and with this flag it closes nothing, so every owner's descriptor stays valid.
-    let result = unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    // Older containers refuse `close_range`, which would do this in one call.
+    for entry in std::fs::read_dir("/proc/self/fd")? {
+        let number = entry?.file_name().to_str().and_then(|name| name.parse::<libc::c_int>().ok());
+        if let Some(number @ 3..) = number {
+            // SAFETY: the call takes no pointers and closes nothing. It fails only for a descriptor that has gone.
+            unsafe { libc::fcntl(number, libc::F_SETFD, libc::FD_CLOEXEC) };
+        }
+    }
+    Ok(())
 }

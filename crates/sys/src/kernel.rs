@@ -1,4 +1,53 @@
-//! Which kernel is running.
+//! Which kernel is running, and which system calls it lets this process make.
+
+use rustix::io::Errno;
+use std::io;
+
+/// A system call that fails without any effect when each of its arguments is -1.
+#[derive(Clone, Copy, Debug)]
+pub struct Call(&'static str, libc::c_long);
+
+macro_rules! calls {
+    ($($number:ident)*) => { &[$(Call(stringify!($number), libc::$number)),*] };
+}
+
+/// What every process that talks to a cluster needs.
+pub const LINK_CALLS: &[Call] = calls!(SYS_epoll_pwait2 SYS_eventfd2);
+
+/// What parts need as well, to be started, to serve and to be stopped.
+pub const PART_CALLS: &[Call] = calls!(
+    SYS_memfd_create SYS_pidfd_open SYS_pidfd_send_signal SYS_flock SYS_fsync SYS_fdatasync SYS_setsockopt
+    SYS_getsockopt SYS_prlimit64
+);
+
+/// What the pager needs as well. It reports a refused `userfaultfd` or `io_uring_setup` itself, with the settings
+/// that can cause that.
+pub const PAGER_CALLS: &[Call] = calls!(
+    SYS_ptrace SYS_seccomp SYS_signalfd4 SYS_process_vm_readv SYS_process_vm_writev SYS_pidfd_open SYS_pidfd_getfd
+    SYS_get_robust_list SYS_io_uring_register SYS_mremap SYS_close_range SYS_prlimit64
+);
+
+/// What the pager's code in a program needs, in order to keep its userfaultfd open.
+pub const IO_URING_CALLS: &[Call] = calls!(SYS_io_uring_setup);
+
+/// What `run --map` needs as well.
+pub const MAP_CALLS: &[Call] = calls!(SYS_unshare SYS_mount);
+
+/// Fails, and names them, if the kernel lacks any of these calls or a seccomp filter refuses it.
+pub fn require(calls: &[&[Call]]) -> io::Result<()> {
+    let is_refused = |Call(_, number): &&Call| {
+        // SAFETY: these arguments are invalid for every `Call`, so the kernel rejects it before it does anything.
+        let result = unsafe { libc::syscall(*number, -1_i64, -1_i64, -1_i64, -1_i64, -1_i64, -1_i64) };
+        result == -1 && matches!(crate::raw::errno(), Errno::PERM | Errno::NOSYS | Errno::ACCESS)
+    };
+    let refused = calls.iter().copied().flatten().filter(is_refused);
+    let names: Vec<_> = refused.map(|Call(name, _)| name.trim_start_matches("SYS_")).collect();
+    if names.is_empty() {
+        return Ok(());
+    }
+    let advice = "allow it in the container's or service's seccomp filter, or use a newer kernel";
+    Err(io::Error::other(format!("a required system call is refused: {}; {advice}", names.join(", "))))
+}
 
 /// The kernel's release, such as `6.8.0-45-generic`.
 pub fn release() -> String {

@@ -83,7 +83,8 @@ pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         }
         synced
     });
-    let (keeper, allowed) = (Keeper::new(blade.clone(), uplink), rustix::thread::sched_getaffinity(None)?);
+    let (keeper, allowed) =
+        (Keeper::new(blade.clone(), uplink), rustix::thread::sched_getaffinity(None).unwrap_or_default());
     let server = move |id| Roaming::new(Server::new(blade.clone(), id), allowed);
     let exit = fatewire_net::serve(listener, &credentials, keeper, server, options);
     waiting.close();

@@ -1,5 +1,7 @@
 //! Starting, growing and stopping clusters.
 
+mod refused_calls;
+
 use crate::harness::{Background, Cluster, FATEWIRE, output, process_state, signal, wait_for, wait_until};
 use fatewire_client::{Options, Task};
 use fatewire_config::Config;

@@ -94,6 +94,7 @@ pub struct Driver<Mail = ()> {
 impl<Mail> Driver<Mail> {
     /// A driver that dials as the holder of `credentials`.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
+        fatewire_sys::kernel::require(&[fatewire_sys::kernel::LINK_CALLS])?;
         let (mailbox, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
         epoll::add(&poller, mailbox.bell(), EventData::new_u64(BELL), EventFlags::IN | EventFlags::ET)?;
         Ok(Self {
