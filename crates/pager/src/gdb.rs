@@ -78,8 +78,9 @@ impl Debuggee {
         let tracer = proc::tracer(process).and_then(connect).ok_or(Error::NotATenant(pid))?;
         let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
         let memory = memory.map_err(|error| Error::Forbidden(pid, error))?;
-        send_descriptor(&tracer, memory.as_fd()).map_err(|_| Error::HungUp)?;
         let mut debuggee = Self { process, memory, tracer, threads: Vec::new(), news: None, step: None, alone: false };
+        let Some(Report::Ready) = debuggee.receive()? else { return Err(Error::HungUp) };
+        send_descriptor(&debuggee.tracer, debuggee.memory.as_fd()).map_err(|_| Error::HungUp)?;
         debuggee.hold().map(|()| debuggee)
     }
 

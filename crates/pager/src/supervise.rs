@@ -18,8 +18,6 @@ use crate::{Exit, Failure, Tenant, privilege};
 
 /// A wait that lasts this long is explained.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long a tenant has between the SIGTERM and the SIGKILL of `fatewire stop`. The processor allows a little more.
-const STOP_GRACE: Duration = Duration::from_secs(8);
 /// How long to wait for the task's notice after a page was refused, since the notice has the better cause.
 const NOTICE_WAIT: Duration = Duration::from_secs(2);
 /// A held pager asks for slices this short, so that on a busy machine it gets a core as soon as its notice comes.
@@ -60,7 +58,17 @@ impl Job<'_> {
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
         let tenant = Tenant::start(self.command, self.local_bytes, remote, privilege::find(task)?)?;
-        Ok(Supervisor { task, say, events, tenant, fate: None, kill_at: None, stopping: false, wait: None })
+        Ok(Supervisor {
+            task,
+            say,
+            events,
+            tenant,
+            fate: None,
+            kill_at: None,
+            stopping: false,
+            overdue: false,
+            wait: None,
+        })
     }
 }
 
@@ -73,8 +81,10 @@ struct Supervisor<'a> {
     fate: Option<String>,
     /// When a signal's grace runs out.
     kill_at: Option<Instant>,
-    /// Whether `fatewire stop` has asked for the end, so that a death by signal is no crash.
+    /// Whether `fatewire stop` has asked for the end, so that a death by SIGTERM is no crash.
     stopping: bool,
+    /// Whether the processor blade has ended the task because its stop timeout ran out.
+    overdue: bool,
     /// Since when the tenant has been waiting, and the reason that was last printed.
     wait: Option<(Instant, Option<String>)>,
 }
@@ -103,7 +113,10 @@ impl Supervisor<'_> {
             }
             return Ok(Ending::Fate(self.fail()));
         }
-        if let Exit::Signal { forwarded, .. } = &mut exit {
+        if self.overdue {
+            (self.say)(&format!("task {} did not stop in time, and was killed", self.task.name()));
+            exit = Exit::Signal { number: libc::SIGKILL, forwarded: true };
+        } else if let Exit::Signal { number: libc::SIGTERM, forwarded } = &mut exit {
             *forwarded |= self.stopping;
         }
         Ok(self.fate.map_or(Ending::Exit(exit), Ending::Fate))
@@ -120,10 +133,10 @@ impl Supervisor<'_> {
             Event::Advice(advice) => (self.say)(&advice),
             Event::Stop => {
                 self.stopping = true;
-                self.signal(libc::SIGTERM, STOP_GRACE);
+                self.tenant.signal(libc::SIGTERM);
             }
             Event::Ended => {
-                self.stopping = true;
+                self.overdue = true;
                 self.tenant.signal(libc::SIGKILL);
             }
             Event::Failed(cause) => {
@@ -134,18 +147,13 @@ impl Supervisor<'_> {
                         self.task.make_way();
                     });
                 } else {
-                    self.signal(mitigation.signal, mitigation.grace);
+                    self.tenant.signal(mitigation.signal);
+                    self.kill_at = Some(Instant::now() + mitigation.grace);
                     self.task.signalled();
                 }
                 self.fate = Some(cause);
             }
         }
-    }
-
-    fn signal(&mut self, signal: i32, grace: Duration) {
-        self.tenant.signal(signal);
-        let due = Instant::now() + grace;
-        self.kill_at = Some(self.kill_at.map_or(due, |sooner| sooner.min(due)));
     }
 
     /// Freezes, thaws or kills the tenant as things stand, and returns how long that stays right.

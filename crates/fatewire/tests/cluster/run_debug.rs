@@ -44,6 +44,8 @@ os.seteuid(user)
 door.connect('\\0fatewire-debug-' + tracer)
 os.seteuid(0)
 try:
+    if not door.recv(1024):
+        raise ConnectionError
     socket.send_fds(door, [b'0'], [memory])
     door.send(bytes(1))
     print(bool(door.recv(1024)))

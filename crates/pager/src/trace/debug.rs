@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::untrusted;
 use foldhash::HashMap;
 use rustix::fs::OFlags;
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -18,9 +19,8 @@ use crate::proc;
 /// Enough for the ids of 60,000 threads.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 18;
 const REQUEST_BYTES_MAX: usize = 1024;
-const STRANGERS_MAX: u8 = 16;
 
-/// What a debugger asks, after it has sent its descriptor of the process's `mem` file.
+/// What a debugger asks, after it has had [`Report::Ready`] and sent its descriptor of the process's `mem` file.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Stop every thread, and say how far that has come.
@@ -33,6 +33,8 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {
+    /// The caller may now send its descriptor.
+    Ready,
     Holding {
         held: Vec<i32>,
         running: usize,
@@ -55,6 +57,7 @@ pub fn address(tracer: i32) -> rustix::io::Result<SocketAddrUnix> {
 pub fn listen() -> rustix::io::Result<OwnedFd> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+    untrusted::allow_descriptors(&socket, false);
     net::bind(&socket, &address(rustix::thread::gettid().as_raw_pid())?)?;
     net::listen(&socket, 1).map(|()| socket)
 }
@@ -87,7 +90,8 @@ impl Session {
 impl Tracer {
     /// When one of these is readable, call [`Tracer::serve_debugger`].
     pub fn debugger_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.door.iter().chain(self.session.iter().map(|session| &session.socket)).map(AsFd::as_fd)
+        let door = self.door.iter().filter(|_| !untrusted::closes_are_behind());
+        door.chain(self.session.iter().map(|session| &session.socket)).map(AsFd::as_fd)
     }
 
     pub fn serve_debugger(&mut self) {
@@ -96,24 +100,21 @@ impl Tracer {
         let caller = caller.and_then(|socket| self.unless_stranger(socket));
         if let Some(socket) = caller.filter(|_| self.session.as_ref().is_none_or(|session| session.process.is_none())) {
             let held = HashMap::default();
-            self.session = Some(Session { socket, process: None, holding: false, held, step: None, alone: false });
+            untrusted::allow_descriptors(&socket, true);
+            let session = Session { socket, process: None, holding: false, held, step: None, alone: false };
+            self.session.insert(session).tell(&Report::Ready);
         }
     }
 
-    /// Turns away a user who owns none of the task's processes. Closing its socket would close any descriptor that it
-    /// has sent, which it could make block. So the socket stays open, and after a few such calls the door is not answered.
-    fn unless_stranger(&mut self, socket: OwnedFd) -> Option<OwnedFd> {
+    /// Turns away a user who owns none of the task's processes.
+    fn unless_stranger(&self, socket: OwnedFd) -> Option<OwnedFd> {
         let owns =
             |user: u32, id: &Tracee| std::fs::metadata(format!("/proc/{}", id.0)).is_ok_and(|it| it.uid() == user);
         let user = net::sockopt::socket_peercred(&socket).map(|caller| caller.uid);
         if user.is_ok_and(|user| user.is_root() || self.threads.keys().any(|id| owns(user.as_raw(), id))) {
             return Some(socket);
         }
-        // It fails only if the caller has gone.
-        let _ = net::shutdown(&socket, net::Shutdown::Both);
-        std::mem::forget(socket);
-        self.strangers += 1;
-        std::mem::forget(self.door.take_if(|_| self.strangers == STRANGERS_MAX));
+        untrusted::close(socket);
         None
     }
 

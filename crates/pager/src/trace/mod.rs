@@ -70,8 +70,6 @@ pub struct Tracer {
     pub unpaged: unpaged::Unpaged,
     /// Where debuggers call, unless someone else has taken its name.
     door: Option<OwnedFd>,
-    /// How many calls there came from users with no right.
-    strangers: u8,
     session: Option<debug::Session>,
     pub frozen: bool,
     dying: bool,
@@ -198,7 +196,6 @@ impl Tracer {
             helpers: helpers::Helpers::default(),
             unpaged: unpaged::Unpaged::default(),
             door: debug::listen().ok(),
-            strangers: 0,
             session: None,
             frozen: false,
             dying: false,
