@@ -10,6 +10,7 @@ mod lives;
 mod placement;
 mod policy;
 mod rebuilds;
+mod replay;
 mod retries;
 mod rig;
 mod services;
