@@ -54,7 +54,7 @@ SCENARIOS: dict[str, Scenario] = {
     "rot": rot.play,
     "resets": resets.play,
 }
-UPGRADES = {"upgrade": upgrade.play}
+UPGRADES = {f"upgrade-{stop}": stop for stop in upgrade.STOPS}
 
 
 def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str, library: Path | None) -> Ledger:
@@ -66,7 +66,7 @@ def play(name: str, binary: str, seed: int, seconds: float, links: str, previous
         rack.up("--links", links, *(crowds.OPTIONS if name == "crowds" else []))
         draw = random.Random(f"{seed} {name}")
         if name in UPGRADES:
-            UPGRADES[name](rack, ledger, draw, binary)
+            upgrade.play(rack, ledger, draw, binary, UPGRADES[name])
         else:
             SCENARIOS[name](rack, ledger, draw, seconds)
     except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive

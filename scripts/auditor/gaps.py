@@ -172,7 +172,7 @@ class Stage:
         self.heal()
 
     def start(self, *parts: str) -> None:
-        """One at a time, since each may be of another release, and without waiting for any to join."""
+        """Starts these parts without waiting for any to join."""
         rack = self.rack
         rack.await_exits()
         for part in parts:

@@ -57,7 +57,6 @@ class Rack:
         self.paused: set[str] = set()
         self.killed: set[str] = set()
         self.programs: list[Program] = []
-        self.upgraded: dict[str, str] = {}  # Parts that start from another binary than the commands'.
         self.library: Path | None = None  # A build of `puppet.rs`.
 
     def log(self, text: str) -> None:
@@ -67,8 +66,7 @@ class Rack:
     def call(self, *args: str, key: Path | None = None) -> subprocess.CompletedProcess[str]:
         """Runs a command as the operator, or with a tenant's key."""
         env = os.environ | ({"FATEWIRE_CREDENTIALS": str(key)} if key else {})
-        binary = self.upgraded.get(args[1], self.command[0]) if args[0] == "start" else self.command[0]
-        line = [binary, *self.command[1:], *args]
+        line = [*self.command, *args]
         done = subprocess.run(line, env=env, input="", capture_output=True, text=True, timeout=90, check=False)
         if args[0] not in ("status", "events"):
             self.log(f"{' '.join(args)} -> {done.returncode} {done.stderr.strip()}")
