@@ -1,0 +1,52 @@
+# Derived output, and errors as failures
+
+## The problem
+
+A build farm's scenes on a real rack left half-written output `healthy` in three ways. A tool crashed under `make`, which
+exited with 2. A timeout's SIGTERM was forwarded by `run`, so it was no crash. And a job copied half an artifact and ended
+cleanly before the writer died, which dropped the only edges that led to the copy. A volume also took a `taintable` class and ignored it.
+
+`fails_on = "error"` answers the first two. The processor blade decides it, since it alone knows whether a stop was asked
+for and obeyed, and from there it is an ordinary crash. The third needs links that outlast a task. They must survive the
+switch, so they are the controller's rows. But they are made and ended by who has read and written what, which only the switch knows.
+
+## Options
+
+Only the last was built, so the costs of the others are counts of commits and not measurements.
+
+| Option | Cost | Why not |
+| --- | --- | --- |
+| Commit each first write of a taintable mapping | One commit before a page operation | No first touch may wait for the controller. |
+| The processor sends its task's own touches with the end | None | It does not know whether another task has written the source. Counting every mapper as a writer would taint finished output. |
+| End the task at once, and let the switch add and drop links afterwards | One commit, off the path | A crash in between is missed. Also, a second writer that starts just after `close` returns keeps a link alive that should have ended. |
+| Keep links in the switch, and rebuild them at a takeover | None | A task that has ended has no gate to rebuild from. |
+| Mark the step as pending, have the switch survey the edges, and complete it in a second commit | Two commits, and one more each time that the processor asks again | Chosen. |
+
+The task counts as running until the second commit, which drops its edges and makes its links in one step. So no order of
+that commit and a declaration loses the taint. The step takes effect, in the sense of linearizability, when the survey is taken,
+which lies between the caller's request and its answer.
+
+An end that cannot change a link still takes one commit. The controller can tell from its own rows: the task has fewer than
+two taintable mappings or is alone on regions that are not derived, and none of its regions is a source or is mapped by a pending end.
+
+A failure needs no survey. Every region that it could close is one that it taints, and a tainted region's links can be dropped.
+
+Room is `n * (n - 1)` rows for `n` taintable mappings. Which of them a task will write is not known at attach. The table has the
+size of the touch table, so that no stored setting changed.
+
+## Wrong on paper first
+
+- Only ends that make links were to wait. But a link ends when its source's last writer leaves, and whether another
+  mapper has written is again the switch's knowledge. So ends and unmaps of a source wait too.
+- That still left a gap. The only writer could leave between a survey and its commit, after a second one had begun, and the link
+  was never made. So a region that a pending end maps counts as a source already.
+- The first version added every possible link and then dropped those with closed sources. A job's two outputs were each
+  open through their common source, so they became derived from each other, and a later failed writer of the log tainted the binary.
+  A source must now be open without the ending task's own writes or links. The oracle had the same mistake.
+- The oracle was merged before the product's side. Three storm seeds failed in between, which did show that it sees a missing link.
+
+## What is left inexact
+
+`reset` and `delete` answer at once, and the links two steps further down end at the next survey. If such a source gets its first
+writer within that time, its link stays. That errs towards taint. Making the operator's command wait would need it to be
+repeatable, and a second `reset` would empty the region again.
