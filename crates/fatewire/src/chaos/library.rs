@@ -82,8 +82,8 @@ impl Client for Library<'_> {
         }
     }
 
-    fn close(self: Box<Self>) -> bool {
-        self.task.close(0).is_ok()
+    fn close(self: Box<Self>, status: u8) -> bool {
+        self.task.close(status.into()).is_ok()
     }
 
     fn crash(self: Box<Self>) {}

@@ -79,7 +79,7 @@ impl Client for Export<'_> {
         }
     }
 
-    fn close(self: Box<Self>) -> bool {
+    fn close(self: Box<Self>, _: u8) -> bool {
         let stopped = stage::output(self.scene.fatewire().args(["stop", &self.wish.name])).is_ok();
         // Without a controller `stop` cannot find the task, and this ends it cleanly too.
         let _ = rustix::process::pidfd_send_signal(&self.server, Signal::TERM);

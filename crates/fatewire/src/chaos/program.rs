@@ -1,7 +1,7 @@
 //! A task made by `fatewire run`: an ordinary program that checks its own memory and uses mapped files as it is told.
 //!
-//! Each line to it is `MEMORY` or `VERB FILE PAGE PLACE VALUE`. Each answer is the time at which it was still
-//! running, and a value or a complaint.
+//! Each line to it is `MEMORY`, `EXIT STATUS` or `VERB FILE PAGE PLACE VALUE`. Each answer is the time at which it was
+//! still running, and a value or a complaint.
 
 use super::scene::{Scene, place};
 use super::worker::{Client, Noticed, Wish};
@@ -43,6 +43,7 @@ pub fn serve(paths: &[PathBuf]) -> anyhow::Result<ExitCode> {
                 let file = files.get(usize::try_from(file)?).context("there is no such file")?;
                 use_file(file, verb, page * PAGE_SIZE as u64, place, value).map_or("error".into(), |it| it.to_string())
             }
+            [status] => return Ok(u8::try_from(status)?.into()),
             [] => churn(&mut memory, &mut versions).err().unwrap_or("0".into()),
             _ => bail!("{line:?} is not a request"),
         };
@@ -134,7 +135,7 @@ impl Program<'_> {
         let _ = self.answers.read_line(&mut line);
         let Some((Ok(time), answer)) = line.trim_end().split_once(' ').map(|(time, answer)| (time.parse(), answer))
         else {
-            self.wait();
+            self.wait(0);
             return Err(Noticed(self.last_ran));
         };
         self.last_ran = time;
@@ -154,16 +155,17 @@ impl Program<'_> {
         Ok(())
     }
 
-    /// Waits for `run`, which must end well or name a cause, and says whether it ended well.
-    fn wait(&mut self) -> bool {
+    /// Waits for `run`, which must end with `status` or name a cause, and says whether it ended with `status`.
+    fn wait(&mut self, status: u8) -> bool {
         let Some(Ok(output)) = self.pager.take().map(Child::wait_with_output) else { return false };
         let stderr = String::from_utf8_lossy(&output.stderr);
+        let ended_well = output.status.code() == Some(status.into());
         let explained =
             stderr.contains("fatewire: ") && (output.status.code() == Some(ENDED_BY_FATE) || self.last_ran == 0);
-        self.scene.record().expect(Promise::ProgramsSeeTheirMemory, output.status.success() || explained, || {
+        self.scene.record().expect(Promise::ProgramsSeeTheirMemory, ended_well || explained, || {
             format!("{} ended with {}: {}", self.wish.name, output.status, stderr.trim())
         });
-        output.status.success()
+        ended_well
     }
 
     fn signal(&self, signal: Signal) {
@@ -217,8 +219,9 @@ impl Client for Program<'_> {
         if rand::random_ratio(1, 4000) { self.pause_pager() } else { self.step() }
     }
 
-    fn close(mut self: Box<Self>) -> bool {
-        self.wait()
+    fn close(mut self: Box<Self>, status: u8) -> bool {
+        self.send(&format!("EXIT {status}"));
+        self.wait(status)
     }
 
     /// Kills the pager while the program needs pages. Whatever the program still says must be right.

@@ -173,6 +173,13 @@ impl Scene {
                 RegionHealth::Lost => Command::Reset(self.region_name(region)),
                 _ => continue,
             };
+            if found
+                .cause
+                .as_ref()
+                .is_some_and(|cause| cause.starts_with(&format!("region {} was derived", found.name)))
+            {
+                self.count("regions tainted through a link");
+            }
             let start = now();
             let end = match controller.propose(self.rack, command) {
                 Ok(_) => now(),

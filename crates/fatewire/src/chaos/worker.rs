@@ -3,7 +3,7 @@
 use super::scene::{OPERATIONS_MAX, PAGES, Scene};
 use super::{library, nbd, now, program};
 use fatewire_check::oracle::Class;
-use fatewire_check::record::{Action, Mapping, Nanos, Op, Outcome, Region, RegionIndex, Span, Task, TaskIndex};
+use fatewire_check::record::{Action, Mapping, NEVER, Nanos, Op, Outcome, Region, RegionIndex, Span, Task, TaskIndex};
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -49,8 +49,8 @@ pub trait Client {
     fn perform(&mut self, ops: &mut [Op]) -> Result<(), Noticed>;
     /// Waits, while listening for a notice.
     fn rest(&mut self, span: Duration) -> Result<(), Noticed>;
-    /// Ends the task cleanly, and says whether that is known to have been committed.
-    fn close(self: Box<Self>) -> bool;
+    /// Ends the task with this status, and says whether that is known to have been committed.
+    fn close(self: Box<Self>, status: u8) -> bool;
     /// Ends the task without a word.
     fn crash(self: Box<Self>);
 }
@@ -66,11 +66,14 @@ struct Kind {
     /// It is a `run` task, with a private region.
     private: bool,
     maps_max: usize,
+    /// The exit statuses that it picks from.
+    statuses: &'static [u8],
 }
 
-const LIBRARY: Kind = Kind { name: "library tasks", open: library::open, threads: 8, private: false, maps_max: 3 };
-const EXPORT: Kind = Kind { name: "NBD exports", open: nbd::open, threads: 2, ..LIBRARY };
-const PROGRAM: Kind = Kind { name: "programs", open: program::open, threads: 2, private: true, maps_max: 2 };
+const LIBRARY: Kind =
+    Kind { name: "library tasks", open: library::open, threads: 8, private: false, maps_max: 3, statuses: &[0, 0, 3] };
+const EXPORT: Kind = Kind { name: "NBD exports", open: nbd::open, threads: 2, statuses: &[0], ..LIBRARY };
+const PROGRAM: Kind = Kind { name: "programs", open: program::open, threads: 2, private: true, maps_max: 2, ..LIBRARY };
 
 /// Starts every kind of client that this user can run here.
 pub fn start(scene: &Arc<Scene>) -> Vec<JoinHandle<()>> {
@@ -129,9 +132,13 @@ fn admit<'a>(scene: &'a Scene, wish: &'a Wish, open: Open) -> Result<Box<dyn Cli
     Ok(client)
 }
 
-fn close(scene: &Scene, wish: &Wish, client: Box<dyn Client + '_>) {
-    note(scene, wish, |task, now| task.closed.start = now);
-    if client.close() {
+fn close(scene: &Scene, wish: &Wish, client: Box<dyn Client + '_>, status: u8) {
+    note(scene, wish, |task, now| task.exit(status.into(), now));
+    let is_clean = scene.record().tasks[wish.index].crashed == NEVER;
+    if !is_clean {
+        scene.count("tasks that failed by their status");
+    }
+    if client.close(status) && is_clean {
         note(scene, wish, |task, now| task.closed.end = now);
     }
 }
@@ -169,7 +176,7 @@ fn live(scene: &Scene, kind: Kind, pace: Duration, random: &mut StdRng) {
         }
     }
     if scene.closing.load(Relaxed) || random.random_ratio(2, 3) {
-        close(scene, &wish, client);
+        close(scene, &wish, client, *kind.statuses.choose(random).expect("not empty"));
     } else {
         scene.count("tasks crashed");
         note(scene, &wish, |task, now| task.crashed = now);
@@ -235,6 +242,6 @@ pub fn read_back(scene: &Scene, open: Open) -> Result<(), String> {
             }
         }
     }
-    close(scene, &wish, client);
+    close(scene, &wish, client, 0);
     unserved.map_or(Ok(()), |region| Err(format!("{} gave an error", scene.regions[region].name)))
 }
