@@ -52,7 +52,8 @@ pub enum Order {
     Toggle(RegionIndex),
     /// Makes no more requests of its own accord.
     Rest,
-    Close,
+    /// Ends with this status.
+    Close(i32),
 }
 
 /// A processor's host, whose clients are processes of the world.
@@ -395,7 +396,7 @@ impl Client {
 
     fn obey(&mut self, now: Time, io: &mut impl Io<Order>) {
         while self.port.is_some() && self.in_flight.len() < self.setup.depth && !self.over {
-            let calls = matches!(self.orders.front(), Some(Order::Toggle(_) | Order::Close));
+            let calls = matches!(self.orders.front(), Some(Order::Toggle(_) | Order::Close(_)));
             let order = self.orders.pop_front_if(|_| !calls || self.asked.is_none()).or_else(|| {
                 self.burst = self.burst.checked_sub(1)?;
                 self.random_request().or(Some(Order::Burst(0)))
@@ -409,9 +410,9 @@ impl Client {
                     pages.for_each(|(region, page)| self.orders.push_front(Order::Request(Verb::Read, region, page)));
                 }
                 Some(Order::Toggle(region)) => self.toggle(region),
-                Some(Order::Close) => {
-                    self.note(|task, now| task.closed.start = task.closed.start.min(now));
-                    self.call(Asked::Close, Call::Close(0));
+                Some(Order::Close(status)) => {
+                    self.note(|task, now| task.exit(status, now));
+                    self.call(Asked::Close, Call::Close(status));
                 }
                 Some(
                     Order::Burst(_) | Order::Rest | Order::Processor(..) | Order::Volume(..) | Order::ProcessorGone,

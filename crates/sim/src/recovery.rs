@@ -157,7 +157,7 @@ impl Rig {
 
         tracing::info!("READ-BACK");
         self.order_all(|| Order::ReadAll)?;
-        self.order_all(|| Order::Close)?;
+        self.order_all(|| Order::Close(0))?;
         self.wait_out(0, |rig| rig.view().tasks.keys().next().map(|id| format!("task {id} outlives its process")))?;
         self.named_regions().into_iter().try_for_each(|region| self.read_back(region))?;
         self.wait_out(0, Self::unwell)?;

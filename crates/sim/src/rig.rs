@@ -9,7 +9,7 @@ use crate::world::{Launch, ProcessId, Shared, Step, World, share};
 use crate::{RACK, SECOND, trace};
 use fatewire_check::Promise;
 use fatewire_check::oracle::{Class, DependsOn};
-use fatewire_check::record::{Mapping, NEVER, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
+use fatewire_check::record::{Mapping, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
 use fatewire_processor::{ClientId, Local};
 use fatewire_rack::{Rack, Settings};
 use fatewire_wire::command::{Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, RegionName, TaskKind};
@@ -401,7 +401,12 @@ impl Rig {
 
     /// Has a task end cleanly.
     pub fn close_task(&mut self, task: TaskIndex) {
-        self.order(task, Order::Close);
+        self.exit_task(task, 0);
+    }
+
+    /// Has a task end with this status.
+    pub fn exit_task(&mut self, task: TaskIndex, status: i32) {
+        self.order(task, Order::Close(status));
     }
 
     /// Kills a task's process.
@@ -413,8 +418,7 @@ impl Rig {
             self.world.kill(*process);
             self.world.porter().post(processor, Local::Gone(id));
             let crashed = &mut self.diary.borrow_mut().record.tasks[task].crashed;
-            debug_assert_eq!(*crashed, NEVER);
-            *crashed = self.now();
+            *crashed = self.now().min(*crashed);
         }
     }
 }

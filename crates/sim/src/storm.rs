@@ -240,7 +240,8 @@ impl Storm {
             let page = self.rig.diary.borrow().pages[region][0];
             self.rig.request(job, verb, region, page);
         }
-        self.rig.close_task(job);
+        let status = self.pick(&[0, 0, 0, 2]);
+        self.rig.exit_task(job, status);
     }
 
     fn blow(&mut self) {
@@ -461,7 +462,7 @@ impl Storm {
     fn churn(&mut self) {
         let (task, region) = (self.random.random_range(0..self.rig.tasks.len()), self.pick(&self.regions.clone()));
         match self.random.random_range(0..8) {
-            0 => self.rig.close_task(task),
+            0 => self.rig.exit_task(task, self.random.random_range(0..2)),
             1..3 => self.rig.toggle(task, region),
             3..5 => self.rig.remedy(region).into_iter().for_each(|remedy| _ = self.rig.consensus.order(remedy)),
             _ => self.add_task(),

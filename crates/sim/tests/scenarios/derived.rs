@@ -156,3 +156,15 @@ fn a_new_switch_surveys_only_once_the_job_s_processor_has_said_what_it_read() {
         assert_eq!(crash(it, it.t0, [output]), [true]);
     });
 }
+
+#[test]
+fn an_error_taints_only_where_the_class_says_so() {
+    for (class, status, taints) in [(Class::TAINTED, 2, true), (Class::TAINTED, 0, false), (Class::PROCESS, 2, false)] {
+        play(|it| {
+            let job = it.visitor(TaskWish { class, ..TaskWish::on(it.p1, &[it.region]) }, Write, 1);
+            it.rig.exit_task(job, status);
+            it.rig.run_for(SECOND);
+            assert_eq!(it.rig.remedy(it.region).is_some(), taints);
+        });
+    }
+}

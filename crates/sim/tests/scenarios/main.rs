@@ -4,6 +4,7 @@
 //! when that rule was left out. Each ends with recovery and a check of every promise.
 
 mod balance;
+mod derived;
 mod failover;
 mod fate;
 mod greedy;
