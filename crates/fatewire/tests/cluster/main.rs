@@ -23,6 +23,7 @@ mod run_changes;
 mod run_debug;
 mod run_fate;
 mod run_memory;
+mod run_sandboxes;
 mod run_signals;
 mod services;
 mod storage;
