@@ -67,7 +67,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     fatewire_sys::tenant::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let job = Job { command: &args.command, local_bytes: args.local };
-    let ending = job.run(&task, &cli::complain).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
+    let ending =
+        with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let exit = match crate::tasks::ending::record(global, &task, ending)? {
         Ending::Exit(exit) => exit,
         Ending::Fate(cause) => {
@@ -81,4 +82,15 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         Exit::NotExecuted(error) => cli::complain(&format!("cannot run {}: {error}", args.command[0].display())),
     }
     Ok(exit.status().into())
+}
+
+/// Runs `work` with a way to complain that never blocks. The program may have filled the pipe behind standard error,
+/// and the thread that traces it must still be able to freeze or kill it.
+fn with_complaints<T>(work: impl FnOnce(&dyn Fn(&str)) -> T) -> T {
+    let (lines, queue) = std::sync::mpsc::channel::<String>();
+    std::thread::scope(|scope| {
+        let print = move || queue.iter().for_each(|line| cli::complain(&line));
+        fatewire_sys::tenant::without_signals(|| scope.spawn(print));
+        work(&move |line| drop(lines.send(line.into())))
+    })
 }

@@ -15,7 +15,7 @@ pub fn read(id: Tracee, file: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())
 }
 
-/// A field of `stat`, numbered as in proc(5).
+/// A field of `stat`, numbered as in proc(5). Reading it waits for an exec to close its files, which `status` does not.
 fn stat_field<T: FromStr>(id: Tracee, number: usize) -> io::Result<T> {
     let stat = read(id, "stat")?;
     let field = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(number - 3));
@@ -181,11 +181,11 @@ pub fn anonymous_pages(id: Tracee) -> i64 {
 }
 
 pub fn state(id: Tracee) -> Option<char> {
-    stat_field(id, 3).ok()
+    status_field(id, "State")?.parse().ok()
 }
 
 pub fn parent(id: Tracee) -> Option<Tracee> {
-    stat_field(id, 4).ok().map(Tracee)
+    status_field(id, "PPid")?.parse().ok().map(Tracee)
 }
 
 /// Whether a process tells its parent of its end by anything but SIGCHLD, so that a plain wait passes it over.

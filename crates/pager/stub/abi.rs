@@ -15,6 +15,8 @@ pub mod area {
     pub const CODE_END: u64 = 2 * PAGE;
     /// The top of the stack of a tenant's thread while it runs the stub.
     pub const BORROWED_STACK: u64 = CODE_END + PAGE / 2;
+    /// The same while it starts the evictor, when another thread may be running the stub too.
+    pub const STARTER_STACK: u64 = CODE_END + PAGE / 4;
     /// The top of the stack of the short-lived process that starts the evictor.
     pub const LAUNCHER_STACK: u64 = CODE_END + PAGE;
     /// The top of the evictor's stack.

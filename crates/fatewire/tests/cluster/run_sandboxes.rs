@@ -72,6 +72,15 @@ fn an_unpaged_process_is_counted_and_shares_its_tasks_fate() {
 }
 
 #[test]
+fn a_full_standard_error_does_not_stop_the_tracer() {
+    let (cluster, scenes) = with_scenes();
+    let script =
+        format!("exec 3>&1; {FATEWIRE} {} {scenes} standard_error_is_full 2>&1 >&3 | sleep 1000", RUN.join(" "));
+    let run = Background::spawn(cluster.program("sh").args(["-c", &script]));
+    wait_until("the program to grow", || run.stdout() == "grown\n");
+}
+
+#[test]
 fn an_ordinary_users_limits_cost_only_paging() {
     const NOBODY: u32 = 65534;
     let (cluster, scenes) = with_scenes();

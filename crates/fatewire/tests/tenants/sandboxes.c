@@ -182,8 +182,9 @@ static void a_filter_kills_for_a_call_that_paging_does_not_need(void) {
 }
 
 /* Serves one file, with this program's contents. Each answer needs the tracer, and none may be cached. */
-static void serve_file(int device) {
-    static char in[1 << 17], data[1 << 17];
+static void *serve_file(void *descriptor) {
+    int device = (intptr_t)descriptor;
+    _Alignas(8) char in[1 << 14], data[1 << 17];
     struct stat self;
     int source = open("/proc/self/exe", O_RDONLY);
     MUST(!fstat(source, &self) && !prctl(PR_SET_PDEATHSIG, SIGKILL));
@@ -206,23 +207,40 @@ static void serve_file(int device) {
             memset(data, 0, bytes = sizeof(struct fuse_open_out));
         } else if (request->opcode == FUSE_READ) {
             bytes = pread(source, data, range->size, range->offset);
-        } else {
+        } else if (request->opcode != FUSE_FLUSH) {
             header.error = -ENOSYS;
         }
         header.len = sizeof header + bytes;
         if (writev(device, (struct iovec[]){{&header, sizeof header}, {data, bytes}}, 2) < 0) continue;
     }
+    return NULL;
 }
 
-/* The test links this program statically, so that its first instruction lies in the served file. */
-static void a_program_maps_and_runs_a_file_that_its_own_child_serves(void) {
+static void *mount_file(void) {
     char options[99];
     MUST(!unshare(CLONE_NEWNS) && !mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL));
     int device = open("/dev/fuse", O_RDWR | O_CLOEXEC);
     sprintf(options, "fd=%d,rootmode=100000,user_id=0,group_id=0", device);
     MUST(!close(creat("served", 0600)) && !mount("scene", "served", "fuse", 0, options));
+    return (void *)(intptr_t)device;
+}
+
+static void a_program_grows_with_a_file_open_that_its_own_thread_serves(void) {
+    pthread_t server;
+    pthread_attr_t small;
+    /* With a larger stack it would have an evictor before it opened the file. */
+    MUST(!pthread_attr_init(&small) && !pthread_attr_setstacksize(&small, 200 << 10));
+    MUST(!pthread_create(&server, &small, serve_file, mount_file()));
+    int file = open("served", O_RDONLY);
+    grow();
+    MUST(!close(file));
+}
+
+/* The test links this program statically, so that its first instruction lies in the served file. */
+static void a_program_maps_and_runs_a_file_that_its_own_child_serves(void) {
+    void *device = mount_file();
     if (fork() == 0) serve_file(device), _exit(0);
-    close(device);
+    close((intptr_t)device);
     int file = open("served", O_RDONLY | O_CLOEXEC);
     char *contents = mmap(NULL, 16 * PAGE, RW, MAP_PRIVATE, file, 0);
     MUST(contents != MAP_FAILED);
@@ -261,6 +279,13 @@ static void hold_local_memory(void) { grow(), puts("grown"), fflush(stdout), pau
 static void an_unpaged_process_waits(void) {
     filter(500, SYS_io_uring_setup, SECCOMP_RET_ERRNO | EPERM);
     exec_scene("hold_local_memory");
+}
+
+/* Fills the pipe, and then gives `run` something to say there. */
+static void standard_error_is_full(void) {
+    char page[PAGE] = {0};
+    for (int room = fcntl(2, F_GETPIPE_SZ); room > 0; room -= PAGE) MUST(write(2, page, PAGE) == PAGE);
+    an_unpaged_process_waits();
 }
 
 static void read_only_memory(void) {
@@ -314,12 +339,13 @@ static const struct {
     SCENE(a_new_namespaces_first_process_is_the_programs_own), SCENE(a_large_process_can_unshare),
     SCENE(writable_code_is_denied), SCENE(one_descriptor_is_free), SCENE(keyed_memory_is_made_read_only),
     SCENE(a_filter_kills_for_a_call_that_paging_does_not_need),
+    SCENE(a_program_grows_with_a_file_open_that_its_own_thread_serves),
     SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
     /* The list ends here. */
     SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),
     SCENE(hold_local_memory), SCENE(read_only_memory), SCENE(a_filter_kills_for_io_uring), SCENE(data_is_limited),
     SCENE(a_filter_kills_for_userfaultfd), SCENE(no_process_may_be_started), SCENE(an_exec_follows_an_unshare),
-    SCENE(an_unpaged_process_waits), SCENE(each_call_is_forbidden_in_turn),
+    SCENE(an_unpaged_process_waits), SCENE(standard_error_is_full), SCENE(each_call_is_forbidden_in_turn),
 };
 
 int main(int count, char **arguments) {

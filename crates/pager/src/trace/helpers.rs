@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::calls::has;
 use super::signals::again;
@@ -29,6 +29,8 @@ pub struct Helpers {
     /// The threads whose last stop was the entry to a wait. If a thread had a helper for a child then, this has the
     /// wait's options, and the thread stops again when the wait returns.
     waiters: HashMap<Tracee, Option<u64>>,
+    /// The tenant's processes that were made with another exit signal than SIGCHLD, and have not execed.
+    clone_children: HashSet<Tracee>,
     /// For each helper that has ended, its parent and the id by which the parent knows it.
     signals: VecDeque<(Tracee, u32)>,
 }
@@ -41,6 +43,15 @@ enum Life {
 }
 
 impl Helpers {
+    /// Takes note of a process of the tenant's that has yet to run.
+    pub fn add_process(&mut self, id: Tracee) {
+        if proc::is_clone_child(id) {
+            self.clone_children.insert(id);
+        } else {
+            self.clone_children.remove(&id);
+        }
+    }
+
     pub fn add_launcher(&mut self, launcher: Tracee) {
         self.children.insert(launcher, Life::Running);
     }
@@ -63,6 +74,9 @@ impl Tracer {
     pub(super) fn watch_helpers(&mut self, id: Tracee, stop: Stop) -> Handled {
         let has_waited = self.helpers.waiters.remove(&id).flatten().is_some();
         let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
+        if stop == Stop::Exec {
+            self.helpers.clone_children.remove(&id);
+        }
         match self.helpers.children.get(&id) {
             // A new thread has been given the id of a helper that was reaped.
             Some(Life::Zombie) => drop(self.helpers.children.remove(&id)),
@@ -125,8 +139,10 @@ impl Tracer {
 
     /// Whether a wait with these options could return one of these children that is not a helper.
     fn has_own_child(&self, children: &[Tracee], options: u64) -> bool {
+        // Adoption turns a clone child into an ordinary one.
+        let is_clone = |child: &Tracee| self.helpers.clone_children.contains(child) && proc::is_clone_child(*child);
         let is_eligible =
-            |child: &Tracee| has(options, libc::__WALL) || proc::is_clone_child(*child) == has(options, libc::__WCLONE);
+            |child: &Tracee| has(options, libc::__WALL) || is_clone(child) == has(options, libc::__WCLONE);
         children.iter().any(|child| !self.is_helper(*child) && is_eligible(child))
     }
 

@@ -143,17 +143,20 @@ impl Tracer {
 
     /// Whether the thread's space lacks an evictor, and the thread could start one now.
     pub(super) fn may_start_evictor(&mut self, id: Tracee) -> Result<bool, Hitch> {
+        let is_launching = self.is_launching(id);
         match self.image(id) {
             None => Ok(false),
-            Some(image) if image.owner.is_some_and(|owner| owner != id) => Err(Hitch::Wait),
+            Some(image) if is_launching || image.owner.is_some_and(|owner| owner != id) => Err(Hitch::Wait),
             Some(image) => Ok(!image.has_had_evictor && self.obstacle_to_evicting(id).is_none()),
         }
     }
 
     /// Whether another thread of this one's space is starting an evictor.
-    pub(super) fn is_launching(&mut self, id: Tracee) -> bool {
-        let owner = self.image(id).and_then(|image| image.owner).and_then(|owner| self.threads.get(&owner));
-        owner.is_some_and(|owner| matches!(owner.phase, Phase::Borrowed(_)))
+    pub(super) fn is_launching(&self, id: Tracee) -> bool {
+        let place = self.threads[&id].image;
+        let is_starter =
+            |thread: &Thread| matches!(&thread.phase, Phase::Borrowed(loan) if matches!(loan.step, Step::StartEvictor));
+        self.threads.values().any(|thread| thread.image == place && is_starter(thread))
     }
 
     /// Lets a thread go on from a stop at which no call is under way, after starting an evictor if one is due.
@@ -187,6 +190,10 @@ impl Tracer {
         self.borrow(id, registers, group_stopped, Step::StartEvictor)?;
         if let Some(obstacle) = self.obstacle_to_evicting(id) {
             return self.end_job(id, Some(obstacle));
+        }
+        // The launcher closes its copies of the descriptors, which may wait for a file system that another thread serves.
+        if let Some(image) = self.image(id) {
+            image.owner = None;
         }
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))
     }
@@ -394,7 +401,7 @@ impl Tracer {
 fn entering(stub: u64, job: u64, registers: Registers) -> Registers {
     const TRAP_AND_DIRECTION_FLAGS: u64 = 0x500;
     // As if it had been called, with a return address on the stack.
-    let rsp = stub + area::BORROWED_STACK - 8;
+    let rsp = stub + if job == job::START_EVICTOR { area::STARTER_STACK } else { area::BORROWED_STACK } - 8;
     Registers { rip: stub, rsp, rdi: job, rsi: stub, eflags: registers.eflags & !TRAP_AND_DIRECTION_FLAGS, ..registers }
 }
 

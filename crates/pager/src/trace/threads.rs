@@ -57,6 +57,9 @@ impl Tracer {
         let exists = child.exists();
         let confinement = self.thread(id).confinement;
         self.threads.insert(child, Thread { confinement, ..Thread::new(child, phase) });
+        if self.thread(child).leads_process {
+            self.helpers.add_process(child);
+        }
         place.inspect(|place| self.join_image(child, *place));
         self.set_exit_word(child, exit_word);
         if !exists {
