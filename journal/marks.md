@@ -93,6 +93,10 @@ tenant's. A client that could not map its marks lost its session, and now only g
 
 ## Upgrades
 
+Protocol 2 removed all of this. Marks now come with the answer that maps a volume: after the gate in its file for those that a
+task is admitted with, since one packet carries one descriptor, and in a file of their own later. We also considered an arena in the
+gate, but a late answer could then raise a mark whose place had gone to another mapping. Under protocol 1:
+
 The gate's size is checked by old clients, so marks are a file of their own, asked for only if the gate offers them. A second bit in
 the serial asks the switch for marked answers. An old controller replica hangs up at a command that it does not know, and a switch
 flushes at every takeover, so it first asks for the edition with a command that does nothing in any release.
