@@ -1,0 +1,28 @@
+# Whole pages through FUSE
+
+## The problem
+
+FUSE cuts a direct read or write after 256 pages of the caller's memory. With a buffer 16 bytes into its page, the cut falls 16 bytes
+before the end of a page of the file, and another task can see that page half written. A call with 1,024 buffers of 4 bytes is cut
+three times within one page. A request does not say whether more of its call follows.
+
+## The options
+
+| Option | Why not |
+| --- | --- |
+| A smaller `max_write`, so that the cut is by bytes | It is on a page boundary only if the call starts on one and has one buffer |
+| Answer short, at the last page boundary | The kernel ends the call there. Programs rarely expect that of a file, and a call within one page has no boundary. |
+| Hold the last piece until the next request | If none comes, an acknowledged write is lost |
+| Go through the page cache | Reads would be stale, and a shared `mmap` would be allowed |
+| Look at the caller's system call (chosen) | It costs a read or two in `/proc` for each request of 256 bytes or more that ends in mid-page |
+
+If the call goes on, the rest of the page is read, or taken from the caller's buffers and written, in the same page operation. The
+next request of the same call uses that result. Nothing is acknowledged before it is on the blades.
+
+A call through io_uring or AIO cannot be looked at. If its request is long enough to have been cut from one buffer, it is answered
+short. If it was cut for its number of buffers, the page is not atomic, and the manual says so.
+
+## Linux 6.8
+
+Before 6.9, FUSE holds the caller's pages by a plain reference. `UFFDIO_MOVE` refuses only pinned pages, so the pager could evict one
+while a read fills it. We have no such kernel to test on, and `--map` is refused there.
