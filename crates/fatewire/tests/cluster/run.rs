@@ -113,13 +113,15 @@ fn an_ordinary_user_is_paged_by_a_cluster_that_root_started() {
     std::fs::copy(FATEWIRE, &binary).unwrap();
     cluster.ok(&["credentials", "--tenant", "guest", "--out", credentials.to_str().unwrap()]);
     std::os::unix::fs::chown(&credentials, Some(NOBODY), None).unwrap();
+    let changes = build(&cluster, "changes", &[]);
     let script = format!(
         "id -u; {scenes} a_process_that_forbids_inspection_forks_during_evictions; \
+         {changes} a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection; \
          {scenes} a_daemon_detaches_closes_everything_and_drops_root"
     );
     let mut command = cluster.program(&binary);
     command.args(["run", "--local", "4MiB", "--", "sh", "-c", &script]).env("FATEWIRE_CREDENTIALS", &credentials);
-    assert_eq!(output(command.uid(NOBODY).gid(NOBODY)).ok(), "65534\nright\nright\n");
+    assert_eq!(output(command.uid(NOBODY).gid(NOBODY)).ok(), "65534\nright\nright\nright\n");
 }
 
 #[test]

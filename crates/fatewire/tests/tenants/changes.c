@@ -116,6 +116,12 @@ static void expect_in_child(char *memory, int applied) {
 
 static void a_wipe_by_any_route_hides_remote_pages(void) { by_every_route(MADV_WIPEONFORK, expect_in_child); }
 
+static void a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection(void) {
+    char *memory = chill(fill(map(BYTES, 0), PAGES));
+    MUST(!madvise(memory, BYTES / 2, MADV_WIPEONFORK) && !prctl(PR_SET_DUMPABLE, 0));
+    expect_in_child(memory, 1);
+}
+
 static void a_discard_by_any_route_reaches_remote_pages(void) { by_every_route(MADV_DONTNEED, expect_first_half); }
 
 static void expect_guards(char *memory, int applied) {
@@ -259,6 +265,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(guards_are_followed_when_the_call_fails_halfway), SCENE(a_write_after_a_lazy_free_by_any_route_is_kept),
     SCENE(every_kind_of_ring_works_but_for_advice), SCENE(a_mapping_that_grew_downwards_moves_and_grows_again),
     SCENE(a_discard_counts_while_another_thread_resizes), SCENE(an_exec_survives_a_thread_that_dies_in_mremap),
+    SCENE(a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection),
     SCENE(the_memory_file_reaches_fresh_and_remote_pages), SCENE(direct_reads_land_in_the_programs_pages),
 };
 

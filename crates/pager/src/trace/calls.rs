@@ -152,6 +152,10 @@ impl Tracer {
         if is_full && !self.prepare_unpaged_fork(id, space)? {
             return Ok(None);
         }
+        // Only the child's mappings say which pages the fork wiped. If they cannot be read, none may be remote.
+        if self.image(id).is_some_and(|image| image.hides_from_forks) && !may_inspect(id) {
+            self.fetch_everything(space)?;
+        }
         space.exclusive().leaves_child_unpaged = is_full;
         if self.image(id).is_some_and(|image| image.users > 1) {
             space.exclusive().forker = Some(id);
@@ -224,7 +228,7 @@ impl Tracer {
         let Some(image) = self.image(id).filter(|_| forked) else {
             return self.resume(id, if group_stopped { Resume::Listen } else { Resume::Run(0) });
         };
-        if image.hides_from_forks {
+        if image.hides_from_forks && (may_inspect(id) || image.space.table().has_remote_pages(0..u64::MAX / PAGE)) {
             let mappings = proc::inherited_mappings(id).map_err(to("read a child's mappings"))?;
             let (_events, mut table) = (image.space.exclusive(), image.space.table());
             let mut covered = 0;
@@ -294,6 +298,10 @@ impl Tracer {
         }
         self.release(id);
     }
+}
+
+fn may_inspect(id: Tracee) -> bool {
+    File::open(format!("/proc/{}/smaps", id.0)).is_ok()
 }
 
 pub(super) fn open_page_map(id: Tracee, space: &Space) {

@@ -159,19 +159,25 @@ impl Tracer {
     /// fork, if more than the cap would have to be fetched. Eviction must be paused.
     pub(super) fn prepare_unpaged_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<bool, Hitch> {
         let (cap, obstacle) = (self.pager.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
-        let remote = missing(&space.table(), 0).take(usize::try_from(cap + 1).unwrap_or(0)).collect::<Vec<_>>();
-        if remote.len() as u64 > cap {
+        if missing(&space.table(), 0).nth(usize::try_from(cap).unwrap_or(0)).is_some() {
             self.say_once(format!("{obstacle}, so a large process's `fork` fails with EAGAIN"), "");
             return refuse(id, &id.registers()?, libc::EAGAIN).map(|()| false);
         }
-        if !remote.is_empty() {
-            let is_unasked = |page: &u64| space.table().get(*page).state() == State::Absent;
-            remote.into_iter().take(FETCH_PAGES).filter(is_unasked).for_each(|page| self.pager.request(space, page));
-            return Err(Hitch::Wait);
-        }
+        self.fetch_everything(space)?;
         self.say_once(obstacle.to_string(), "a new child keeps its memory local, past the cap: ");
         self.unpaged.due.get_or_insert_with(Instant::now);
         Ok(true)
+    }
+
+    /// Waits until no page of the space is remote. Eviction must be paused.
+    pub(super) fn fetch_everything(&self, space: &Arc<Space>) -> Handled {
+        let remote: Vec<u64> = missing(&space.table(), 0).take(FETCH_PAGES).collect();
+        for page in &remote {
+            if space.table().get(*page).state() == State::Absent {
+                self.pager.request(space, *page);
+            }
+        }
+        if remote.is_empty() { Ok(()) } else { Err(Hitch::Wait) }
     }
 
     /// Whether the anchors may have no place for another address space. Each owner of one may be forking.
