@@ -312,6 +312,20 @@ fn five_replicas_ride_out_a_death_and_a_wiped_restart() {
 }
 
 #[test]
+fn a_replica_whose_log_lacks_its_first_bytes_comes_back_by_itself() {
+    let cluster = Cluster::up();
+    let [first, second, _] = three(&cluster);
+    cluster.kill(&second);
+    let mut log = std::fs::read(log_of(&cluster, &second)).unwrap();
+    log[..9].fill(0);
+    std::fs::write(log_of(&cluster, &second), log).unwrap();
+    cluster.start(&second);
+    wait_until("it to catch up", || report(&cluster, &second).is_some_and(|report| report.caught_up));
+    cluster.kill(&first);
+    create(&cluster, "after");
+}
+
+#[test]
 fn a_damaged_log_stops_its_replica_and_replace_brings_it_back() {
     let cluster = Cluster::up();
     let tenant = Tenant::start(&cluster);

@@ -4,6 +4,7 @@ mod browser;
 mod drive;
 mod harness;
 mod tenant;
+mod upgrade;
 mod witness;
 
 mod balance;

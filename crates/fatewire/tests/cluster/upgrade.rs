@@ -1,0 +1,85 @@
+//! A cluster folder that the previous release made opens whole. `tests/released/make` says what the folders hold.
+
+use crate::harness::{Cluster, output, wait_for, wait_until};
+use fatewire_client::{Options, Task};
+use fatewire_rack::status::{RegionHealth, TaskHealth};
+use serde_json::Value;
+use std::process::Command;
+
+/// The first tenant's things are in a snapshot, and the second's in log entries after it. Each has a number, which is
+/// its quota of tasks, the seconds of its class's grace, and the exit status of its task `brief`.
+const TENANTS: [(&str, u8); 2] = [("early", 5), ("late", 7)];
+
+fn check_volume(cluster: &Cluster, tenant: &str) {
+    let options = Options { tenant: Some(tenant.to_owned()), maps: vec!["data".into()], ..Options::default() };
+    let task = Task::open(cluster.dir(), &options).unwrap();
+    let mut expected = (1..=3000).fold(format!("{tenant}\n"), |text, n| text + &format!("{n}\n")).into_bytes();
+    expected.resize(1 << 20, 0);
+    let mut found = vec![1; expected.len()];
+    task.port().unwrap().read(&task.maps()[0], 0, &mut found).unwrap();
+    assert!(found == expected, "the volume of {tenant} has changed");
+    task.close(0).unwrap();
+}
+
+/// The service has printed its tenant's name once at each start of the cluster.
+fn check_service(cluster: &Cluster, tenant: &str, starts: usize) {
+    // It was detached by root, so a cluster of another user can only try to start it.
+    if !rustix::process::getuid().is_root() {
+        return wait_until("a restart", || {
+            cluster.ok(&["events", "--tenant", tenant]).contains("service starts again")
+        });
+    }
+    let lines = || cluster.ok(&["logs", "service", "--tenant", tenant]).lines().filter(|line| *line == tenant).count();
+    wait_until("the service to start again", || lines() == starts);
+    cluster.wait_for("the service to run", |status| {
+        let task = status.tasks.into_iter().find(|task| task.tenant == tenant && task.name == "service")?;
+        (task.state == TaskHealth::Running && task.class == tenant).then_some(())
+    });
+}
+
+fn check(cluster: &Cluster, starts: usize) {
+    let status = cluster.wait_for("both volumes to be healthy", |status| {
+        (status.volumes.iter().filter(|it| it.state == RegionHealth::Healthy).count() == 2).then_some(status)
+    });
+    let (rules, tenants): (Value, Value) = (cluster.json(&["fate", "rules"]), cluster.json(&["tenant", "list"]));
+    for (tenant, number) in TENANTS {
+        check_volume(cluster, tenant);
+        check_service(cluster, tenant, starts);
+        let class = &rules["racks"][0]["classes"][tenant];
+        assert_eq!([&class["restart"], &class["grace"]], ["true", &format!("{number}s")], "{rules}");
+        let row = tenants.as_array().unwrap().iter().find(|row| row["name"] == tenant).unwrap();
+        assert_eq!(row["quota"]["tasks"], number, "{tenants}");
+        let brief = status.tasks.iter().find(|task| task.tenant == tenant && task.name == "brief").unwrap();
+        assert_eq!(brief.exit_status, Some(number.into()));
+    }
+}
+
+fn leader(cluster: &Cluster) -> String {
+    let leads = |line: &&str| line.contains(" leader ");
+    wait_for("a leader", || {
+        Some(cluster.ok(&["controller", "list"]).lines().find(leads)?.split(' ').next()?.to_owned())
+    })
+}
+
+/// The two folders are opened in turn, because both may name the same ports.
+#[test]
+fn a_folder_of_the_previous_release_opens_whole_after_a_clean_stop_and_after_a_kill() {
+    for end in ["stopped", "killed"] {
+        let cluster = Cluster::unstarted("cluster");
+        let archive = format!("{}/tests/released/{end}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        std::fs::create_dir(cluster.dir()).unwrap();
+        output(Command::new("tar").args(["-x", "--no-same-owner", "-f", &archive, "-C"]).arg(cluster.dir())).ok();
+        cluster.ok(&["up", "--detach"]);
+        // Each replica answers in turn: one from its snapshot, and two from their whole logs.
+        for _ in 0..2 {
+            check(&cluster, 2);
+            let last = leader(&cluster);
+            cluster.ok(&["drain", &last]);
+            wait_until("another leader", || leader(&cluster) != last);
+        }
+        check(&cluster, 2);
+        cluster.ok(&["down"]);
+        cluster.ok(&["up", "--detach"]);
+        check(&cluster, 3);
+    }
+}
