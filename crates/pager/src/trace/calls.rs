@@ -300,7 +300,7 @@ impl Tracer {
     }
 }
 
-fn may_inspect(id: Tracee) -> bool {
+pub(super) fn may_inspect(id: Tracee) -> bool {
     File::open(format!("/proc/{}/smaps", id.0)).is_ok()
 }
 

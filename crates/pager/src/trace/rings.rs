@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::ring;
 
-use super::calls::{Call, refuse, span};
+use super::calls::{Call, may_inspect, refuse, span};
 use super::inject::take_descriptor;
 use super::{Handled, Hitch, Tracer};
 use crate::space::Space;
@@ -35,8 +35,8 @@ impl Tracer {
             Ok(flags) if id.swap_word(address, flags | SETUP_DISABLED).is_ok() => {
                 return Ok(Some(Call::SetUpRing { flags }));
             }
-            Ok(_) => libc::EFAULT,
-            Err(error) => error.raw_os_error().unwrap_or(libc::EPERM),
+            _ if may_inspect(id) => libc::EFAULT,
+            _ => libc::EPERM,
         };
         refuse(id, registers, error).map(|()| None)
     }
