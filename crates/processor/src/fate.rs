@@ -91,6 +91,9 @@ impl<H: Host> Processor<H> {
             Stage::Running | Stage::Crashed => task.runs_program() && task.client.is_some(),
             Stage::Closing | Stage::Ended => false,
         };
+        if let Some(shutdown) = self.shutdown.as_mut().filter(|_| task.obeyed_stop()) {
+            shutdown.note_kill(&task.name, &format!("it failed while it was stopping: {cause}"));
+        }
         task.gate.set_teardown(teardown);
         task.gate.fail(&cause);
         (task.stage, task.forgotten) = (Stage::Failed(cause), false);

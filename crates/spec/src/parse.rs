@@ -4,7 +4,7 @@ use crate::keys::{DETECT_KEYS, KEYS, Key, Kind, nanos};
 use crate::limits::{Conflict, conflict};
 use crate::{BUILTIN, CLASSES_MAX, LANGUAGE_VERSION, Problem, Problems, check_name, nearest};
 use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement, Spec};
-use fatewire_wire::command::{DEFAULT_STOP_TIMEOUT, Mitigation};
+use fatewire_wire::command::Mitigation;
 use fatewire_wire::view::Detect;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -38,7 +38,7 @@ pub fn builtin() -> Spec {
             grace: Duration::ZERO,
             restart: true,
             fails_on: FailsOn::Crash,
-            stop_timeout: DEFAULT_STOP_TIMEOUT,
+            stop_timeout: fatewire_wire::stop::DEFAULT_TIMEOUT,
         },
     };
     let blank = Spec { default: BASE.to_owned(), floor: blank.detect, classes: [(BASE.to_owned(), blank)].into() };

@@ -101,11 +101,8 @@ pub struct Mitigation {
     pub stop_timeout: std::time::Duration,
 }
 
-/// The stop timeout of a class that sets none.
-pub const DEFAULT_STOP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(90);
-
 fn read_stop_timeout<'de, D: serde::Deserializer<'de>>(from: D) -> Result<std::time::Duration, D::Error> {
-    stored::changed_in_5(from, |()| DEFAULT_STOP_TIMEOUT)
+    stored::changed_in_5(from, |()| crate::stop::DEFAULT_TIMEOUT)
 }
 
 /// A task that has been admitted.

@@ -4,6 +4,9 @@
 
 use std::time::Duration;
 
+/// The stop timeout of a class that sets none.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(90);
+
 /// The longest stop timeout that a class or a caller can set.
 pub const TIMEOUT_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -19,4 +22,4 @@ pub const PART_WAIT: Duration = END_WAIT.saturating_add(Duration::from_secs(10))
 /// The exit status of a task that was killed during a stop, as a shell gives it for SIGKILL.
 pub const KILLED_STATUS: i32 = 128 + 9;
 
-const _: () = assert!(crate::command::DEFAULT_STOP_TIMEOUT.as_secs() <= TIMEOUT_MAX.as_secs());
+const _: () = assert!(DEFAULT_TIMEOUT.as_secs() <= TIMEOUT_MAX.as_secs());

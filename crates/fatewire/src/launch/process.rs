@@ -154,6 +154,12 @@ pub fn stop_all<'a>(
     shutdowns.await_step();
     for (signal, wait) in [(Signal::TERM, PART_WAIT), (Signal::KILL, KILL_WAIT)] {
         for part in &running {
+            if signal == Signal::KILL {
+                crate::cli::complain(&format!(
+                    "{} did not stop in time, and is killed with any tasks it has",
+                    part.name
+                ));
+            }
             part.signal(signal)?;
             part.signal(Signal::CONT)?;
         }

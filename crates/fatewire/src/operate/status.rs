@@ -87,7 +87,7 @@ fn show(status: &Status, all: bool) -> String {
     let (running, mut ended): (Vec<_>, Vec<_>) =
         status.tasks.iter().partition(|task| task.state == TaskHealth::Running);
     if !all {
-        ended.retain(|task| task.state == TaskHealth::Failed);
+        ended.retain(|task| task.cause.is_some());
     }
     let older = if all { 0 } else { ended.split_off(ended.len().min(ENDED_MAX)).len() };
     let older = if older > 0 { format!("and {older} more; --all lists them") } else { String::new() };

@@ -29,6 +29,7 @@ fn assert_killed(cluster: &Cluster, name: &str, cause: &str) {
     let task = cluster.wait_task(name, |task| task.state != TaskHealth::Running);
     assert_eq!((task.state, task.exit_status), (TaskHealth::Exited, Some(137)));
     assert!(task.cause.as_ref().is_some_and(|text| text.contains(cause)), "{task:?}");
+    assert!(cluster.ok(&["status"]).contains(cause));
     let why = cluster.ok(&["why", name]);
     assert!(why.contains(cause) && !why.contains("ended cleanly"), "{why}");
 }
@@ -110,6 +111,17 @@ fn down_restart_and_an_interrupted_up_finish_their_work_and_report_a_kill() {
     cluster.run(&["down", "--timeout", "200ms"]).refused("task three did not end cleanly");
     assert!(cluster.ok(&["down"]).contains("nothing runs"));
     assert_eq!(process_state(pid), None);
+}
+
+#[test]
+fn down_reports_a_task_whose_memory_dies_while_it_saves() {
+    let cluster = Cluster::up();
+    detach(&cluster, "job", "--fate process --memory-on r0-mem0", "touch begun; sleep 1000");
+    let down = cluster.spawn(&["down"]);
+    wait_until("the stop to begin", || cluster.scratch("begun").exists());
+    cluster.kill("r0-mem0");
+    let down = down.finish();
+    assert!(!down.status.success() && down.stderr.contains("job did not end cleanly: it failed while"), "{down:?}");
 }
 
 #[test]

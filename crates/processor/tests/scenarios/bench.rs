@@ -110,7 +110,7 @@ pub fn admitted(id: u64) -> Outcome {
         grace: Duration::ZERO,
         restart: false,
         fails_on: Default::default(),
-        stop_timeout: fatewire_wire::command::DEFAULT_STOP_TIMEOUT,
+        stop_timeout: fatewire_wire::stop::DEFAULT_TIMEOUT,
     };
     let (task, name) = (TaskId(id), format!("task{id}"));
     Ok(Reply::Admitted(Admission { task, name, mitigation, private: Some(private), maps: Vec::new() }))
