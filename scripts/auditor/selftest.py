@@ -18,6 +18,7 @@ from .rack import PROGRAM, Json, wait_for
 from .resets import misplaced
 from .surface import REGION, misfits
 from .tenants import build
+from .upgrade import keeps
 from .watcher import watching
 
 
@@ -151,6 +152,8 @@ def run() -> int:
         "zeros long after a reset": misplaced([write(1, 3, 4), read(0, 5, 6)], [(1, 2)]),
         "a flood's wrong byte": differences(bytearray(b"abcd"), [(1, 3)], [b"bd"]),
         "a missing field": misfits({"name": "r", "state": "lost"}, REGION),
+        "a volume that an upgrade forgot": not keeps({"ids": {}}, {"ids": {"v": [1]}}),
+        "an id that an upgrade changed": not keeps({"ids": {"v": [2]}}, {"ids": {"v": [1]}}),
         "an unknown state": misfits({"name": "r", "state": "fine", "blades": []}, REGION),
         "a program's zeroed page": complains(PROGRAM),
         "halves of two whole writes": GARBAGE in halves("r", 0, image("r", 0, 2) + image("r", 1, 4)),
