@@ -285,6 +285,19 @@ fn no_task_fails_when_every_copy_ends_in_good_order_and_the_switch_is_lost() {
 
 #[test]
 fn when_every_copy_and_the_switch_lose_power_tasks_fail_only_if_a_write_is_gone() {
+    lose_power_everywhere(|volume| volume.client());
+}
+
+#[test]
+fn a_processor_also_speaks_for_a_volume_that_was_mapped_after_the_admission() {
+    lose_power_everywhere(|volume| {
+        let task = Task::open(volume.cluster.dir(), &Options::default()).unwrap();
+        Client { map: task.map("data").unwrap(), port: task.port().unwrap() }
+    });
+}
+
+/// Cuts the power of the switch and both copies: twice after a flush, which ends no task, and once before one.
+fn lose_power_everywhere(client: fn(&Volume<'_>) -> Client) {
     let cluster = Cluster::up_with(SHAPE);
     let drives = BLADES.map(|blade| move_to_own_drive(&cluster, blade, 256));
     let volume = Volume::create(&cluster);
@@ -296,7 +309,7 @@ fn when_every_copy_and_the_switch_lose_power_tasks_fail_only_if_a_write_is_gone(
         drives.iter().for_each(Drive::restore_power);
         [&switch, BLADES[0], BLADES[1]].iter().for_each(|part| cluster.start(part));
     };
-    let (mut writer, mut reader) = (volume.client(), volume.client());
+    let (mut writer, mut reader) = (client(&volume), client(&volume));
     for version in 1..3 {
         writer.write(PAGES, version).unwrap();
         writer.flush().unwrap();
