@@ -30,4 +30,5 @@ mod run_signals;
 mod services;
 mod stops;
 mod storage;
+mod taint;
 mod tasks;
