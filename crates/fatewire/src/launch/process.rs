@@ -117,6 +117,15 @@ pub fn lasting_holder(folder: &Folder, name: &str, patience: Instant) -> anyhow:
     lock::holder(folder, name)
 }
 
+/// Waits for a process to end, if the kernel is already tearing it down.
+pub fn outlast_if_exiting(pid: Pid) {
+    if let Ok(pidfd) = rustix::process::pidfd_open(pid, PidfdFlags::empty())
+        && is_exiting(pid)
+    {
+        Running { name: "", pidfd }.ends_by(Instant::now() + KILL_WAIT);
+    }
+}
+
 /// Whether the kernel is tearing the process down, which may wait for its disk or take seconds to free its memory.
 fn is_exiting(pid: Pid) -> bool {
     const PF_EXITING: u64 = 4;

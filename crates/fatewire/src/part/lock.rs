@@ -1,7 +1,8 @@
 //! The lock that makes a process the only one of its part, and tells others which process that is.
 //!
 //! It is a POSIX record lock: the kernel drops it when the process ends, keeps it across `exec`, passes it to no
-//! child, and names its holder. No pid is ever stored, so none can be stale.
+//! child, and names its holder. The pid that the file holds is only for the next holder, which waits for that process
+//! if it is still exiting.
 
 use anyhow::{Context, bail};
 use fatewire_config::Folder;
@@ -14,13 +15,28 @@ use std::fs::File;
 pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
     let path = folder.lock(part);
     let file = File::options().read(true).append(true).create(true).open(&path);
-    // As stdin, the empty file stays open across `exec`. The first descriptor is closed before the lock is
+    // As stdin, the file stays open across `exec`. The first descriptor is closed before the lock is
     // taken, because closing any descriptor of a file drops the process's lock on it.
     rustix::stdio::dup2_stdin(file.with_context(|| format!("cannot open {path:?}"))?)?;
     match rustix::fs::fcntl_lock(std::io::stdin(), FlockOperation::NonBlockingLockExclusive) {
         Err(Errno::AGAIN | Errno::ACCESS) => bail!("{part} is already running"),
-        other => other.with_context(|| format!("cannot lock {path:?}")),
+        other => other.with_context(|| format!("cannot lock {path:?}"))?,
     }
+    // The kernel drops a dying process's lock before it closes that process's sockets, so its ports may still be taken.
+    if let Some(last) = replace_pid() {
+        crate::launch::process::outlast_if_exiting(last);
+    }
+    Ok(())
+}
+
+/// Writes this process's pid to the lock file, and returns the one that was there.
+fn replace_pid() -> Option<Pid> {
+    let (file, mut last) = (std::io::stdin(), [0; 16]);
+    let length = rustix::io::pread(&file, &mut last, 0).unwrap_or(0);
+    // A full disk must not keep the part from starting. Its successor then does not wait.
+    let pid = std::process::id().to_string();
+    let _ = rustix::fs::ftruncate(&file, 0).and_then(|()| rustix::io::write(&file, pid.as_bytes()));
+    Pid::from_raw(str::from_utf8(&last[..length]).ok()?.parse::<u32>().ok()?.try_into().ok()?)
 }
 
 /// The process that runs the part, if any does. The part itself must not ask.

@@ -1,6 +1,6 @@
 //! Racks that span hosts: copies on separate ones, and the loss of a whole host.
 
-use crate::harness::{Cluster, FATEWIRE, PATIENCE, output};
+use crate::harness::{Background, Cluster, FATEWIRE, PATIENCE, output, process_state, wait_until};
 use serde_json::{Value, json};
 
 #[test]
@@ -37,4 +37,29 @@ fn what_if_takes_a_host_with_all_its_parts_in_every_rack() {
     assert!(text.contains("would lose its majority") && text.contains("rack 1 would have no switch"), "{text}");
     assert_eq!(cluster.json::<Value>(&["what-if", "r0-switch0", "ctl0"])["outages"], json!([]));
     cluster.run(&["what-if", "--host", "elsewhere"]).refused("no host named \"elsewhere\"");
+}
+
+/// Holds a port from a second thread for two seconds, after its first thread has exited.
+const SLOW_TO_EXIT: &str = "
+import ctypes, os, socket, sys, threading
+held = socket.create_server(('127.0.0.1', int(sys.argv[1])))
+threading.Timer(2, os._exit, [0]).start()
+ctypes.CDLL(None).pthread_exit(None)
+";
+
+#[test]
+fn a_part_that_starts_waits_for_its_last_process_to_give_up_its_port() {
+    let cluster = Cluster::up_with(&["--processors", "1", "--memory", "2", "--storage", "0"]);
+    let (part, lock) = (cluster.part("r0-mem0"), fatewire_config::Folder::at(cluster.dir()).unwrap().lock("r0-mem0"));
+    assert_eq!(std::fs::read_to_string(&lock).unwrap(), part.pid.to_string());
+    cluster.kill("r0-mem0");
+    wait_until("the port to be free", || std::net::TcpListener::bind(part.address).is_ok());
+
+    // The real moment between the lock's release and the port's is too short to aim at, so a stand-in prolongs it.
+    let port = part.address.port().to_string();
+    let last = Background::spawn(cluster.program("python3").args(["-c", SLOW_TO_EXIT, &port]));
+    wait_until("its first thread to exit", || process_state(last.pid()).is_none());
+    std::fs::write(&lock, last.pid().to_string()).unwrap();
+    cluster.start("r0-mem0");
+    last.finish().ok();
 }
