@@ -50,9 +50,10 @@ ctypes.CDLL(None).pthread_exit(None)
 #[test]
 fn a_part_that_starts_waits_for_its_last_process_to_give_up_its_port() {
     let cluster = Cluster::up_with(&["--processors", "1", "--memory", "2", "--storage", "0"]);
-    let (part, lock) = (cluster.part("r0-mem0"), fatewire_config::Folder::at(cluster.dir()).unwrap().lock("r0-mem0"));
+    // On one host, only controller replicas come back on the same port.
+    let (part, lock) = (cluster.part("ctl0"), fatewire_config::Folder::at(cluster.dir()).unwrap().lock("ctl0"));
     assert_eq!(std::fs::read_to_string(&lock).unwrap(), part.pid.to_string());
-    cluster.kill("r0-mem0");
+    cluster.kill("ctl0");
     wait_until("the port to be free", || std::net::TcpListener::bind(part.address).is_ok());
 
     // The real moment between the lock's release and the port's is too short to aim at, so a stand-in prolongs it.
@@ -60,6 +61,6 @@ fn a_part_that_starts_waits_for_its_last_process_to_give_up_its_port() {
     let last = Background::spawn(cluster.program("python3").args(["-c", SLOW_TO_EXIT, &port]));
     wait_until("its first thread to exit", || process_state(last.pid()).is_none());
     std::fs::write(&lock, last.pid().to_string()).unwrap();
-    cluster.start("r0-mem0");
+    cluster.start("ctl0");
     last.finish().ok();
 }
