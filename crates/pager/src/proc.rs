@@ -92,12 +92,6 @@ pub fn leaves_to_default(id: Tracee, signal: i32) -> bool {
     !is_in_set(id, "SigCgt", signal) && !is_in_set(id, "SigIgn", signal)
 }
 
-/// Whether an untraced process would never have heard of the signal.
-pub fn ignores(id: Tracee, signal: i32) -> bool {
-    let is_harmless = [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH].contains(&signal);
-    if is_harmless { !is_in_set(id, "SigCgt", signal) } else { is_in_set(id, "SigIgn", signal) }
-}
-
 /// The first word after `label` at the start of a line.
 pub fn word_after<'a>(text: &'a str, label: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next())
@@ -129,11 +123,6 @@ fn file_kind(id: Tracee, fd: u64) -> Option<(FileType, u32, u32)> {
     let path = format!("/proc/{}/fd/{}", id.0, fd & u64::from(u32::MAX));
     let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
     Some((FileType::from_raw_mode(file.stx_mode.into()), file.stx_rdev_major, file.stx_rdev_minor))
-}
-
-/// Whether a descriptor is of a kind whose writes a signal can cut short.
-pub fn is_stream(id: Tracee, fd: u64) -> bool {
-    matches!(file_kind(id, fd), Some((FileType::Fifo | FileType::Socket | FileType::CharacterDevice, ..)))
 }
 
 /// The address range at the start of a line of `maps`.

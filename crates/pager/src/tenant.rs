@@ -180,6 +180,7 @@ impl Tenant {
             }
             std::thread::yield_now();
         };
+        let limit = limit.min(self.tracer.keep_time());
         let limit = match self.active.elapsed() {
             quiet if quiet < spin => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),

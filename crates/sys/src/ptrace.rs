@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
 use crate::raw::check;
 
@@ -249,6 +250,18 @@ impl Tracee {
         // SAFETY: the call stores one word through each pointer.
         check(unsafe { libc::syscall(libc::SYS_get_robust_list, self.0, &raw mut head, &raw mut length) })?;
         Ok(head)
+    }
+
+    /// The processor time of the process that this thread leads.
+    pub fn process_time(self) -> io::Result<Duration> {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: the call stores one clock id.
+        match unsafe { libc::clock_getcpuclockid(self.0, &raw mut clock) } {
+            // SAFETY: the call stores one time.
+            0 => check(unsafe { libc::clock_gettime(clock, &raw mut time) })?,
+            error => return Err(io::Error::from_raw_os_error(error)),
+        };
+        Ok(Duration::from_secs(time.tv_sec.cast_unsigned()) + Duration::from_nanos(time.tv_nsec.cast_unsigned()))
     }
 
     /// Sends a signal to the thread's whole process.

@@ -10,3 +10,12 @@ pub fn bound_back_off(socket: impl AsFd, most: Duration) {
     // SAFETY: the call only reads the four bytes of `millis`.
     unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const millis).cast(), 4) };
 }
+
+/// How many bytes a blocking read of a stream socket waits for.
+pub fn receive_low_water(socket: impl AsFd) -> std::io::Result<u32> {
+    let (fd, mut bytes, mut size) = (socket.as_fd().as_raw_fd(), 0_u32, 4);
+    // SAFETY: the call writes at most `size` bytes to `bytes`.
+    let result =
+        unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw mut bytes).cast(), &raw mut size) };
+    crate::raw::check(result).map(|_| bytes)
+}

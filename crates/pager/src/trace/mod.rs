@@ -7,23 +7,27 @@ mod advice;
 mod calls;
 mod confinement;
 pub mod debug;
+mod descriptor;
 mod direct;
 pub mod filter;
+mod finish;
 mod helpers;
 mod inject;
 mod kept;
 mod kill;
 mod mappings;
 mod memory_file;
+mod remainder;
 mod rings;
 mod screen;
 mod signals;
+mod sleepers;
 mod starvation;
 mod stub_calls;
 mod threads;
 mod unpaged;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -71,6 +75,9 @@ pub struct Tracer {
     /// Where debuggers call, unless someone else has taken its name.
     door: Option<OwnedFd>,
     session: Option<debug::Session>,
+    /// When the calls that are being finished time out, with their threads' ids.
+    deadlines: BTreeSet<(Instant, i32)>,
+    sampler: sleepers::Sampler,
     pub frozen: bool,
     dying: bool,
     /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
@@ -94,6 +101,9 @@ struct Thread {
     broadcast: Option<Box<kill::Broadcast>>,
     /// Since when its stop has waited for pages that may never come.
     waits_since: Option<Instant>,
+    /// Since when its stop has waited for another thread to take a signal.
+    yields_since: Option<Instant>,
+    sleep: Option<sleepers::Sleep>,
 }
 
 enum Phase {
@@ -111,7 +121,7 @@ enum Phase {
     /// It is inside a call whose result matters.
     Calling(calls::Call),
     /// It is finishing a call that the tracing cut short.
-    Finishing(Box<signals::Rest>),
+    Finishing(Box<finish::Rest>),
     /// It is about to dump core, once the pages last asked for and all after them are local.
     Dumping {
         asked: Vec<u64>,
@@ -175,6 +185,8 @@ impl Thread {
             confinement: confinement::Confinement::default(),
             broadcast: None,
             waits_since: None,
+            yields_since: None,
+            sleep: None,
         }
     }
 }
@@ -197,6 +209,8 @@ impl Tracer {
             unpaged: unpaged::Unpaged::default(),
             door: debug::listen().ok(),
             session: None,
+            deadlines: BTreeSet::new(),
+            sampler: sleepers::Sampler::default(),
             frozen: false,
             dying: false,
             progressed: false,
@@ -314,6 +328,7 @@ impl Tracer {
             (_, Stop::Exec) => self.begin_image(id),
             _ if is_witness => Err(Hitch::Wait),
             (Phase::Running, Stop::Paused) if is_held_back => Err(Hitch::Wait),
+            (Phase::Finishing(_), _) if is_from_helper => self.follow_rest(id, Stop::Paused),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Substituting(_), _) => self.follow_substitute(id, stop),

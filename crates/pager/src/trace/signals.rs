@@ -3,28 +3,48 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 
+use super::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
 use super::{Handled, Hitch, Phase, Tracer};
 use crate::abi::PAGE;
 use crate::proc;
 use crate::table::{CHUNK_PAGES, Table};
 
-const INTERRUPTED: i64 = -4;
-const RESTART_AS_HANDLER_SAYS: i64 = -512;
-const RESTART_UNLESS_HANDLED: i64 = -514;
 /// The length of the `syscall` instruction.
 const CALL_BYTES: u64 = 2;
 /// How many pages are asked for at a time before a core dump.
 const GATHER_PAGES: usize = 256;
+/// The longest that a thread stays stopped so that another can take an ignored signal.
+const SIGNAL_WAIT: Duration = Duration::from_millis(2);
 
-/// A blocking call that was cut short, and is being made again for the rest of its bytes or of its time.
-pub struct Rest {
-    /// As the tenant will find them, with the result so far.
-    registers: Registers,
-    /// For a wait, when it ends. When it began is not known, so its time counts from its first interruption.
-    deadline: Option<Instant>,
-    entered: bool,
+/// A thread's signals, as sets with a bit for each.
+pub(super) struct Signals {
+    /// Those of which an untraced process would never hear.
+    ignored: u64,
+    /// Those that are pending and not blocked, for the thread and for its process.
+    own: u64,
+    shared: u64,
+    is_alone: bool,
+}
+
+impl Signals {
+    pub fn of(id: Tracee) -> Self {
+        let status = proc::read(id, "status").unwrap_or_default();
+        let field = |name| proc::word_after(&status, name);
+        let set = |name| field(name).and_then(|bits| u64::from_str_radix(bits, 16).ok()).unwrap_or(0);
+        let harmless = [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH].map(|signal| 1 << (signal - 1));
+        Self {
+            ignored: set("SigIgn:") | harmless.iter().sum::<u64>() & !set("SigCgt:"),
+            own: set("SigPnd:") & !set("SigBlk:"),
+            shared: set("ShdPnd:") & !set("SigBlk:"),
+            is_alone: field("Threads:") == Some("1"),
+        }
+    }
+
+    pub fn is_any_pending(&self) -> bool {
+        self.own | self.shared != 0
+    }
 }
 
 /// The registers with which a thread that is stopped in a call makes it again.
@@ -53,63 +73,29 @@ impl Tracer {
         }
         let mut registers = id.registers()?;
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
-        let is_short = result > 0 && registers.rax < registers.rdx;
-        let is_unseen = || signal == 0 || proc::ignores(id, signal);
-        let timeout_ms = u32::try_from(registers.r10 & u64::from(u32::MAX)).map_or(0, u32::cast_signed);
-        match call {
-            libc::SYS_write | libc::SYS_sendto if is_short && proc::is_stream(id, registers.rdi) && is_unseen() => {
-                return self.do_rest(id, registers, None);
-            }
-            // Starting afresh at each of a stream of signals would starve an event loop's timers.
-            libc::SYS_epoll_wait | libc::SYS_epoll_pwait if result == INTERRUPTED && timeout_ms > 0 && is_unseen() => {
-                let timeout = Duration::from_millis(timeout_ms.cast_unsigned().into());
-                return self.do_rest(id, registers, Some(Instant::now() + timeout));
-            }
-            0.. if result == INTERRUPTED && call != libc::SYS_close => {
-                registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
-                id.set_registers(&registers)?;
-            }
-            _ => {}
+        if (signal == 0 || self.is_unseen(id, signal)?) && self.begin_rest(id, registers)? {
+            return self.resume(id, Resume::UntilCallExit);
+        }
+        if call >= 0 && result == INTERRUPTED && call != libc::SYS_close {
+            registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
+            id.set_registers(&registers)?;
         }
         self.resume(id, Resume::Run(signal))
     }
 
-    fn do_rest(&mut self, id: Tracee, registers: Registers, deadline: Option<Instant>) -> Handled {
-        let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-        id.set_registers(&again(match left {
-            Some(left) => Registers { r10: u64::try_from(left.as_micros().div_ceil(1000)).unwrap_or(0), ..registers },
-            None => Registers { rsi: registers.rsi + registers.rax, rdx: registers.rdx - registers.rax, ..registers },
-        }))?;
-        self.thread(id).phase = Phase::Finishing(Box::new(Rest { registers, deadline, entered: false }));
-        self.resume(id, Resume::UntilCallExit)
-    }
-
-    /// The call ends as it would have natively: when it is done, at an error, or at a signal that has an effect.
-    pub(super) fn follow_rest(&mut self, id: Tracee, stop: Stop) -> Handled {
-        let Phase::Finishing(rest) = &mut self.thread(id).phase else { return Ok(()) };
-        let (mut registers, deadline) = (rest.registers, rest.deadline);
-        match stop {
-            // The kernel reports this call's entry in the same way as its exit.
-            Stop::CallExit if std::mem::replace(&mut rest.entered, true) => {
-                let result = id.registers()?.rax.cast_signed();
-                let goes_on = if deadline.is_some() {
-                    registers.rax = result.cast_unsigned();
-                    result == INTERRUPTED
-                } else {
-                    registers.rax += result.max(0).cast_unsigned();
-                    registers.rax < registers.rdx && (result > 0 || result == RESTART_AS_HANDLER_SAYS)
-                };
-                if goes_on {
-                    return self.do_rest(id, registers, deadline);
-                }
-            }
-            Stop::Signal(signal) if !proc::ignores(id, signal) => {}
-            Stop::GroupStop(_) => {}
-            _ => return self.resume(id, Resume::UntilCallExit),
+    /// Whether an untraced thread would never have heard of this signal.
+    ///
+    /// An ignored signal that comes during this thread's stop interrupts another thread. If this one went on and took
+    /// that signal first, the other would return from its call without a stop. So this one waits a little.
+    pub(super) fn is_unseen(&mut self, id: Tracee, signal: i32) -> Result<bool, Hitch> {
+        let signals = Signals::of(id);
+        let is_contested = !self.frozen && !signals.is_alone && signals.shared & signals.ignored != 0;
+        let since = &mut self.thread(id).yields_since;
+        if is_contested && since.get_or_insert_with(Instant::now).elapsed() < SIGNAL_WAIT {
+            return Err(Hitch::Wait);
         }
-        id.set_registers(&Registers { orig_rax: u64::MAX, ..registers })?;
-        self.thread(id).phase = Phase::Running;
-        self.dispatch(id, stop)
+        *since = None;
+        Ok(signals.ignored >> (signal - 1) & 1 == 1)
     }
 
     /// The kernel does not wait for a page while it dumps core. So the other threads are stopped and all pages are
