@@ -45,6 +45,14 @@ size of the touch table, so that no stored setting changed.
   A source must now be open without the ending task's own writes or links. The oracle had the same mistake.
 - The oracle was merged before the product's side. Three storm seeds failed in between, which did show that it sees a missing link.
 
+## What the checks reach
+
+20,000 storms made 2,744 links and tainted 151 regions through one, with no wrong domain. Random storms are weak here, though.
+Of the twelve knock-outs, 4,000 seeds caught only three. The rest need a second writer or a second link at the right moment, and
+scripted scenarios catch those. The rule that taint ends a region's links was missed at first, and got its scenario then.
+
+The auditor's `domains`, run against the previous release, reports both the missing links and the errors that passed for clean ends.
+
 ## What is left inexact
 
 `reset` and `delete` answer at once, and the links two steps further down end at the next survey. If such a source gets its first

@@ -168,3 +168,17 @@ fn an_error_taints_only_where_the_class_says_so() {
         });
     }
 }
+
+#[test]
+fn output_that_was_untainted_is_no_longer_derived() {
+    play(|it| {
+        let output = derive(it, it.region);
+        assert_eq!(crash(it, it.t0, [it.region, output]), [true; 2]);
+        for region in [it.region, output] {
+            it.rig.command(Command::Untaint(it.rig.region_name(region))).unwrap();
+        }
+        it.rig.run_for(20 * MILLISECOND);
+        let writer = it.visitor(TaskWish::on(it.p0, &[it.region]), Write, 0);
+        assert_eq!(crash(it, writer, [it.region, output]), [true, false]);
+    });
+}
