@@ -41,6 +41,8 @@ const TURNS_PER_MARK: u64 = 4;
 const NEIGHBOUR_TURNS_MAX: u8 = 4;
 /// The most pages that one victim takes with it, itself included.
 const NEIGHBOURHOOD_PAGES: usize = 8;
+/// The life of a page for as long as it is kept.
+const KEPT_TURNS: u8 = 2;
 pub const RANK_MAX: u8 = 18;
 const MARKED: u8 = 0x80;
 
@@ -114,6 +116,13 @@ fn is_marking_turn(table: &Table, number: u64) -> bool {
 /// Takes a turn from each of a chunk's local pages. Returns their number, and whether the chunk needs [`inspect`]ing.
 pub fn pass(table: &mut Table, number: u64) -> (u64, bool) {
     let marks = is_marking_turn(table, number);
+    // A page that is kept for a thread would be chosen in every turn, and crowd real victims out of each batch.
+    for page in table.kept_among(number * CHUNK_PAGES..(number + 1) * CHUNK_PAGES) {
+        if table.get(page).is_local() {
+            let standing = &mut table.set(page, State::Pinned).standing;
+            standing.life = MARKED | KEPT_TURNS;
+        }
+    }
     let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries);
     entries.filter(|entry| entry.is_local()).fold((0, false), |(local, due), entry| {
         let turns = entry.standing.turns();

@@ -17,9 +17,13 @@ const DOUBLINGS_MAX: u32 = 6;
 /// The same for a thread whose faults are mixed with others'. They must follow each other within [`GAP_MAX`].
 const PACE_MIN: u32 = 16;
 pub const GAP_MAX: Duration = Duration::from_millis(1);
+/// With more threads than this waiting for pages, the tracer stops some of them.
+pub const CROWD: usize = 128;
 
 #[derive(Default)]
 pub struct Company {
+    /// The members that have faulted since the tracer last asked, if there are enough members for a crowd.
+    faulters: BTreeSet<i32>,
     /// The space's threads, as the tracer knows them. A fault's own id may be from another pid namespace.
     members: BTreeMap<i32, Pace>,
     /// The thread that faulted last, and how many times in a row.
@@ -81,6 +85,7 @@ impl Company {
     pub fn leave(&mut self, thread: Tracee) {
         self.unpin(|pinned| pinned == thread.0);
         self.members.remove(&thread.0);
+        self.faulters.remove(&thread.0);
         self.onlookers.remove(&thread.0);
     }
 
@@ -98,6 +103,9 @@ impl Company {
     pub fn record_fault(&mut self, thread: i32, address: u64, write: bool) -> bool {
         self.streak = if thread == self.last { self.streak.saturating_add(1) } else { 0 };
         self.last = thread;
+        if self.members.len() > CROWD && self.members.contains_key(&thread) {
+            self.faulters.insert(thread);
+        }
         if let Some(pin) = self.pin_of(thread) {
             return pin.mailbox.as_ref().inspect(|mailbox| mailbox.put(address, write)).is_some();
         }
@@ -107,6 +115,10 @@ impl Company {
                 Pace { faults: if now - pace.last < GAP_MAX { pace.faults.saturating_add(1) } else { 0 }, last: now };
         }
         false
+    }
+
+    pub fn take_faulters(&mut self) -> BTreeSet<i32> {
+        std::mem::take(&mut self.faulters)
     }
 
     pub fn last(&self) -> i32 {

@@ -17,6 +17,7 @@ use rustix::process::getpid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::Failure;
+use crate::abi::PAGE;
 use crate::company::{Engagement, GAP_MAX, only};
 use crate::crew::lock;
 use crate::pager::Pager;
@@ -32,8 +33,6 @@ const TENURE: Duration = Duration::from_millis(50);
 const STRANGERS_MAX: u32 = 16;
 /// The faults that an escort must serve to be worth its move between cores.
 const TURNS_MIN: u32 = 8;
-/// Every address at which a thread can be waiting, unless it has mapped page zero or uses five-level page tables.
-const ADDRESSES: Range<u64> = 0x1_0000..0x7FFF_FFFF_F000;
 
 /// The cores that the pager may use.
 static CORES: LazyLock<Option<CpuSet>> = LazyLock::new(|| sched_getaffinity(Some(getpid())).ok());
@@ -119,8 +118,10 @@ impl Drop for Escort<'_> {
         }
         self.pager.servers.step_in();
         use_all_cores();
-        // Whoever waits for a fault that this escort has not seen through will report it again.
-        self.space.uffd.wake(ADDRESSES);
+        // The thread will report a fault that was left in the mailbox again.
+        if let Some((address, _)) = self.engagement.mailbox.as_ref().and_then(|mailbox| mailbox.take()) {
+            self.space.uffd.wake(addresses(address / PAGE..address / PAGE + 1));
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{Failure, PAGE_BYTES, ZEROS, growth};
 /// One turn of a clock's hand.
 pub const TURN: u64 = 1 << 32;
 /// The most chunks that the hand passes in search of one batch.
-const CHUNKS_PER_BATCH_MAX: usize = 32;
+const CHUNKS_PER_BATCH_MAX: usize = 512;
 /// Turns that may find no victim while faults wait, before any page will do.
 const BARREN_TURNS_MAX: u64 = 8;
 /// Most forks are followed by an exec within this time, which ends the excess that they caused.

@@ -14,6 +14,7 @@ use fatewire_sys::uffd::{FillError, FillStyle};
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
+use crate::company::CROWD;
 use crate::crew::lock;
 use crate::escort::{self, Escort};
 use crate::fetch::Fetcher;
@@ -25,6 +26,8 @@ use crate::table::{Entry, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, growth};
 
 const ERRANDS_AT_ONCE: usize = 4;
+/// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
+const FAULTS_AT_ONCE: usize = 32;
 /// How long a server polls after its last work. Waking it would cost about as much as a whole fault.
 const SPIN: Duration = Duration::from_millis(1);
 /// How often a sleeping server looks again at faults that had to wait.
@@ -75,6 +78,9 @@ impl Server<'_> {
             let heard = self.faults.len() - waiting;
             if heard > 0 {
                 self.set_idle(false);
+                if self.faults.len() > CROWD / 2 {
+                    ring(&self.pager.alarm);
+                }
             }
             if heard + usize::from(busy) > 1 && self.pager.idle_servers.load(Relaxed) == 0 {
                 self.pager.recruit_server(usize::MAX);
@@ -116,7 +122,8 @@ impl Server<'_> {
                 }
             }
             if !self.is_free() || !escort.hand_over_core(self.filled.take(), &mut self.faults)? {
-                (self.wakes, self.filled) = (true, None);
+                self.wakes = true;
+                self.filled.take().into_iter().for_each(|pages| space.uffd.wake(addresses(pages)));
                 return Ok(());
             }
         }
@@ -132,7 +139,7 @@ impl Server<'_> {
     /// Moves on the faults in hand.
     fn work(&mut self) -> Result<bool, Failure> {
         let mut worked = false;
-        for _ in 0..self.faults.len() {
+        for _ in 0..self.faults.len().min(FAULTS_AT_ONCE) {
             let Some(fault) = self.faults.pop_front() else { break };
             if self.serve(&fault)? {
                 worked = true;

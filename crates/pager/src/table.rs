@@ -261,6 +261,10 @@ impl Table {
         }
     }
 
+    pub fn kept_among(&self, pages: Range<u64>) -> Vec<u64> {
+        self.kept.range(pages).map(|(page, _)| *page).collect()
+    }
+
     pub fn is_kept(&self, page: u64) -> bool {
         self.kept.contains_key(&page)
     }

@@ -164,11 +164,30 @@ static void the_kernel_updates_a_cold_rseq_area(void) {
     reap(child);
 }
 
+enum { CROWD = 600 };
+static pthread_barrier_t barrier;
+
+static void *keep_data_on_stack(void *tag) {
+    char pages[4][PAGE] __attribute__((aligned(8)));
+    for (int i = 0; i < 4; i++) stamp(pages[i], (uintptr_t)tag + i);
+    pthread_barrier_wait(&barrier);
+    for (int i = 0; i < 4; i++) expect(pages[i], (uintptr_t)tag + i, "on a stack");
+    return tag;
+}
+
+static void a_crowd_of_threads_faults_at_once(void) {
+    static pthread_t threads[CROWD];
+    MUST(!pthread_barrier_init(&barrier, NULL, CROWD));
+    for (uintptr_t i = 0; i < CROWD; i++) MUST(!pthread_create(&threads[i], NULL, keep_data_on_stack, (void *)(4 * i + 1)));
+    for (int i = 0; i < CROWD; i++) MUST(!pthread_join(threads[i], NULL));
+}
+
 #define SCENE(name) {#name, name}
 static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_signal_restarts_a_wait_for_a_priority_mutex), SCENE(futex_operations_write_to_cold_and_untouched_pages),
     SCENE(a_waiter_is_requeued_to_a_cold_lock), SCENE(a_shared_mutex_learns_of_every_kind_of_death),
     SCENE(a_child_sets_and_clears_its_id_in_a_cold_page), SCENE(the_kernel_updates_a_cold_rseq_area),
+    SCENE(a_crowd_of_threads_faults_at_once),
 };
 
 int main(int count, char **arguments) {

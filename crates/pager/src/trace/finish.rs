@@ -195,6 +195,7 @@ impl Tracer {
                 let _ = Tracee(thread).interrupt();
             }
         }
-        self.deadlines.first().map_or(sample, |(deadline, _)| sample.min(*deadline)).saturating_duration_since(now)
+        let next = self.deadlines.first().map_or(sample, |(deadline, _)| sample.min(*deadline));
+        self.control_load().min(next.saturating_duration_since(now))
     }
 }

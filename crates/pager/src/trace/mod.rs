@@ -6,6 +6,7 @@
 mod advice;
 mod calls;
 mod confinement;
+mod crowds;
 pub mod debug;
 mod descriptor;
 mod direct;
@@ -78,6 +79,7 @@ pub struct Tracer {
     /// When the calls that are being finished time out, with their threads' ids.
     deadlines: BTreeSet<(Instant, i32)>,
     sampler: sleepers::Sampler,
+    crowds: crowds::Crowds,
     pub frozen: bool,
     dying: bool,
     /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
@@ -211,6 +213,7 @@ impl Tracer {
             session: None,
             deadlines: BTreeSet::new(),
             sampler: sleepers::Sampler::default(),
+            crowds: crowds::Crowds::default(),
             frozen: false,
             dying: false,
             progressed: false,
@@ -222,6 +225,16 @@ impl Tracer {
     pub fn handle(&mut self, id: Tracee, stop: Stop) {
         // A thread reports again only if it was killed, or its id was taken over by an exec.
         self.waiting.retain(|(waiter, _)| *waiter != id);
+        // A thread that is in a call is not held, since it has not stopped at a fault.
+        if self.crowds.was_asked(id)
+            && stop == Stop::Paused
+            && !self.dying
+            && self.session.is_none()
+            && self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Running))
+            && id.registers().is_ok_and(|registers| registers.orig_rax.cast_signed() < 0)
+        {
+            return self.crowds.hold(id);
+        }
         self.attempt(id, stop);
     }
 
