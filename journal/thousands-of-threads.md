@@ -23,6 +23,7 @@ load went from 10 to 120, so only large differences count.
 
 Only the last removes the cause, since a stopped thread is off the kernel's list. Side by side at a load near 90, three
 runs took 15.2, 15.6 and 16.0 s, of which 2.7 to 3.5 s came after the barrier. The old build had not finished after 40 s.
+At a load of 30, four runs took 4.7, 6.0, 6.0 and 6.7 s, and the old build took 31 s.
 
 ## What is left
 

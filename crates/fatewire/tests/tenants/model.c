@@ -276,4 +276,5 @@ int main(int count, char **arguments) {
     }
     for (int i = 0; i < threads; i++) MUST(!pthread_join(ids[i], NULL));
     puts("right");
+    return 0;
 }
