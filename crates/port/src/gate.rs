@@ -101,6 +101,12 @@ pub enum Gauge {
     RemoteBytes,
     /// Local bytes that cannot be evicted.
     PinnedBytes,
+    /// The faults that its pager has answered.
+    Faults,
+    /// Those of them that were on evicted pages.
+    RemoteFaults,
+    /// The time for which its threads have waited for them, summed over the threads.
+    StallNanos,
 }
 
 /// How a port hears that its gate has changed, or that its processor blade has died.

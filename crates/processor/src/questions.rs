@@ -96,6 +96,9 @@ impl<H: Host> Processor<H> {
             local_bytes: gauge(Gauge::LocalBytes),
             remote_bytes: gauge(Gauge::RemoteBytes),
             pinned_bytes: gauge(Gauge::PinnedBytes),
+            faults: gauge(Gauge::Faults),
+            remote_faults: gauge(Gauge::RemoteFaults),
+            stall_nanos: gauge(Gauge::StallNanos),
             waiting,
         })
     }

@@ -29,7 +29,7 @@ pub enum Query {
 }
 
 /// The answer to the [`Query`] of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant answers the query of its name")]
 pub enum Answer {
     Status(Status),

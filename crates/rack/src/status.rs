@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 /// One rack, or several after [`Status::append`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// Some rack's figures were not confirmed by a controller majority.
     pub stale: bool,
@@ -129,7 +129,7 @@ pub enum TaskHealth {
 }
 
 /// A task.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TaskStatus {
     /// Unique among its tenant's running tasks in the rack.
     pub name: String,
@@ -153,6 +153,12 @@ pub struct TaskStatus {
     pub remote_bytes: u64,
     /// Local memory that cannot be evicted.
     pub pinned_bytes: u64,
+    /// The faults that its pager has answered.
+    pub faults: u64,
+    /// Those of them that were on evicted pages.
+    pub remote_faults: u64,
+    /// The time for which its threads have waited for them, summed over the threads.
+    pub stall_seconds: f64,
     /// Its rack.
     pub rack: RackId,
     /// Its id in its rack.

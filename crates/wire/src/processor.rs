@@ -97,6 +97,12 @@ pub struct Usage {
     pub remote_bytes: u64,
     /// Local bytes that cannot be evicted.
     pub pinned_bytes: u64,
+    /// The faults that its pager has answered.
+    pub faults: u64,
+    /// Those of them that were on evicted pages.
+    pub remote_faults: u64,
+    /// The time for which its threads have waited for them, summed over the threads.
+    pub stall_nanos: u64,
     /// Why it waits, if it does.
     pub waiting: Option<String>,
 }

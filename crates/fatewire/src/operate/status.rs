@@ -64,6 +64,8 @@ fn add_usage(session: &Session, status: &mut Status) -> anyhow::Result<()> {
     }
     for task in &mut status.tasks {
         if let Some(usage) = usages.remove(&(task.rack, task.id)) {
+            (task.faults, task.remote_faults) = (usage.faults, usage.remote_faults);
+            task.stall_seconds = Duration::from_nanos(usage.stall_nanos).as_secs_f64();
             let Usage { pid, local_bytes, remote_bytes, pinned_bytes, waiting, .. } = usage;
             (task.local_bytes, task.remote_bytes, task.pinned_bytes) = (local_bytes, remote_bytes, pinned_bytes);
             (task.pid, task.waiting) = (Some(pid).filter(|pid| *pid != 0), waiting.or(task.waiting.take()));
