@@ -1,7 +1,9 @@
 //! The cap on local memory, shared by all of a task's address spaces. Everything here is in pages.
+//!
+//! The cap covers all that the task costs its host. Paged memory and the cache get what the overhead leaves of it.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::abi::BATCH_PAGES;
@@ -14,10 +16,24 @@ const RESERVE_MAX: i64 = 4096;
 /// How long an eviction counts towards the reserve.
 const MEMORY: Duration = Duration::from_millis(32);
 const BATCH_PAGES_MIN: usize = 32;
+/// This much overhead comes on top of the cap, since even the smallest task has it.
+const OVERHEAD_FREE: i64 = 512;
+/// Whatever the overhead, paged memory keeps this much of the cap and a quarter, so that the program can go on.
+const PAGED_MIN: i64 = 1024;
+/// The overhead is measured again once this share of the cap has been filled, and at least these pages.
+const MEASURE_SHARE: i64 = 64;
+const MEASURE_PAGES_MIN: i64 = 128;
 
 pub struct Budget {
     cap: i64,
     charged: AtomicI64,
+    /// The part of that which is the cache's.
+    cached: AtomicI64,
+    /// What the task costs its host besides, as far as it counts against the cap.
+    overhead: AtomicI64,
+    /// The value of [`Budget::filled`] at which to measure that again, and whether it has been reached.
+    measure_at: AtomicI64,
+    awaits_measurement: AtomicBool,
     pinned: AtomicI64,
     /// A fork doubles the pages that are charged without using more memory. This much of the excess is tolerated
     /// while eviction works it off, so that the child need not wait for all of that.
@@ -30,12 +46,69 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(cap: i64) -> Self {
-        let [charged, pinned, allowance, evicted, evicted_lately] = Default::default();
-        Self { cap, charged, pinned, allowance, evicted, evicted_lately, last_eviction: Instant::now().into() }
+        let [charged, cached, overhead, pinned, allowance, evicted, evicted_lately] = Default::default();
+        Self {
+            cap,
+            charged,
+            cached,
+            overhead,
+            measure_at: (cap / 2).into(),
+            awaits_measurement: false.into(),
+            pinned,
+            allowance,
+            evicted,
+            evicted_lately,
+            last_eviction: Instant::now().into(),
+        }
     }
 
     pub fn cap(&self) -> i64 {
         self.cap
+    }
+
+    /// The most that may be charged.
+    fn limit(&self) -> i64 {
+        (self.cap - self.overhead()).max((self.cached() + self.paged_min()).min(self.cap))
+    }
+
+    fn paged_min(&self) -> i64 {
+        (self.cap / 4).max(PAGED_MIN)
+    }
+
+    /// The most that the cache may take.
+    pub fn cache_room(&self) -> i64 {
+        (self.cap - self.overhead() - self.paged_min()).max(0)
+    }
+
+    pub fn cached(&self) -> i64 {
+        self.cached.load(Relaxed)
+    }
+
+    pub fn overhead(&self) -> i64 {
+        self.overhead.load(Relaxed)
+    }
+
+    /// Takes a new measurement of the overhead.
+    pub fn set_overhead(&self, pages: i64) {
+        self.overhead.store((pages - OVERHEAD_FREE).max(0), Relaxed);
+        self.measure_at.store(self.filled() + (self.cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
+        self.awaits_measurement.store(false, Relaxed);
+    }
+
+    /// Returns true once after each measurement, when so many pages have come in that another is needed.
+    pub fn asks_for_measurement(&self) -> bool {
+        !self.awaits_measurement()
+            && self.filled() >= self.measure_at.load(Relaxed)
+            && !self.awaits_measurement.swap(true, Relaxed)
+    }
+
+    pub fn awaits_measurement(&self) -> bool {
+        self.awaits_measurement.load(Relaxed)
+    }
+
+    /// The pages that have come in, less those that the program has discarded.
+    fn filled(&self) -> i64 {
+        self.charged() + self.evicted.load(Relaxed)
     }
 
     /// How much to keep free. It follows the demand, since each free page costs faults to a program that nearly fits.
@@ -69,13 +142,13 @@ impl Budget {
     /// How many pages may be brought in now. The last few count as none, or faults that wait for room would take them
     /// one by one as they are freed, with nothing left for reading ahead.
     pub fn free(&self) -> i64 {
-        let free = self.cap + self.allowance.load(Relaxed) - self.charged();
+        let free = self.limit() + self.allowance.load(Relaxed) - self.charged();
         if free < self.crumbs() { 0 } else { free }
     }
 
     /// How many pages must go for the reserve to be whole under the cap itself.
     pub fn excess(&self) -> i64 {
-        self.charged() + self.reserve() - self.cap
+        self.charged() + self.reserve() - self.limit()
     }
 
     pub fn count_evictions(&self, pages: usize) {
@@ -104,10 +177,18 @@ impl Budget {
         if after.pinned != before.pinned {
             self.pinned.fetch_add(after.pinned - before.pinned, Relaxed);
         }
-        self.charge(after.charged - before.charged);
+        self.add(after.charged - before.charged);
     }
 
+    /// Takes note of a change in the size of the cache.
     pub fn charge(&self, change: i64) {
+        if change != 0 {
+            self.cached.fetch_add(change, Relaxed);
+            self.add(change);
+        }
+    }
+
+    fn add(&self, change: i64) {
         if change != 0 {
             self.charged.fetch_add(change, Relaxed);
         }
@@ -122,6 +203,22 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overhead_takes_from_the_cap_but_leaves_enough_to_go_on() {
+        for (cap, overhead, cached, free) in [
+            (1 << 16, OVERHEAD_FREE, 0, 1 << 16),
+            (1 << 16, OVERHEAD_FREE + 1000, 0, (1 << 16) - 1000),
+            (1 << 16, 1 << 20, 0, 1 << 14),
+            (1 << 16, 1 << 20, 1 << 15, 1 << 14),
+            (256, 1 << 20, 0, 256),
+        ] {
+            let budget = Budget::new(cap);
+            budget.set_overhead(overhead);
+            budget.charge(cached);
+            assert_eq!(budget.free(), free, "{cap} {overhead} {cached}");
+        }
+    }
 
     #[test]
     fn the_reserve_grows_with_demand_and_falls_back() {

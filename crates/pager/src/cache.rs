@@ -82,7 +82,12 @@ impl Cache {
 
     /// Keeps a page that has just been evicted.
     pub fn insert(&self, slot: Slot, page: &Packed, budget: &Budget) {
-        self.change(slot, budget, |shard| shard.insert(slot, page));
+        let room = usize::try_from(budget.cache_room()).unwrap_or(0) * PAGE_BYTES / self.shards.len();
+        self.change(slot, budget, |shard| {
+            shard.limits.1 = room.max(shard.limits.0);
+            shard.limit = shard.limit.min(shard.limits.1);
+            shard.insert(slot, page);
+        });
     }
 
     /// Takes out a page that is coming back. Only one that a thread waits for says anything of the cache's size.

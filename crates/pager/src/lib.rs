@@ -28,6 +28,7 @@ mod fill;
 pub mod gdb;
 mod growth;
 pub mod heap;
+mod overhead;
 mod pager;
 mod privilege;
 mod proc;

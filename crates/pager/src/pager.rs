@@ -177,6 +177,9 @@ impl Pager {
 
     /// Puts as many threads to evicting as the shortage calls for.
     pub fn make_room(self: &Arc<Self>) {
+        if self.budget.asks_for_measurement() {
+            ring(&self.alarm);
+        }
         let excess = self.budget.excess();
         if excess > 0 {
             let enough = 1 + usize::try_from(excess).unwrap_or(0) / (2 * self.budget.batch());
@@ -223,7 +226,8 @@ impl Pager {
     pub fn report(&self) {
         let pages = |count: i64| u64::try_from(count).unwrap_or(0);
         let remote = lock(&self.slots).used().into();
-        self.remote.report(Usage { local: pages(self.budget.charged()), pinned: pages(self.budget.pinned()), remote });
+        let local = pages(self.budget.charged() + self.budget.overhead());
+        self.remote.report(Usage { local, pinned: pages(self.budget.pinned()), remote });
     }
 
     pub fn clock(&self) -> u64 {

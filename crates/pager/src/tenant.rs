@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::abi::PAGE;
+use crate::overhead::Meter;
 use crate::pager::{Pager, silence};
 use crate::remote::Remote;
 use crate::trace::{Tracer, filter};
@@ -61,6 +62,7 @@ impl Exit {
 pub struct Tenant {
     pager: Arc<Pager>,
     tracer: Tracer,
+    meter: Meter,
     signals: Signals,
     first: Child,
     exit: Option<Stop>,
@@ -103,6 +105,7 @@ impl Tenant {
         Ok(Self {
             pager,
             tracer,
+            meter: Meter::new(),
             signals,
             first,
             exit: None,
@@ -180,7 +183,10 @@ impl Tenant {
             }
             std::thread::yield_now();
         };
-        let limit = limit.min(self.tracer.keep_time());
+        let mut limit = limit.min(self.tracer.keep_time());
+        if !self.tracer.frozen {
+            limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
+        }
         let limit = match self.active.elapsed() {
             quiet if quiet < spin => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),

@@ -21,6 +21,7 @@ mod neighbours;
 mod operate;
 mod page;
 mod run;
+mod run_cap;
 mod run_changes;
 mod run_debug;
 mod run_fate;

@@ -1,5 +1,6 @@
 //! The start and end of threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
@@ -9,6 +10,20 @@ use super::{Handled, Hitch, Phase, Thread, Tracer};
 use crate::space::Space;
 
 impl Tracer {
+    /// Each address space by its place, with one of its threads. That is not the first if there is another, since the
+    /// first may have exited long before its process.
+    pub fn spaces(&self) -> BTreeMap<u32, (Tracee, &Space)> {
+        let mut spaces = BTreeMap::new();
+        for (id, thread) in &self.threads {
+            if let Some(image) = thread.image.and_then(|place| self.images.get(&place))
+                && !(thread.leads_process && spaces.contains_key(&image.space.place))
+            {
+                spaces.insert(image.space.place, (*id, &*image.space));
+            }
+        }
+        spaces
+    }
+
     pub(super) fn enter_clone3(
         &mut self,
         id: Tracee,
