@@ -22,7 +22,7 @@ const ENDED_BY_FATE: u8 = 123;
   fatewire run --local 1G --fate process --name build -- make -j8
   fatewire run --local 256MiB --detach --name cache -- redis-server")]
 pub struct Args {
-    /// The most of its private anonymous memory to keep local, over all its processes
+    /// The most memory that it may take on this machine, over all its processes and the pager
     #[arg(long, value_name = "SIZE", value_parser = local_size)]
     local: u64,
     /// Show the program a region or volume as a file, whose reads and writes are touches of this task
