@@ -85,7 +85,7 @@ def main() -> int:
     parser.add_argument("--binary", default="target/release/fatewire")
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults and graphs, but not their timing")
     parser.add_argument("--seconds", type=float, default=90, help="how long to keep drawing faults")
-    parser.add_argument("--links", choices=["sockets", "shared"], default="sockets", help="as for `fatewire up`")
+    parser.add_argument("--links", choices=["sockets", "shared"], default="shared", help="as for `fatewire up`")
     parser.add_argument("--only", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--upgrade-from", metavar="BINARY", help="also upgrade a rack from this earlier release")
     parser.add_argument("--library", metavar="CHECKOUT", type=Path, help="also build tasks on this checkout's client")

@@ -76,9 +76,9 @@ pub enum Error {
 #[serde(rename_all = "lowercase")]
 pub enum Links {
     /// Unix sockets.
-    #[default]
     Sockets,
     /// Rings in shared memory, for the links that are busy.
+    #[default]
     Shared,
 }
 

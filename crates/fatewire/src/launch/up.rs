@@ -35,7 +35,7 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Args {
     #[command(flatten)]
     pub counts: Counts,
-    /// What carries pages between this host's parts that start from now on [default: as last time, or sockets]
+    /// What carries pages between this host's parts that start from now on [default: as last time, or shared]
     #[arg(long, value_name = "KIND", value_parser = PossibleValuesParser::new(["sockets", "shared"]).map(link_kind))]
     links: Option<Links>,
     /// The requests a second on a pipeline that make other regions move away [default: 20000]
