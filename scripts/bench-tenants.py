@@ -2,14 +2,14 @@
 """Measures ordinary programs under `fatewire run`, on scratch racks, and checks every answer.
 
 A native run gives the time, the answer and the peak anonymous memory. Later runs keep a share of that peak local.
-Run it as root. `--swap` and `--zswap` add a swap file and change the machine's zswap settings until it ends.
+The systems take turns, and each figure is a median. Progress goes to stderr, and the result comes last, on stdout.
+Run it as root, since it installs what the jobs need. `--swap` and `--zswap` change the machine's swap during their runs.
 """
 
 import argparse
 import contextlib
 import json
 import os
-import queue
 import signal
 import statistics
 import subprocess
@@ -18,196 +18,323 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import product
 from pathlib import Path
 
-from tenancy.jobs import JOBS, Cache, Failed, Job, call, compile_c, prepare
-from tenancy.runs import (
-    Confine,
-    Result,
-    common_options,
-    in_cgroup,
-    measure,
-    measure_against,
-    on_rack,
-    paged,
-    scratch_rack,
-    swap_file,
-    zswap,
-)
+from tenancy import packages, systems
+from tenancy.jobs import JOBS, PROGRAMS, Cache, Failed, Job, ask_redis, call, compile_c, read_dump
+from tenancy.others import OTHERS
+from tenancy.runs import Result, common_options, measure, paged, scratch_rack
+from tenancy.systems import System
 
-SWAP_GIB = 8
-SWAPS = ("swap", "zswap")
+GROUPS = {"five": ["go", "memcached", "java", "redis", "gcc"], "others": list(OTHERS)}
+NATIVE = System()
+FAULTS_MIN = 1000
 wrong_answers: list[str] = []
 
 
+@dataclass
+class Cell:
+    """One job's runs under one cap on one system."""
+
+    native: Result
+    cap_mib: int
+    results: list[Result] = field(default_factory=list)
+    mishaps: list[str] = field(default_factory=list)
+
+    def median(self, figure: Callable[[Result], float]) -> float:
+        return statistics.median(map(figure, self.results))
+
+    def spread(self, figure: Callable[[Result], float], digits: int = 2) -> str:
+        values = sorted(map(figure, self.results))
+        ends = f"[{values[0]:.{digits}f}-{values[-1]:.{digits}f}]" if len(values) > 1 else ""
+        return f"{self.median(figure):.{digits}f}{ends}"
+
+    def slowdown(self, result: Result) -> float:
+        return result.seconds / self.native.seconds
+
+    def cost(self, count: Callable[[Result], float]) -> float:
+        """The microseconds of processor time beyond the native run's, for each of something."""
+        return (
+            self.median(lambda run: (run.processor_seconds - self.native.processor_seconds) / max(count(run), 1)) * 1e6
+        )
+
+    def describe(self, how: Callable[["Cell"], str]) -> str:
+        return " ".join([how(self), *self.mishaps] if self.results else self.mishaps)
+
+
+def time_and_faults(cell: Cell) -> str:
+    """Only some systems count their faults, and fewer time them."""
+    effort = cell.median(lambda run: run.processor_seconds / cell.native.processor_seconds)
+    text, faults = f"{cell.spread(cell.slowdown)}x cpu {effort:.1f}x", cell.median(lambda run: run.faults)
+    if faults >= FAULTS_MIN:
+        text += f" {faults / 1e3:.0f}k"
+        if wait := cell.median(lambda run: run.stall_seconds / max(run.faults, 1)):
+            text += f"({cell.median(lambda run: run.remote_faults) / 1e3:.0f}k) {wait * 1e6:.0f}us"
+        text += f" {cell.cost(lambda run: run.faults):.0f}cpu-us"
+    return text
+
+
+TIME_AND_FAULTS = "slowdown, processor time over all processes, faults(remote), the wait and processor time for each"
+
+
 def binaries(args: argparse.Namespace) -> dict[str, Path]:
-    return {"fatewire": args.fatewire} | ({"other": args.other} if args.other else {})
+    return {"new": args.fatewire} | ({"old": args.other} if args.other else {})
 
 
-def systems(args: argparse.Namespace) -> Iterator[tuple[str, Confine]]:
-    """Sets up each system in turn."""
-    for name, binary in binaries(args).items():
-        with scratch_rack(binary) as rack:
-            yield name, on_rack(rack)
-    for name in filter(vars(args).get, SWAPS):
-        with swap_file(SWAP_GIB), zswap(name == "zswap"):
-            yield name, in_cgroup
+@contextlib.contextmanager
+def rivals(args: argparse.Namespace) -> Iterator[list[System]]:
+    with contextlib.ExitStack() as stack:
+        racks = [
+            systems.rack(name if links == "default" else f"{name}/{links}", binary, links)
+            for links in args.links
+            for name, binary in binaries(args).items()
+        ]
+        swaps = [systems.swap(name, args.swap_gib) for name in ("swap", "zswap") if vars(args)[name]]
+        yield [stack.enter_context(system) for system in racks + swaps]
 
 
-def attempt(system: str, run: Callable[[], Result]) -> Result | str:
+def prepare(name: str, args: argparse.Namespace, scratch: Path) -> Job:
+    (scratch / name).mkdir()
+    return (JOBS | OTHERS)[name](scratch / name, args.scale)
+
+
+def attempt(system: System, native: Result, run: Callable[[], Result]) -> Result | str:
     """Swap may have its program killed, and anyone may be too slow. Any other failure fails the benchmark."""
     try:
-        return run()
-    except TimeoutError as late:
-        return str(late)
+        result = run()
+        if result.answer != native.answer:
+            raise Failed("WRONG: its answer is not the native one")
+    except TimeoutError:
+        return "unfinished"
     except Failed as failure:
-        if system in SWAPS and "WRONG: its" not in str(failure):
+        if system.may_kill and "WRONG: its" not in str(failure):
             return "killed"
-        wrong_answers.append(f"{system}: {failure}")
+        wrong_answers.append(f"{system.name}: {failure}")
         return "FAILED"
+    return result
 
 
-@dataclass
-class Lane:
-    """Cores that run one job at a time, with a rack of their own for each binary."""
+def cap_mib(native: Result, percent: int) -> int:
+    return max(1, int(native.peak_mib * percent / 100))
 
-    cores: list[int]
-    confine: dict[str, Confine]
+
+def typical(natives: list[Result]) -> Result:
+    """The median of each figure. The slowest run is left out, since the first reads the program from the disk."""
+    runs = sorted(natives, key=lambda run: run.seconds)[:-1]
+    return replace(
+        natives[0],
+        seconds=statistics.median(run.seconds for run in runs),
+        processor_seconds=statistics.median(run.processor_seconds for run in runs),
+        figures={name: statistics.median(run.figures[name] for run in runs) for name in runs[0].figures},
+    )
+
+
+Table = dict[tuple[str, int], dict[str, Cell]]
+"""The cells of each job and share, by system."""
+
+
+def compare(args: argparse.Namespace, jobs: dict[str, Job], how: Callable[[Cell], str], weigh: bool = False) -> Table:
+    table: Table = {}
+    with rivals(args) as everyone:
+        for name, job in jobs.items():
+            natives = [NATIVE.run(job, period=0.02)]
+            limit = max(args.limit * natives[0].seconds, 10)
+            for _ in range(args.repeats):
+                natives.append(NATIVE.run(job))
+                for percent, system in ((percent, system) for percent in args.percents for system in everyone):
+                    cap = cap_mib(natives[0], percent)
+                    cell = table.setdefault((name, percent), {}).setdefault(system.name, Cell(natives[0], cap))
+                    with system.ready():
+                        before = system.shared_seconds()
+                        run = partial(system.run, job, cap, limit, 0.02 if weigh else 0.2, weigh)
+                        if isinstance(result := attempt(system, natives[0], run), str):
+                            cell.mishaps.append(result)
+                        else:
+                            result.processor_seconds += system.shared_seconds() - before
+                            cell.results.append(result)
+                    cell.native = typical(natives)
+                    print(f"... {name} {percent}% {system.name} {cell.describe(how)}", file=sys.stderr)
+            for percent in args.percents:
+                for cell in table[name, percent].values():
+                    cell.native = typical(natives)
+    return table
+
+
+def show(table: Table, legend: str, how: Callable[[Cell], str], native: Callable[[Result], str] | None = None) -> None:
+    print(legend)
+    for (name, percent), cells in table.items():
+        first = next(iter(cells.values())).native
+        basis = native(first) if native else f"{first.seconds:.1f}s {first.peak_mib:.0f}M"
+        row = " | ".join(f"{system} {cell.describe(how)}" for system, cell in cells.items())
+        print(f"{name} {percent}% ({basis}): {row}")
 
 
 def slowdown(args: argparse.Namespace, scratch: Path) -> None:
-    """Time over native time, for each job, share and system."""
-    cores, idle = sorted(os.sched_getaffinity(0)), queue.SimpleQueue[Lane]()
-    names = [*binaries(args), *filter(vars(args).get, SWAPS)]
-    jobs: dict[str, Job] = {}
-    natives: dict[str, Result] = {}
-    cells: dict[tuple[str, str, int], Result | str] = {}
-
-    @contextlib.contextmanager
-    def a_lane() -> Iterator[Lane]:
-        lane = idle.get()
-        os.sched_setaffinity(0, lane.cores)
-        try:
-            yield lane
-        finally:
-            idle.put(lane)
-
-    def run_natively(name: str) -> None:
-        with a_lane():
-            jobs[name] = prepare(name, scratch, args.scale)
-            # The first run also reads the program from the disk.
-            natives[name] = min((measure(jobs[name]) for _ in range(2)), key=lambda result: result.seconds)
-
-    def run_cell(system: str, cell: tuple[int, str]) -> None:
-        percent, name = cell
-        native = natives[name]
-        with a_lane() as lane, lane.confine[system](native.peak_mib * percent / 100) as prefix:
-            limit = max(args.limit * native.seconds, 10)
-            result = cells[system, name, percent] = attempt(
-                system, partial(measure_against, native, jobs[name], prefix, limit)
-            )
-        print(f"{name} at {percent}% on {system}: {describe(system, native, result)}", file=sys.stderr)
-
-    def run_swaps() -> None:
-        # Runs on plain swap take turns, so that each has the whole disk.
-        for system, each in (("swap", map), ("zswap", pool.map)):
-            if system in names:
-                with swap_file(SWAP_GIB), zswap(system == "zswap"):
-                    list(each(partial(run_cell, system), product(args.peer_percents or args.percents, args.jobs)))
-
-    with contextlib.ExitStack() as stack:
-        width = len(cores) // args.lanes
-        for first in range(0, width * args.lanes, width):
-            os.sched_setaffinity(0, cores[first : first + width])
-            racks = {name: on_rack(stack.enter_context(scratch_rack(path))) for name, path in binaries(args).items()}
-            idle.put(Lane(cores[first : first + width], racks | dict.fromkeys(SWAPS, in_cgroup)))
-        os.sched_setaffinity(0, cores)
-        pool = ThreadPoolExecutor(args.lanes + 1)
-        stack.callback(pool.shutdown, cancel_futures=True)
-        list(pool.map(run_natively, args.jobs))
-        work = [pool.submit(run_swaps)]
-        for system in binaries(args):
-            percents = (system == "other" and args.peer_percents) or args.percents
-            work += [pool.submit(run_cell, system, cell) for cell in product(sorted(percents), args.jobs)]
-        for item in work:
-            item.result()
-
-    print(f"| Job, on {width} cores | Local | {' | '.join(names)} |\n|{' --- |' * (len(names) + 2)}")
-    for name, percent in product(args.jobs, args.percents):
-        native = natives[name]
-        row = [describe(system, native, cells.get((system, name, percent), "")) for system in names]
-        print(f"| {name}: {native.seconds:.1f} s, {native.peak_mib:.0f} MiB | {percent}% | {' | '.join(row)} |")
-    for percent in args.percents:
-        row = []
-        for system in names:
-            results = [(cells.get((system, name, percent)), natives[name]) for name in args.jobs]
-            ratios = [result.seconds / native.seconds for result, native in results if isinstance(result, Result)]
-            row.append(f"{statistics.geometric_mean(ratios):.2f} of {len(ratios)}" if ratios else "")
-        print(f"| Geometric mean of those that finished | {percent}% | {' | '.join(row)} |")
+    """Time over native time, with the number of faults and the wait and the processor time for each."""
+    table = compare(args, {name: prepare(name, args, scratch) for name in args.jobs}, time_and_faults)
+    show(table, TIME_AND_FAULTS, time_and_faults)
+    for percent in args.percents if len(args.jobs) > 1 else []:
+        means = []
+        for system in table[args.jobs[0], percent]:
+            cells = [table[name, percent][system] for name in args.jobs]
+            if ratios := [cell.median(cell.slowdown) for cell in cells if cell.results]:
+                share = "" if len(ratios) == len(cells) else f" (only {len(ratios)} finished)"
+                means.append(f"{system} {statistics.geometric_mean(ratios):.2f}x{share}")
+        print(f"geometric mean {percent}%:", " | ".join(means))
 
 
-def describe(system: str, native: Result, result: Result | str) -> str:
-    if isinstance(result, str):
-        return result
-    memory = "" if system in SWAPS else f" ({result.peak_mib:.0f} MiB local, {result.first_mib:.0f} in the pager)"
-    return f"{result.seconds / native.seconds:.2f}{memory}"
+def large(args: argparse.Namespace, scratch: Path) -> None:
+    """The slowdown of a tenant of over 16 GiB. It needs about 50 GiB of memory for each rack."""
+    show(compare(args, {"large": prepare("large", args, scratch)}, time_and_faults), TIME_AND_FAULTS, time_and_faults)
 
 
-def crowd(args: argparse.Namespace, scratch: Path) -> None:
-    """Many tenants at once, each against its own time in a native crowd."""
-    with ThreadPoolExecutor(args.tenants) as pool:
-        jobs = dict(zip(args.jobs, pool.map(lambda name: prepare(name, scratch, args.scale), args.jobs), strict=True))
-        names = [args.jobs[index % len(args.jobs)] for index in range(args.tenants)]
-        # Sampling a crowd often would slow it, so the peaks come from runs of their own.
-        alone = dict(zip(jobs, pool.map(measure, jobs.values()), strict=True))
+def configure(args: argparse.Namespace, scratch: Path) -> None:
+    """`./configure && make` with nothing remote."""
+    table = compare(args, {"configure": prepare("configure", args, scratch)}, time_and_faults)
+    show(table, "slowdown", time_and_faults)
 
-        def together(system: str, confine: Confine, percent: int, limit: float) -> tuple[list[Result | str], float]:
-            def one(name: str) -> Result | str:
-                with confine(alone[name].peak_mib * percent / 100) as prefix:
-                    return attempt(system, partial(measure_against, alone[name], jobs[name], prefix, limit, 0.5))
 
-            began = time.monotonic()
-            return list(pool.map(one, names)), time.monotonic() - began
+def memory(args: argparse.Namespace, scratch: Path) -> None:
+    """The most that a task takes of its host, with the pager and the kernel's share, over its cap."""
 
-        natives, total = together("native", lambda _: contextlib.nullcontext([]), 100, 900)
-        print(f"{args.tenants} tenants take {total:.1f} s natively", flush=True)
-        for system, confine in systems(args):
-            for percent in args.percents:
-                results, seconds = together(system, confine, percent, args.limit * total)
-                ratios: dict[str, list[float]] = {name: [] for name in jobs}
-                for name, native, result in zip(names, natives, results, strict=True):
-                    if isinstance(native, Result) and isinstance(result, Result):
-                        ratios[name].append(result.seconds / native.seconds)
-                every = [ratio for some in ratios.values() for ratio in some]
-                print(f"{system} at {percent}%: {seconds / total:.2f} in all; {len(every)} finished", end="")
-                print(f", geometric mean {statistics.geometric_mean(every):.2f}" if every else "")
-                for name, some in ratios.items():
-                    print(f"  {name}:", *(f"{ratio:.2f}" for ratio in sorted(some)), flush=True)
+    def how(cell: Cell) -> str:
+        peak = max(run.peak_mib for run in cell.results)
+        return f"{peak:.0f}M/{cell.cap_mib}M={peak / cell.cap_mib:.2f}x"
+
+    jobs = {name: prepare(name, args, scratch) for name in args.jobs}
+    show(compare(args, jobs, how, weigh=True), "the highest peak over the cap", how)
+
+
+def figures(*names: str) -> Callable[[Cell], str]:
+    def one(cell: Cell, name: str) -> str:
+        return cell.spread(lambda run: run.figures[name], 0)
+
+    return lambda cell: " ".join(one(cell, name) for name in names)
+
+
+def miss(args: argparse.Namespace, scratch: Path) -> None:
+    """One miss as a thread sees it, while three others miss too."""
+
+    def how(cell: Cell) -> str:
+        cost = cell.cost(lambda run: run.figures["misses"])
+        return f"{figures('mean_us', 'p50_us', 'p99_us')(cell)} {cost:.0f}cpu-us {cell.spread(cell.slowdown)}x"
+
+    job = Job([compile_c(scratch, "miss_time", PROGRAMS), str(int(512 * args.scale)), str(int(100_000 * args.scale))])
+    show(
+        compare(args, {"miss": job}, how),
+        "us for a miss: mean p50 p99, processor time over all processes; slowdown",
+        how,
+    )
 
 
 def cache(args: argparse.Namespace, scratch: Path) -> None:
     """A cache's latency at a fixed offered load, counted from when each request was due."""
-    server = Cache(args.server, scratch, args.scale)
 
-    def run(label: str, prefix: list[str]) -> Result:
+    def job(name: str) -> Job:
+        server = Cache(name, scratch, args.scale)
+
         def client(folder: Path) -> str:
             call(folder, *server.load)
-            print(label, call(folder, *server.load, args.rate * args.seconds, args.rate), end="", flush=True)
+            (folder / "figures").write_text(call(folder, *server.load, args.rate * args.seconds, args.rate))
             return ""
 
-        return measure(Job(server.command, client), prefix, 60 + args.limit * args.seconds)
+        return Job(server.command, client)
 
-    native = run("native:", [])
-    print(f"{args.server} has {native.peak_mib:.0f} MiB, and is offered {args.rate} requests a second")
-    for system, confine in systems(args):
-        for percent in args.percents:
-            label = f"{system} at {percent}%:"
-            with confine(native.peak_mib * percent / 100) as prefix:
-                if isinstance(result := attempt(system, partial(run, label, prefix)), str):
-                    print(label, result)
+    how = figures("p50_us", "p99_us")
+    table = compare(args, {name: job(name) for name in args.jobs}, how)
+    legend = f"us at {args.rate} requests a second: p50 p99"
+    show(table, legend, how, lambda run: f"native {run.figures['p50_us']:.0f} {run.figures['p99_us']:.0f}")
+
+
+def bgsave(args: argparse.Namespace, scratch: Path) -> None:
+    """The time of Redis's BGSAVE under a fixed offered load, and the server's p99 before it and during it."""
+    server = Cache("redis", scratch, args.scale)
+
+    def client(folder: Path) -> str:
+        call(folder, *server.load)
+        command = list(map(str, [*server.load, args.rate * 900, args.rate]))
+        with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+            try:
+                time.sleep(args.seconds)
+                load.send_signal(signal.SIGUSR1)
+                began = time.monotonic()
+                ask_redis(folder, "bgsave")
+                while load.poll() is None and not (folder / "dump.rdb").exists():
+                    time.sleep(0.005)
+                took = time.monotonic() - began
+            finally:
+                load.send_signal(signal.SIGUSR1)
+            lines, complaint = load.communicate()
+        if load.returncode:
+            raise Failed(f"the load ended with {load.returncode}: {complaint}")
+        before, during = (json.loads(line)["p99_us"] for line in lines.splitlines())
+        (folder / "figures").write_text(json.dumps({"seconds": took, "before": before, "during": during}))
+        return ""
+
+    def how(cell: Cell) -> str:
+        ratio = cell.spread(lambda run: run.figures["seconds"] / cell.native.figures["seconds"])
+        return f"{ratio}x {figures('before', 'during')(cell)}"
+
+    # The requests race with the fork, so the values that it saved differ from run to run.
+    job = Job(server.command, client, lambda folder: read_dump(folder, "dbsize"))
+    legend = f"the save's slowdown, and the p99 in us before it and during it, at {args.rate} requests a second"
+    native = "native {seconds:.2f}s {before:.0f} {during:.0f}"
+    show(compare(args, {"bgsave": job}, how), legend, how, lambda run: native.format(**run.figures))
+
+
+def crowd(args: argparse.Namespace, scratch: Path) -> None:
+    """Many tenants at once, each against its own time in a native crowd."""
+    names = [args.jobs[index % len(args.jobs)] for index in range(args.tenants)]
+    table: Table = {}
+    with ThreadPoolExecutor(args.tenants) as pool, rivals(args) as everyone:
+        jobs = dict(zip(args.jobs, pool.map(lambda name: prepare(name, args, scratch), args.jobs), strict=True))
+        # Sampling a crowd often would slow it, so the peaks come from runs of their own.
+        alone = dict(zip(jobs, pool.map(lambda job: NATIVE.run(job, period=0.02), jobs.values()), strict=True))
+
+        def together(system: System, percent: int, limit: float, cell: Cell) -> float:
+            """Adds one result for the whole crowd, whose time is the geometric mean. Returns the longest time."""
+
+            def one(name: str) -> Result | str:
+                run = partial(system.run, jobs[name], cap_mib(alone[name], percent), limit, 0.5)
+                return attempt(system, alone[name], run)
+
+            with system.ready():
+                before = system.shared_seconds()
+                outcomes = list(pool.map(one, names))
+                shared = system.shared_seconds() - before
+            runs = [run for run in outcomes if isinstance(run, Result)]
+            if mishaps := [run for run in outcomes if isinstance(run, str)]:
+                cell.mishaps += [f"{mishaps.count(kind)} {kind}" for kind in set(mishaps)]
+                return limit
+            whole = Result(
+                seconds=statistics.geometric_mean(run.seconds for run in runs),
+                peak_mib=sum(alone[name].peak_mib for name in names),
+                processor_seconds=shared + sum(run.processor_seconds for run in runs),
+                faults=sum(run.faults for run in runs),
+                remote_faults=sum(run.remote_faults for run in runs),
+                stall_seconds=sum(run.stall_seconds for run in runs),
+            )
+            cell.results.append(whole)
+            return max(run.seconds for run in runs)
+
+        natives = Cell(Result(), 0)
+        together(NATIVE, 100, 900, natives)
+        for _ in range(args.repeats):
+            limit = args.limit * together(NATIVE, 100, 900, natives)
+            for percent, system in ((percent, system) for percent in args.percents for system in everyone):
+                cells = table.setdefault((f"{args.tenants} tenants", percent), {})
+                together(system, percent, limit, cells.setdefault(system.name, Cell(Result(), 0)))
+    for cell in (cell for cells in table.values() for cell in cells.values()):
+        cell.native = typical(natives.results)
+    show(table, f"geometric mean {TIME_AND_FAULTS}", time_and_faults)
+
+
+def time_of(folder: Path, *command: str) -> float:
+    began = time.monotonic()
+    call(folder, *command)
+    return time.monotonic() - began
 
 
 def costs(args: argparse.Namespace, scratch: Path) -> None:
@@ -218,7 +345,7 @@ def costs(args: argparse.Namespace, scratch: Path) -> None:
     for system, binary in binaries(args).items():
         with scratch_rack(binary, "--processors", str(args.processors), "--memory", str(args.memory)) as rack:
             print(f"{system} calls, us:", call(scratch, *paged(rack, 256), call_time), end="")
-            starts = sorted(measure(Job(["true"]), paged(rack, 64)).seconds * 1e3 for _ in range(31))
+            starts = sorted(time_of(scratch, *paged(rack, 64), "true") * 1e3 for _ in range(31))
             print(f"{system} `run -- true`: median {starts[15]:.1f} ms, {starts[0]:.1f} to {starts[-1]:.1f}")
             for size in (mib // 8, mib * 2):
                 pager = measure(Job([fault_time, str(size), "2000"]), paged(rack, size / 4)).first_mib
@@ -240,42 +367,55 @@ def costs(args: argparse.Namespace, scratch: Path) -> None:
 
 
 def main() -> None:
-    rivals = argparse.ArgumentParser(add_help=False, parents=[common_options()])
-    rivals.add_argument("--other", type=Path, help="another Fatewire binary to measure")
-    peers = argparse.ArgumentParser(add_help=False, parents=[rivals])
-    peers.add_argument("--swap", action="store_true", help="also measure a swap file behind a memory cgroup")
-    peers.add_argument("--zswap", action="store_true", help="the same with zswap, whose pool the limit leaves out")
-    peers.add_argument("--limit", type=float, default=15, help="give up at this many times the native time")
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
 
     def command(
-        run: Callable[[argparse.Namespace, Path], None], percents: list[int], jobs: list[str]
+        run: Callable[[argparse.Namespace, Path], None], percents: list[int], jobs: list[str], scale: float = 0.5
     ) -> argparse.ArgumentParser:
-        sub = commands.add_parser(run.__name__, help=run.__doc__, parents=[peers if percents else rivals])
-        sub.set_defaults(run=run)
+        sub = commands.add_parser(run.__name__, help=run.__doc__, parents=[common_options(scale)])
+        sub.set_defaults(run=run, jobs=jobs, links=[])
+        sub.add_argument("--other", type=Path, help="an older Fatewire binary to measure in turn")
+        sub.add_argument("--install", action="store_true", help="only install what this needs")
         if percents:
             sub.add_argument("--percents", nargs="+", type=int, default=percents, help="shares to keep local")
-        if jobs:
-            sub.add_argument("--jobs", nargs="+", choices=JOBS, default=jobs)
+            sub.add_argument("--repeats", type=int, default=1, help="runs of each system")
+            sub.add_argument("--links", nargs="+", choices=systems.LINKS, default=["default"], help="a rack for each")
+            sub.add_argument("--swap", action="store_true", help="also measure a swap file behind a memory cgroup")
+            sub.add_argument(
+                "--zswap", action="store_true", help="the same with zswap, whose pool the limit leaves out"
+            )
+            sub.add_argument("--swap-gib", type=int, default=20 if run is large else 8, help="the swap file's size")
+            sub.add_argument("--limit", type=float, default=30, help="give up at this many times the native time")
+        if run in (slowdown, memory, crowd):
+            sub.add_argument("--jobs", nargs="+", choices=[*GROUPS, *JOBS, *OTHERS], default=jobs)
         return sub
 
-    sub = command(slowdown, [100, 75, 50, 25], [name for name in JOBS if name != "redis-bgsave"])
-    sub.add_argument("--lanes", type=int, default=1, help="split the cores, and run this many jobs side by side")
-    sub.add_argument("--peer-percents", nargs="+", type=int, help="fewer shares for --other, --swap and --zswap")
-    sub = command(crowd, [50, 25], ["redis", "memcached", "duckdb", "java", "go", "sqlite", "python", "sort"])
-    sub.add_argument("--tenants", type=int, default=32)
-    sub = command(cache, [100, 75, 50, 25], [])
-    sub.add_argument("--server", choices=["redis", "memcached"], default="redis")
+    command(slowdown, [25], ["five"])
+    command(memory, [25], ["five"])
+    command(miss, [25], [])
+    command(large, [25], ["memcached"])
+    command(configure, [2000], ["configure"])
+    sub = command(crowd, [50], ["redis", "memcached", "duckdb", "java", "go", "sqlite", "python", "sort"], 0.25)
+    sub.add_argument("--tenants", type=int, default=len(os.sched_getaffinity(0)))
+    sub = command(cache, [50], ["redis"])
+    sub.add_argument("--jobs", nargs="+", choices=["redis", "memcached"], default=["redis"])
     sub.add_argument("--rate", type=int, default=10_000, help="requests a second")
     sub.add_argument("--seconds", type=int, default=4)
-    sub = command(costs, [], [])
+    sub = command(bgsave, [110, 50], ["redis"])
+    sub.add_argument("--rate", type=int, default=10_000, help="requests a second")
+    sub.add_argument("--seconds", type=int, default=2, help="how long the load runs before the save")
+    sub = command(costs, [], [], 1)
     sub.add_argument("--rate", type=int, default=2_000_000, help="the busy rack's page operations a second")
     sub.add_argument("--seconds", type=int, default=10, help="how long the rack is busy")
     sub.add_argument("--processors", type=int, default=32)
     sub.add_argument("--memory", type=int, default=16)
 
     args = parser.parse_args()
+    args.jobs = [job for name in args.jobs for job in GROUPS.get(name, [name])]
+    packages.install([name.removesuffix("-bgsave") for name in args.jobs] + args.links)
+    if args.install:
+        return
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="fatewire-jobs-") as scratch:
         args.run(args, Path(scratch))

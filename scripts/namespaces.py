@@ -59,11 +59,11 @@ def is_healthy(status: Status) -> bool:
 class Rack:
     """The hosts' shares of a rack, and the faults that a host or the network can have. Commands run on `client`."""
 
-    def __init__(self, binary: str, folder: Path, hosts: dict[str, Host], client: str) -> None:
+    def __init__(self, binary: str, folder: Path, hosts: dict[str, Host], client: str, pipelines: int) -> None:
         self.binary, self.folder, self.client = binary, folder, client
         self.address = {name: f"192.0.2.{number}" for number, name in enumerate(hosts, 1)}
         self.topology = folder / "topology.toml"
-        lines = ["pipelines = 2"]
+        lines = [f"pipelines = {pipelines}"]
         for name, host in hosts.items():
             lines += [f"[hosts.{name}]", f'address = "{self.address[name]}"', f"racks.0 = {{ {host.share} }}"]
             lines += [f'controllers = ["{host.controller}"]'] if host.controller else []
@@ -124,21 +124,21 @@ class Rack:
 
 
 @contextlib.contextmanager
-def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None) -> Iterator[Rack]:
+def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None, pipelines: int = 2) -> Iterator[Rack]:
     """A healthy rack. Each host has a namespace, on a bridge in one more, and nothing leaves them."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     with contextlib.ExitStack() as stack:
         folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")))
         folder.mkdir(exist_ok=True)
-        rack = Rack(binary, folder, hosts, client)
-        for host in ["hub", *hosts]:
+        rack, hub = Rack(binary, folder, hosts, client, pipelines), f"hub-{client}"
+        for host in [hub, *hosts]:
             run(["ip", "netns", "add", namespace(host)])
             stack.callback(run, ["ip", "netns", "delete", namespace(host)])
             stack.callback(signal_host, host, signal.SIGKILL)
-        run(inside("hub", "ip", "link", "add", "hub", "up", "type", "bridge"))
+        run(inside(hub, "ip", "link", "add", "hub", "up", "type", "bridge"))
         for host, address in rack.address.items():
             wire = f"link add to-{host} up master hub type veth peer name wire netns {namespace(host)}"
-            run(inside("hub", "ip", "-batch", "-"), wire)
+            run(inside(hub, "ip", "-batch", "-"), wire)
             run(inside(host, "ip", "-batch", "-"), f"link set lo up\naddr add {address}/24 dev wire\nlink set wire up")
         rack.up(*hosts)
         rack.await_health()

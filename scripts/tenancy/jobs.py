@@ -10,6 +10,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from .packages import KEPT
+
 PROGRAMS = Path(__file__).with_name("programs")
 SELF_CHECKING = Path(__file__).resolve().parents[2] / "crates/fatewire/tests/tenants"
 
@@ -25,8 +27,8 @@ def call(folder: Path, *command: object) -> str:
     return done.stdout
 
 
-def compile_c(inputs: Path, name: str) -> str:
-    call(inputs, "cc", "-O2", "-pthread", "-o", name, SELF_CHECKING / f"{name}.c")
+def compile_c(inputs: Path, name: str, folder: Path = SELF_CHECKING) -> str:
+    call(inputs, "cc", "-O2", "-pthread", "-o", name, folder / f"{name}.c")
     return str(inputs / name)
 
 
@@ -79,19 +81,20 @@ def redis_saving(inputs: Path, scale: float) -> Job:
             time.sleep(0.05)
         return ask_redis(folder, "dbsize")
 
-    def read_dump(folder: Path) -> str:
-        call(folder, "redis-check-rdb", "dump.rdb")
-        with subprocess.Popen(plain.command, cwd=folder) as server:
-            try:
-                while server.poll() is None and "\nloading:0" not in call(
-                    folder, "sh", "-c", "redis-cli -s socket info; :"
-                ):
-                    time.sleep(0.05)
-                return ask_redis(folder, "debug", "digest")
-            finally:
-                server.kill()
+    return Job(plain.command, client, lambda folder: read_dump(folder, "debug", "digest"))
 
-    return Job(plain.command, client, read_dump)
+
+def read_dump(folder: Path, *question: str) -> str:
+    call(folder, "redis-check-rdb", "dump.rdb")
+    with subprocess.Popen(["sh", "-c", f"exec {REDIS}"], cwd=folder) as server:
+        try:
+            while server.poll() is None and "\nloading:0" not in call(
+                folder, "sh", "-c", "redis-cli -s socket info; :"
+            ):
+                time.sleep(0.05)
+            return ask_redis(folder, *question)
+        finally:
+            server.kill()
 
 
 def make(inputs: Path, source: str, recipe: str) -> Job:
@@ -145,7 +148,7 @@ def java(inputs: Path, scale: float) -> Job:
 
 def go(inputs: Path, scale: float) -> Job:
     shutil.copy(PROGRAMS / "records.go", inputs)
-    call(inputs, "env", f"GOCACHE={inputs}/cache", "go", "build", "records.go")
+    call(inputs, "env", f"GOCACHE={KEPT}/go", "go", "build", "records.go")
     return Job(["env", "GOMAXPROCS=4", str(inputs / "records"), str(int(200_000 * scale))])
 
 
@@ -179,11 +182,31 @@ def sort(inputs: Path, scale: float) -> Job:
     return Job(["bash", "-o", "pipefail", "-c", f"LC_ALL=C sort -S 4G --parallel=4 {inputs}/lines | sha256sum"])
 
 
+def configure(inputs: Path, _: float) -> Job:
+    """Libtool's library: a thousand short processes, none of which is large."""
+    call(inputs, "libtoolize", "--copy", "--ltdl=source")
+    call(inputs / "source", "autoreconf", "--install", "--force")
+    steps = f"{inputs}/source/configure --enable-ltdl-install CFLAGS=-O2 > /dev/null && make -s > /dev/null"
+    return Job(["sh", "-c", f"{steps} && cksum config.h .libs/*.o"])
+
+
+def large(inputs: Path, _: float) -> Job:
+    """memcached with over 16 GiB of values."""
+    load = [compile_c(inputs, "cache_load"), "memcached", "socket", 4_300_000, 4000, 100]
+
+    def client(folder: Path) -> str:
+        call(folder, *load)
+        call(folder, *load, 1_000_000)
+        return ""
+
+    return Job(Cache("memcached", inputs, 1).command, client)
+
+
 JOBS: dict[str, Callable[[Path, float], Job]] = {
     "redis": lambda inputs, scale: Cache("redis", inputs, scale).job(),
     "redis-bgsave": redis_saving,
     "memcached": lambda inputs, scale: Cache("memcached", inputs, scale).job(),
-    **{job.__name__: job for job in (gcc, rustc, duckdb, java, go, sqlite, python, sort)},
+    **{job.__name__: job for job in (gcc, rustc, duckdb, java, go, sqlite, python, sort, configure, large)},
 }
 
 

@@ -63,3 +63,23 @@ def cgroup(controller: str) -> Iterator[Path]:
 def joining(group: Path) -> list[str]:
     """The prefix that starts a command in a cgroup."""
     return ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(group / "cgroup.procs")]
+
+
+@contextlib.contextmanager
+def within(group: Path) -> Iterator[None]:
+    """The processes that this one starts meanwhile stay in the cgroup."""
+    (group / "cgroup.procs").write_text("0")
+    try:
+        yield
+    finally:
+        (group.parent / "cgroup.procs").write_text("0")
+
+
+def processor_seconds(group: Path) -> float:
+    return int(read(group / "cpuacct.usage")) / 1e9
+
+
+def major_faults(group: Path) -> int:
+    """The faults for which a cgroup's processes, and the children that they have reaped, waited for a disk."""
+    stats = (read(f"/proc/{pid}/stat").rpartition(")")[2].split() for pid in read(group / "cgroup.procs").split())
+    return sum(int(fields[9]) + int(fields[10]) for fields in stats if fields)

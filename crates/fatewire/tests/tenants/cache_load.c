@@ -2,7 +2,8 @@
  *
  * Usage: cache_load redis|memcached SOCKET KEYS VALUE_BYTES RANDOM_PERCENT [REQUESTS [RATE]]
  * Without REQUESTS it stores each key. With them it then makes that many, 70% reads, half of them to 1.6% of the keys.
- * With a RATE each request is due at a fixed time, from which its latency counts. */
+ * With a RATE each request is due at a fixed time, from which its latency counts. A SIGUSR1 then divides the
+ * requests into two periods, each with a line of figures, and a second one ends the load. */
 #include "check.h"
 #include <poll.h>
 #include <sys/prctl.h>
@@ -16,8 +17,20 @@ static struct sockaddr_un server = {.sun_family = AF_UNIX};
 static long keys, value_bytes, random_bytes, requests, rate, began;
 static uint32_t *versions;
 static float *latencies;
+static _Atomic long total, divide;
 
 static long nanos(void) { return micros() * 1e3; }
+
+static void end_period(int signal) {
+    long due = (nanos() - began) / 1e9 * rate / CONNECTIONS;
+    if (signal && due * CONNECTIONS < total) *(divide ? &total : &divide) = due * CONNECTIONS;
+}
+
+static void report(float *period, long count, double per_second) {
+    qsort(period, count, sizeof *period, ascending);
+    printf("{\"per_s\": %.0f, \"p50_us\": %.0f, \"p99_us\": %.0f, \"p999_us\": %.0f}\n", per_second, period[count / 2],
+           period[count * 99 / 100], period[count * 999 / 1000]);
+}
 
 /* Appends a key's present value and a line end. */
 static char *put_value(char *at, long key) {
@@ -55,7 +68,7 @@ static void *converse(void *first) {
     char text[DEPTH * TEXT_MAX];
     struct pollfd link = {.fd = socket(AF_UNIX, SOCK_STREAM, 0), .events = POLLIN};
     MUST(!connect(link.fd, (void *)&server, sizeof server) && !prctl(PR_SET_TIMERSLACK, 1));
-    for (long count = (requests ?: keys) / CONNECTIONS, sent = 0, answered = 0, matched = 0; answered < count;) {
+    for (long count, sent = 0, answered = 0, matched = 0; answered < (count = total / CONNECTIONS) || answered < sent;) {
         char *end = text;
         long now = nanos(), pause = 999999999;
         for (; sent < count && sent - answered < DEPTH; sent++) {
@@ -91,15 +104,15 @@ int main(int count, char **arguments) {
     keys = atol(arguments[3]) / CONNECTIONS * CONNECTIONS, value_bytes = atol(arguments[4]);
     random_bytes = value_bytes * atol(arguments[5]) / 100;
     requests = count > 6 ? atol(arguments[6]) / CONNECTIONS * CONNECTIONS : 0, rate = count > 7 ? atol(arguments[7]) : 0;
-    long total = requests ?: keys;
+    total = requests ?: keys;
     MUST(keys > 0 && value_bytes <= VALUE_MAX);
     MUST((versions = calloc(keys, sizeof *versions)) && (latencies = calloc(total, sizeof *latencies)));
     pthread_t threads[CONNECTIONS];
     began = nanos() + (rate ? 10000000 : 0);
+    signal(SIGUSR1, end_period);
     for (long i = 0; i < CONNECTIONS; i++) MUST(!pthread_create(&threads[i], NULL, converse, (void *)i));
     for (long i = 0; i < CONNECTIONS; i++) MUST(!pthread_join(threads[i], NULL));
-    double seconds = (nanos() - began) / 1e9;
-    qsort(latencies, total, sizeof *latencies, ascending);
-    printf("{\"per_s\": %.0f, \"p50_us\": %.0f, \"p99_us\": %.0f, \"p999_us\": %.0f}\n", total / seconds,
-           latencies[total / 2], latencies[total * 99 / 100], latencies[total * 999 / 1000]);
+    double per_second = total * 1e9 / (nanos() - began);
+    if (divide) report(latencies, divide, per_second);
+    report(latencies + divide, total - divide, per_second);
 }

@@ -1,0 +1,44 @@
+/* Four threads touch pages at random, write three in ten, and time each touch of a page that is not local.
+ * Every page is checked, and none compresses. Usage: miss_time MIB TOUCHES_FOR_EACH_THREAD */
+#include "../../../crates/fatewire/tests/tenants/check.h"
+
+enum { THREADS = 4, PAUSE_MICROS = 5 };
+
+static long pages, touches;
+static _Atomic long misses;
+static float *times;
+static pthread_barrier_t filled;
+
+static void *touch(void *seed) {
+    char *memory = map(pages * PAGE, 0);
+    uint64_t *tags = calloc(pages, sizeof *tags);
+    for (long i = 0; i < pages; i++) stamp(memory + i * PAGE, tags[i] = mix(i + 1));
+    pthread_barrier_wait(&filled);
+    for (long i = 0; i < touches; i++) {
+        uint64_t draw = mix(i * THREADS + (long)seed + 1), page = draw % pages;
+        unsigned char is_local;
+        MUST(!mincore(memory + page * PAGE, PAGE, &is_local));
+        double before = micros();
+        (void)*(volatile char *)(memory + page * PAGE);
+        float time = micros() - before;
+        if (!(is_local & 1)) times[misses++] = time;
+        expect(memory + page * PAGE, tags[page], "after a touch");
+        if (mix(draw) % 10 < 3) stamp(memory + page * PAGE, tags[page] = draw);
+        for (before = micros(); micros() - before < PAUSE_MICROS;) {}
+    }
+    return NULL;
+}
+
+int main(int count, char **arguments) {
+    MUST(count == 3 && !pthread_barrier_init(&filled, NULL, THREADS));
+    pages = atol(arguments[1]) * (MIB / PAGE) / THREADS, touches = atol(arguments[2]);
+    times = mmap(NULL, THREADS * touches * sizeof *times, RW, MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    pthread_t threads[THREADS];
+    for (long i = 0; i < THREADS; i++) MUST(!pthread_create(&threads[i], NULL, touch, (void *)i));
+    for (long i = 0; i < THREADS; i++) MUST(!pthread_join(threads[i], NULL));
+    qsort(times, misses, sizeof *times, ascending);
+    double sum = 0;
+    for (long i = 0; i < misses; i++) sum += times[i];
+    fprintf(fopen("figures", "w"), "{\"misses\": %ld, \"mean_us\": %.1f, \"p50_us\": %.1f, \"p99_us\": %.1f}\n",
+            misses, sum / (misses ?: 1), times[misses / 2], times[misses * 99 / 100]);
+}
