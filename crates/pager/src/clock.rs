@@ -79,12 +79,17 @@ impl Standing {
 }
 
 /// One word of `/proc/PID/pagemap`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Observation(pub u64);
 
 impl Observation {
     pub fn is_present(self) -> bool {
         self.0 >> 63 & 1 == 1
+    }
+
+    /// Whether the page table has nothing at all for it, not even a mark or a place in swap.
+    pub fn is_empty(self) -> bool {
+        self.0 >> 62 == 0
     }
 
     /// Whether it is a guard page, or an unmarked page in swap, which older kernels show in the same way.
@@ -96,7 +101,8 @@ impl Observation {
         self.is_present() && self.0 >> 57 & 1 == 0
     }
 
-    fn is_shared(self) -> bool {
+    /// Whether the other side of a fork maps it too.
+    pub fn is_shared(self) -> bool {
         self.is_present() && self.0 >> 56 & 1 == 0
     }
 }
@@ -105,8 +111,7 @@ impl Observation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Victim {
     pub page: u64,
-    /// Whether the other side of a fork maps it too.
-    pub shared: bool,
+    pub seen: Observation,
 }
 
 fn is_marking_turn(table: &Table, number: u64) -> bool {
@@ -140,7 +145,7 @@ pub fn inspect_scanned(table: &mut Table, run: Range<u64>, seen: &[Observation],
         } else if seen.is_unmarked() {
             table.set(page, State::Resident).standing.arrive(USUAL);
         } else {
-            victims.push(Victim { page, shared: seen.is_shared() });
+            victims.push(Victim { page, seen: *seen });
         }
     }
 }
@@ -169,7 +174,7 @@ pub fn inspect(
         }
         let is_due = standing.turns() == 0 || (is_resident && any_will_do);
         if is_due || (is_resident && standing.turns() <= NEIGHBOUR_TURNS_MAX) {
-            old.push((Victim { page, shared: seen.is_shared() }, is_due));
+            old.push((Victim { page, seen: *seen }, is_due));
         }
         if marks {
             standing.life |= MARKED;

@@ -1,19 +1,19 @@
 //! Reclaimers: the threads that keep a reserve of local memory free, off the path of any fault.
 
+mod spans;
+mod take;
+
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::abi::{action, outcome};
-use crate::cache::Packed;
 use crate::clock::{self, Victim};
 use crate::crew::lock;
 use crate::pager::Pager;
 use crate::remote::{Link, Request};
-use crate::slots::{Slot, Stored};
 use crate::space::{Space, addresses};
 use crate::table::{CHUNK_PAGES, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, growth};
+use crate::{Failure, PAGE_BYTES, growth};
 
 /// One turn of a clock's hand.
 pub const TURN: u64 = 1 << 32;
@@ -135,127 +135,6 @@ impl Reclaimer<'_> {
         victims
     }
 
-    /// Tries each way of taking a page, from the cheapest on. A page that none of them takes is pinned.
-    fn evict(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
-        let mut take = |action, pages: &[u64]| self.take(space, action, pages, caches);
-        let pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
-        let shared: Vec<u64> = victims.iter().filter(|victim| victim.shared).map(|victim| victim.page).collect();
-        Self::unshare(space, &shared);
-        let first = take(action::MOVE, &pages)?;
-        // A page stays copy-on-write after the other side of a fork has gone, which the page map does not show.
-        Self::unshare(space, &first.busy);
-        let second = take(action::MOVE, &first.busy)?;
-        let third = take(action::MOVE_EXECUTABLE, &first.refused)?;
-        Self::unshare(space, &third.busy);
-        let mut pinned = [second.busy, take(action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
-        let mut runs: Vec<&[u64]> = third.refused.chunk_by(|a, b| a + 1 == *b).collect();
-        while let Some(run) = runs.pop() {
-            let Left { busy, refused } = take(action::REMAP, run)?;
-            pinned.extend(busy);
-            // A run that crosses from one mapping into another is refused whole.
-            match run.split_at(run.len() / 2) {
-                (low @ [_, ..], high) if !refused.is_empty() => runs.extend([low, high]),
-                _ => pinned.extend(refused),
-            }
-        }
-        let mut table = space.table();
-        for page in pinned {
-            if table.get(page).is_local() {
-                table.set(page, State::Pinned).standing.arrive(clock::RANK_MAX);
-            }
-        }
-        Ok(())
-    }
-
-    fn unshare(space: &Space, pages: &[u64]) {
-        if !pages.is_empty()
-            && let Some(evictor) = &*lock(&space.evictor)
-        {
-            space.evictor_may_fault.store(true, SeqCst);
-            // If the evictor has gone, the next command finds that out.
-            let _ = evictor.bay().ask(action::UNSHARE, pages);
-            space.evictor_may_fault.store(false, SeqCst);
-        }
-    }
-
-    /// Has the evictor take those of the pages that are still local, and stores them.
-    fn take(&mut self, space: &Space, action: u32, pages: &[u64], caches: bool) -> Result<Left, Failure> {
-        if pages.is_empty() {
-            return Ok(Left::default());
-        }
-        let channel = lock(&space.evictor);
-        let Some(evictor) = channel.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
-        let bay = evictor.bay();
-        // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
-        // The evictor would take that one. A `REMAP` has events of its own, and takes no writable page.
-        let steady = (action != action::REMAP && space.has_unregistered.load(SeqCst)).then(|| space.steady());
-        let (pages, former) = claim(self.pager, space, pages, action == action::REMAP);
-        if pages.is_empty() {
-            return Ok(Left::default());
-        }
-        space.evictor_may_fault.store(action == action::REMAP, SeqCst);
-        let outcomes = bay.ask(action, &pages);
-        space.evictor_may_fault.store(false, SeqCst);
-        drop((steady, channel));
-        let outcomes = outcomes.and_then(|outcomes| bay.unload(&outcomes, &mut self.data).map(|()| outcomes));
-        // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
-        let Ok(outcomes) = outcomes else {
-            space.under_clock.store(false, SeqCst);
-            return Ok(Left::default());
-        };
-        self.settle(space, &pages, &former, &outcomes, caches)
-    }
-
-    /// Records what became of each `Moving` page, and writes out those that have changed.
-    fn settle(
-        &mut self,
-        space: &Space,
-        pages: &[u64],
-        former: &[State],
-        outcomes: &[u8],
-        caches: bool,
-    ) -> Result<Left, Failure> {
-        let pager = self.pager;
-        pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
-        let (now, mut taken) = (pager.budget.now(), self.data.chunks_exact(PAGE_BYTES));
-        let (mut left, mut writes) = (Left::default(), Vec::new());
-        // The locks are taken anew for each page, since faults wait for them.
-        for ((&page, &former), &outcome) in pages.iter().zip(former).zip(outcomes) {
-            let data = (outcome == outcome::TAKEN).then(|| taken.next()).flatten();
-            let data = data.filter(|data| *data != &ZEROS[..PAGE_BYTES]);
-            let content = data.map(|data| (data, pager.key.digest(data), caches.then(|| Packed::new(data))));
-            let mut table = space.table();
-            match (outcome, content) {
-                _ if table.get(page).state() == State::Dropped => table.forget(page),
-                (_, Some((data, digest, packed))) => {
-                    let mut slots = lock(&pager.slots);
-                    let Some(stored) = slots.store(table.set(page, State::Moving).slot.take(), digest) else {
-                        drop((slots, table));
-                        return Err(growth::out_of_room(pager));
-                    };
-                    let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
-                    drop(slots);
-                    let entry = table.set(page, State::Absent);
-                    (entry.slot, entry.standing.evicted) = (Some(slot), now);
-                    writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
-                    drop(table);
-                    packed.inspect(|packed| pager.cache.insert(slot, packed, &pager.budget));
-                }
-                (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),
-                _ => {
-                    table.set(page, former);
-                    if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
-                }
-            }
-        }
-
-        for (slot, data) in &writes {
-            self.link.submit(slot.page().into(), slot.page(), Request::Write(data)).map_err(Failure::Remote)?;
-        }
-        self.await_answers(writes.len(), |page| lock(&pager.slots).written(Slot::at(page)))?;
-        Ok(left)
-    }
-
     fn await_answers(&mut self, mut expected: usize, mut answered: impl FnMut(u32)) -> Result<(), Failure> {
         let began = Instant::now();
         while expected > 0 {
@@ -285,32 +164,4 @@ impl Reclaimer<'_> {
         ranges.into_iter().for_each(|range| lock(&self.pager.slots).discarded(range));
         Ok(())
     }
-}
-
-/// The pages that the evictor left in place.
-#[derive(Default)]
-struct Left {
-    busy: Vec<u64>,
-    refused: Vec<u64>,
-}
-
-/// Makes `Moving` those of the pages that may be evicted, and returns them with their former states.
-fn claim(pager: &Pager, space: &Space, pages: &[u64], one_run: bool) -> (Vec<u64>, Vec<State>) {
-    let mut table = space.table();
-    let must_stay = pager.eviction_barred.load(SeqCst) || space.page_map.get().is_none();
-    let (mut claimed, mut former) = (Vec::new(), Vec::new());
-    for &page in pages {
-        let entry = table.get(page);
-        let breaks_run = one_run && claimed.last().is_some_and(|last| last + 1 != page);
-        if table.eviction_paused || breaks_run {
-            break;
-        } else if entry.is_local() && (must_stay || table.is_kept(page)) {
-            table.set(page, State::Pinned);
-        } else if entry.is_local() {
-            table.set(page, State::Moving);
-            claimed.push(page);
-            former.push(entry.state());
-        }
-    }
-    (claimed, former)
 }

@@ -16,6 +16,7 @@ use crate::crew::lock;
 use crate::{PAGE_BYTES, proc};
 
 /// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
+/// It may be asked by one thread at a time.
 pub struct Evictor {
     channel: UnixStream,
     /// Whether the space has ever registered buffers with an io_uring, which its count of pinned pages leaves out.
@@ -53,49 +54,66 @@ impl Evictor {
     pub fn bay(&self) -> Bay<'_> {
         Bay { evictor: self, address: lock(&self.bays[self.next_bay.fetch_add(1, SeqCst) % BAYS]) }
     }
+
+    /// Gives an order that needs no bay, and returns the outcome for each page.
+    pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
+        self.send(action, 0, pages.iter().map(|page| page * PAGE))?;
+        self.receive_outcomes(pages.len())
+    }
+
+    /// Has the kernel reclaim the pages at these addresses, and copies each to its own place in `data`.
+    pub fn reclaim(&self, addresses: &[u64], data: &mut [u8]) -> io::Result<Vec<u8>> {
+        self.send(action::RECLAIM, 0, addresses.iter().copied())?;
+        (&self.channel).read_exact(&mut data[..addresses.len() * PAGE_BYTES])?;
+        self.receive_outcomes(addresses.len())
+    }
+
+    /// A command is so short that the kernel writes it whole, whoever else is writing.
+    fn send(&self, action: u32, bay: u64, addresses: impl ExactSizeIterator<Item = u64>) -> io::Result<()> {
+        let mut command: Command = [0; _];
+        command[..2].copy_from_slice(&[(addresses.len() as u64) << 32 | u64::from(action), bay]);
+        for (place, address) in command[2..].iter_mut().zip(addresses) {
+            *place = address;
+        }
+        (&self.channel).write_all(command.as_bytes())
+    }
+
+    fn receive_outcomes(&self, count: usize) -> io::Result<Vec<u8>> {
+        let mut outcomes = vec![0; BATCH_PAGES];
+        (&self.channel).read_exact(&mut outcomes)?;
+        outcomes.truncate(count);
+        Ok(outcomes)
+    }
 }
 
 impl Bay<'_> {
-    /// Returns the outcome for each page. An evictor may be asked by one thread at a time.
+    /// Returns the outcome for each page.
     pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
-        let Evictor { channel, has_registered, .. } = self.evictor;
+        let Evictor { has_registered, .. } = self.evictor;
         // The kernel would remap a page that is pinned for good, as io_uring's and RDMA's registered buffers are.
         if action == action::REMAP && (has_registered.load(SeqCst) || proc::has_pins(self.process()?.0)) {
             return Ok(vec![outcome::BUSY; pages.len()]);
         }
-        self.send(action, pages)?;
-        let mut outcomes = vec![0; BATCH_PAGES];
-        Read::read_exact(&mut &*channel, &mut outcomes)?;
-        outcomes.truncate(pages.len());
-        Ok(outcomes)
+        self.evictor.send(action, *self.address, pages.iter().map(|page| page * PAGE))?;
+        self.evictor.receive_outcomes(pages.len())
     }
 
-    /// Moves the pages that were taken to the start of `data`, which has room for all.
+    /// Moves each page that was taken to its own place in `data`, which has room for all.
     pub fn unload(self, outcomes: &[u8], mut data: &mut [u8]) -> io::Result<()> {
         let mut address = *self.address;
         for run in outcomes.chunk_by(|a, b| a == b) {
+            let pages = data.split_off_mut(..run.len() * PAGE_BYTES).expect("there is room for all");
             if run[0] == outcome::TAKEN {
-                let pages = data.split_off_mut(..run.len() * PAGE_BYTES).expect("there is room for all");
                 // An evictor whose channel has closed exits, and the tracer takes it from there.
                 let hang_up = |_: &_| drop(self.evictor.channel.shutdown(Shutdown::Both));
                 self.process()?.1.read_exact_at(pages, address).inspect_err(hang_up)?;
             }
             address += run.len() as u64 * PAGE;
         }
-        self.send(action::EMPTY, &[])
+        self.evictor.send(action::EMPTY, *self.address, std::iter::empty())
     }
 
     fn process(&self) -> io::Result<&(Tracee, File)> {
         self.evictor.process.get().ok_or_else(|| io::ErrorKind::NotConnected.into())
-    }
-
-    /// A command is so short that the kernel writes it whole, whoever else is writing.
-    fn send(&self, action: u32, pages: &[u64]) -> io::Result<()> {
-        let mut command: Command = [0; _];
-        command[..2].copy_from_slice(&[(pages.len() as u64) << 32 | u64::from(action), *self.address]);
-        for (address, page) in command[2..].iter_mut().zip(pages) {
-            *address = page * PAGE;
-        }
-        (&self.evictor.channel).write_all(command.as_bytes())
     }
 }

@@ -142,16 +142,22 @@ pub fn first_mappings(id: Tracee) -> io::Result<(Vec<Range<u64>>, u64)> {
     Ok((named(&["", "[heap]"]).collect(), vdso.start))
 }
 
-/// The mappings of a forked child, each with whether the fork wiped it.
-pub fn inherited_mappings(id: Tracee) -> io::Result<Vec<(Range<u64>, bool)>> {
-    let mut mappings: Vec<(Range<u64>, bool)> = Vec::new();
+/// The addresses of each mapping, with its flags as `smaps` gives them.
+pub fn mapping_flags(id: Tracee) -> io::Result<Vec<(Range<u64>, String)>> {
+    let mut mappings: Vec<(Range<u64>, String)> = Vec::new();
     for line in read(id, "smaps")?.lines() {
-        if let (Some(flags), Some((_, wiped))) = (line.strip_prefix("VmFlags:"), mappings.last_mut()) {
-            *wiped = flags.split(' ').any(|flag| flag == "wf");
+        if let (Some(found), Some((_, flags))) = (line.strip_prefix("VmFlags:"), mappings.last_mut()) {
+            *flags = found.into();
         }
-        mappings.extend(addresses(line).map(|range| (range, false)));
+        mappings.extend(addresses(line).map(|range| (range, String::new())));
     }
     Ok(mappings)
+}
+
+/// The mappings of a forked child, each with whether the fork wiped it.
+pub fn inherited_mappings(id: Tracee) -> io::Result<Vec<(Range<u64>, bool)>> {
+    let is_wiped = |flags: String| flags.split(' ').any(|flag| flag == "wf");
+    Ok(mapping_flags(id)?.into_iter().map(|(range, flags)| (range, is_wiped(flags))).collect())
 }
 
 /// Whether a descriptor is `/dev/zero`, a private mapping of which is anonymous memory.

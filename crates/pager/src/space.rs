@@ -54,6 +54,8 @@ pub struct Space {
     pub page_map: OnceLock<File>,
     /// Whether it has anonymous mappings that are not paged. One could take the place of a victim's mapping.
     pub has_unregistered: AtomicBool,
+    /// Whether its pages can be taken only by moving them, and not by having the kernel reclaim them.
+    pub must_move_pages: AtomicBool,
     /// Locked from the choice of its pages until it has answered.
     pub evictor: Mutex<Option<Arc<Evictor>>>,
     /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
@@ -103,6 +105,7 @@ impl Space {
             company: Mutex::default(),
             page_map: OnceLock::new(),
             has_unregistered: false.into(),
+            must_move_pages: false.into(),
             evictor: Mutex::default(),
             under_clock: false.into(),
             evictor_may_fault: false.into(),
@@ -191,17 +194,17 @@ impl Space {
     /// Applies the events that are waiting, and appends the pages that threads wait for.
     pub fn receive(self: &Arc<Self>, faults: &mut VecDeque<Fault>) -> Result<(), Failure> {
         let mut events = self.exclusive();
-        // A thread reports its fork some time after the copy is made. A discard that another began in between must not
+        // A thread reports its fork some time after the copy is made. An unmapping that another began in between must not
         // be read first, or the child would lose pages that it has a right to.
         if events.closed || events.forker.is_some_and(|forker| !proc::may_wait_for_pager(forker)) {
             return Ok(());
         }
         let mut messages = Vec::new();
         self.uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
-        // The child was copied before any discard that is read with it, and keeps nothing reachable of an unmapping.
+        // The child may have been copied before an unmapping that is read with it, and otherwise cannot reach those pages.
         messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
         for message in messages {
-            if let Message::Remove(_) | Message::Unmap(_) = message {
+            if let Message::Unmap(_) = message {
                 self.count_change();
             }
             match message {
@@ -211,7 +214,6 @@ impl Space {
                     }
                     self.pager.parallelism.record_fault(thread);
                 }
-                Message::Remove(addresses) => self.table().discard(pages(addresses)),
                 Message::Unmap(addresses) => self.follow_unmapping(pages(addresses)),
                 // The evictor takes unwritable pages this way, and answers for them itself.
                 Message::Remap { to, .. } if (self.origin.stub..self.origin.stub + area::BYTES).contains(&to) => {}

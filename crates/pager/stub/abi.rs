@@ -39,7 +39,7 @@ pub mod area {
 /// `mremap`, with which the stub addresses the tracer, giving flags that make it fail. Our filter always reports it,
 /// and a container's filter allows it, as it would not a made-up number.
 pub const TRAP_CALL: u32 = 25;
-/// As a call's sixth argument, makes the filter pass the call without a stop.
+/// As a call's sixth argument, or the third of `futex`, makes the filter pass the call without a stop.
 pub const UNTRACED: u32 = 0xFA7E_57AB;
 
 /// What a borrowed thread is to do: the stub's first argument. The second is the address of the area.
@@ -74,7 +74,15 @@ pub mod action {
     pub const UNSHARE: u32 = 3;
     /// Only empty the bay, which every command does first. This one has no answer.
     pub const EMPTY: u32 = 4;
+    /// Send a copy of each ahead of the outcomes, and have the kernel reclaim them. This one uses no bay. A page that
+    /// is reported as taken may still be there, and must then be named in a [`KEEP`].
+    pub const RECLAIM: u32 = 5;
+    /// Keep the kernel from reclaiming them any more. Those that it has reclaimed are reported as taken.
+    pub const KEEP: u32 = 6;
 }
+
+/// In [`action::RECLAIM`], this bit of a page's address says that it is not to be paged out with the page before it.
+pub const STARTS_SPAN: u64 = 1;
 
 /// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and leaves each page that it took at
 /// the same index of the bay.
@@ -87,6 +95,8 @@ pub mod outcome {
     pub const BUSY: u8 = 2;
     /// Its mapping is locked, or has other permissions than the action suits.
     pub const REFUSED: u8 = 3;
+    /// The kernel or a seccomp filter does not allow this action on any page.
+    pub const UNSUPPORTED: u8 = 4;
 }
 
 /// The evictor's exit code when it has taken pages that it can neither hand over nor put back.

@@ -5,10 +5,11 @@ use core::mem::MaybeUninit;
 use crate::abi::area::BAY_BYTES;
 use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, action, area, outcome};
 use crate::kernel::{self, EXECUTABLE, READABLE, Result, WRITABLE, call};
+use crate::reclaim;
 
 const STAGING_BYTES: u64 = area::SIDING - area::STAGING;
 /// The launcher has closed everything else, so these numbers are certain.
-const CHANNEL: u64 = 0;
+pub const CHANNEL: u64 = 0;
 const UFFD: u64 = 1;
 
 const UFFDIO_API: u64 = 0xC018_AA3F;
@@ -19,7 +20,7 @@ const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
 const ADVISE_DONTNEED: u64 = 4;
 const ADVISE_WIPEONFORK: u64 = 18;
 const ADVISE_COLD: u64 = 20;
-const ADVISE_POPULATE_WRITE: u64 = 23;
+pub const ADVISE_POPULATE_WRITE: u64 = 23;
 
 // Resources that have limits.
 const CPU: u64 = 0;
@@ -99,11 +100,18 @@ fn confine() -> Result<()> {
     const fn allow(number: u64, skip: u64) -> u64 {
         number << 32 | skip << 16 | 0x15
     }
-    static FILTER: [u64; 18] = [
+    static FILTER: [u64; 25] = [
         // The calls of other architectures have other numbers.
         4 << 32 | 0x20,
-        0xC000_003E << 32 | 14 << 24 | 0x15,
+        0xC000_003E << 32 | 21 << 24 | 0x15,
         0x20,
+        allow(kernel::PROCESS_MADVISE, 20),
+        allow(kernel::FUTEX, 19),
+        allow(kernel::PIPE2, 18),
+        allow(kernel::FCNTL, 17),
+        allow(kernel::VMSPLICE, 16),
+        allow(kernel::WRITEV, 15),
+        allow(kernel::CLOSE, 14),
         allow(kernel::PKEY_MPROTECT, 13),
         allow(kernel::READ, 12),
         allow(kernel::WRITE, 11),
@@ -147,8 +155,12 @@ fn obey(siding: u64) -> Result<()> {
     let mut outcomes = [outcome::REFUSED; BATCH_PAGES];
 
     // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
-    empty_bay(bay)?;
+    if !matches!(action, action::RECLAIM | action::KEEP | action::UNSHARE) {
+        empty_bay(bay)?;
+    }
     match action {
+        action::RECLAIM => reclaim::reclaim(pages, siding - area::SIDING, &mut outcomes)?,
+        action::KEEP => reclaim::keep(pages, &mut outcomes),
         action::MOVE => take(pages, bay, &mut outcomes),
         action::MOVE_EXECUTABLE => {
             if protect_bay(bay, READABLE | WRITABLE | EXECUTABLE).is_ok() {
@@ -281,7 +293,7 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
 }
 
 /// A plain store in a loop would become a call to `memset`, which the stub lacks.
-fn set(place: &mut u8, outcome: u8) {
+pub fn set(place: &mut u8, outcome: u8) {
     // SAFETY: a reference is valid for a write.
     unsafe { core::ptr::write_volatile(place, outcome) }
 }
@@ -310,13 +322,13 @@ fn protect_bay(bay: u64, protection: u64) -> Result<()> {
     unsafe { call(kernel::MPROTECT, [bay, BAY_BYTES, protection, 0, 0]) }.map(drop)
 }
 
-fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {
-    // SAFETY: the only advice here that changes contents is given for the staging area.
+pub fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {
+    // SAFETY: advice that changes contents is given only for the staging area, and for pages that have been copied.
     unsafe { call(kernel::MADVISE, [address, bytes, advice, 0, 0]) }.map(drop)
 }
 
 /// Reads or writes all of a buffer on the channel.
-fn transfer(direction: u64, mut address: u64, mut bytes: u64) -> Result<()> {
+pub fn transfer(direction: u64, mut address: u64, mut bytes: u64) -> Result<()> {
     while bytes > 0 {
         // SAFETY: every caller passes a buffer of its own.
         match unsafe { call(direction, [CHANNEL, address, bytes, 0, 0]) }? {

@@ -10,6 +10,7 @@
 mod abi;
 mod evictor;
 mod kernel;
+mod reclaim;
 
 use abi::{PAGE, area, job, trap};
 use kernel::{Fd, READABLE, Result, WRITABLE, call};

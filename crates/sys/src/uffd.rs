@@ -13,13 +13,12 @@ use rustix::thread::{CapabilitySet, capabilities};
 const API: u64 = 0xAA;
 const FEATURE_EVENT_FORK: u64 = 1 << 1;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
-const FEATURE_EVENT_REMOVE: u64 = 1 << 3;
 const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
 const FEATURE_WP_ASYNC: u64 = 1 << 15;
 const FEATURE_MOVE: u64 = 1 << 16;
-const EVENTS: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_EVENT_REMOVE | FEATURE_EVENT_UNMAP;
+const EVENTS: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_EVENT_UNMAP;
 
 const REGISTER_MISSING: u64 = 1 << 0;
 const REGISTER_WP: u64 = 1 << 1;
@@ -74,8 +73,6 @@ pub enum Message {
         /// Where the first of them is now.
         to: u64,
     },
-    /// These addresses are about to lose their contents.
-    Remove(Range<u64>),
     /// A call has tried to unmap these addresses. It may have failed.
     Unmap(Range<u64>),
 }
@@ -186,7 +183,6 @@ impl Uffd {
                     Message::Fork(Self(unsafe { OwnedFd::from_raw_fd(fd) }))
                 }
                 0x14 => Message::Remap { from: word(1)..word(1) + word(3), to: word(2) },
-                0x15 => Message::Remove(word(1)..word(2)),
                 0x16 => Message::Unmap(word(1)..word(2)),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             });

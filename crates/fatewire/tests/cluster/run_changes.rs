@@ -1,6 +1,6 @@
 //! The pager's record of an address space follows what the kernel really did to it.
 
-use crate::harness::{Cluster, output};
+use crate::harness::{Background, Cluster, output};
 use crate::tenant::{SMALL, build};
 
 fn play(cluster: &Cluster, program: &str, scene: &str, folder: &str) {
@@ -22,5 +22,20 @@ fn no_change_to_an_address_space_gives_other_data() {
     // `scripts/guest` provides a file system that does not pin its buffers.
     if let Ok(folder) = std::env::var("FATEWIRE_TEST_NFS") {
         play(&cluster, &program, "direct_reads_land_in_the_programs_pages", &folder);
+    }
+}
+
+#[test]
+fn no_write_to_a_page_that_is_being_evicted_is_lost() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "scattered", &[]);
+    let file = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let file = file.path().to_str().unwrap();
+    let _helper = Background::spawn(cluster.program(&program).args(["helper", file]));
+    let direct = ["direct_reads", "direct_reads_from_outside", "direct_reads_under_pressure"];
+    let others = ["stores", "stores_after_a_fork", "ring", "registered_buffers", "writes_from_outside"];
+    for route in direct.into_iter().chain(others) {
+        let ended = cluster.run(&["run", "--local", "1MiB", "--", &program, route, file]);
+        assert_eq!((ended.status.code(), &*ended.stdout), (Some(0), "right\n"), "{route}: {ended:?}");
     }
 }

@@ -1,6 +1,8 @@
-//! Advice that changes memory in a way that its userfaultfd event, if it has one, does not describe.
+//! Advice that changes memory, of which the userfaultfd reports nothing.
 //!
 //! It can come by `madvise` or by `process_madvise`. The third route, io_uring, is closed in [`super::rings`].
+
+use std::sync::Arc;
 
 use fatewire_sys::ptrace::{Registers, Tracee};
 
@@ -23,15 +25,22 @@ impl Tracer {
     ) -> Result<Option<Call>, Hitch> {
         let (pages, given) = (span(registers.rdi, registers.rsi), registers.rdx);
         match advice(given) {
-            // Its event is that of a discard, yet the pages may stay and be written again. Discarding them at once
-            // is one thing that it allows, and doing nothing is the other.
+            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => self.enter_discard(id, space, registers),
+            // The kernel could drop the pages at any later time. Discarding them at once is one thing that it allows,
+            // and doing nothing is the other.
             libc::MADV_FREE => {
                 let table = space.table();
                 if pages.is_empty() || !table.mapped.overlaps(&pages) {
                     return Ok(None);
                 }
                 let is_all_paged = table.mapped.gaps(&pages).next().is_none();
-                registers.rdx = if is_all_paged { libc::MADV_DONTNEED } else { libc::MADV_COLD }.cast_unsigned().into();
+                drop(table);
+                if is_all_paged {
+                    let call = self.enter_discard(id, space, registers)?;
+                    registers.rdx = libc::MADV_DONTNEED.cast_unsigned().into();
+                    return Ok(call);
+                }
+                registers.rdx = libc::MADV_COLD.cast_unsigned().into();
                 Ok(Some(Call::Advise { advice: given }))
             }
             MADV_GUARD_INSTALL => {
@@ -47,10 +56,11 @@ impl Tracer {
         }
     }
 
-    /// The ranges are in memory, where another thread could change them, so no rule here depends on them.
+    /// The ranges are in memory, where another thread could change them, so only a discard depends on them.
     pub(super) fn enter_process_madvise(
         &mut self,
         id: Tracee,
+        space: &Arc<Space>,
         registers: &mut Registers,
     ) -> Result<Option<Call>, Hitch> {
         let given = registers.r10;
@@ -59,6 +69,7 @@ impl Tracer {
                 registers.r10 = libc::MADV_COLD.cast_unsigned().into();
                 return Ok(Some(Call::AdviseProcess { advice: given }));
             }
+            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => return self.enter_discards(id, space, registers),
             MADV_GUARD_INSTALL => refuse(id, registers, libc::EINVAL)?,
             _ => self.note_hiding_from_forks(id),
         }

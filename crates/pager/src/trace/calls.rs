@@ -7,12 +7,14 @@ use std::sync::Arc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::advice::exit_guard;
+use super::discard::Discard;
 use super::mappings::{adopt, exit_mremap};
 use super::{Handled, Hitch, Image, Phase, Tracer, to};
 use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::proc;
 use crate::space::{Space, pages};
+use crate::table::{Entry, State};
 
 /// A call between its entry and its exit.
 #[derive(Clone)]
@@ -34,6 +36,7 @@ pub enum Call {
     AdviseProcess {
         advice: u64,
     },
+    Discard(Discard),
     /// A `madvise` that installs guard pages.
     Guard,
     /// An `io_uring_setup`, with the word of flags that the tenant gave.
@@ -92,7 +95,7 @@ impl Tracer {
                 space.caught_up().map(|_| None).ok_or(Hitch::Wait)?
             }
             libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers)?,
-            libc::SYS_process_madvise => self.enter_process_madvise(id, &mut registers)?,
+            libc::SYS_process_madvise => self.enter_process_madvise(id, &space, &mut registers)?,
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => Some(Call::Open),
             libc::SYS_fcntl => self.check_direct_descriptor(id, registers.rdi).map(|()| None)?,
             libc::SYS_lseek | libc::SYS_pread64 | libc::SYS_pwrite64 => self.enter_memory_file(id, &registers)?,
@@ -184,16 +187,22 @@ impl Tracer {
         }
         // An unmapping by another thread may have made room for this call, and its event must not be applied later.
         let events = space.caught_up().ok_or(Hitch::Wait)?;
-        let mut new = 0..0;
+        let new = match (&call, result) {
+            (Call::Map { .. }, Some(address)) => span(address, registers.rsi),
+            (Call::Break, Some(end)) => image.heap_end.div_ceil(PAGE)..end.div_ceil(PAGE),
+            _ => 0..0,
+        };
+        // The evictor may be about to touch a page of the former mapping here, and must not find it registered and missing.
+        if is_evicting(&space, new.clone()) {
+            return Err(Hitch::Wait);
+        }
         match (call, result) {
             (Call::Map { flags }, _) => {
                 registers.r10 = flags;
                 image.locks_new_mappings |= has(flags, libc::MAP_LOCKED);
-                new = result.map_or(0..0, |address| span(address, registers.rsi));
             }
-            (Call::Break, Some(end)) => {
-                new = std::mem::replace(&mut image.heap_end, end).div_ceil(PAGE)..end.div_ceil(PAGE);
-            }
+            (Call::Break, Some(end)) => image.heap_end = end,
+            (Call::Discard(discard), _) => discard.finish(id, &space, &mut registers),
             (Call::Remap { source, unregistered }, _) => {
                 exit_mremap(&space, source, result.map(|address| span(address, registers.rdx)), unregistered);
             }
@@ -298,6 +307,13 @@ impl Tracer {
         }
         self.release(id);
     }
+}
+
+/// Whether the evictor has yet to answer for any of these pages.
+pub(super) fn is_evicting(space: &Space, pages: Range<u64>) -> bool {
+    let table = space.table();
+    let is_claimed = |(_, entry): (u64, Entry)| matches!(entry.state(), State::Moving | State::Dropped);
+    !pages.is_empty() && table.census().moving > 0 && table.used_pages(pages).any(is_claimed)
 }
 
 pub(super) fn may_inspect(id: Tracee) -> bool {

@@ -27,6 +27,8 @@ pub struct Confinement {
     attach: Option<&'static str>,
     /// The same of those that an evictor needs.
     evict: Option<&'static str>,
+    /// Whether an evictor could only move pages, and not have the kernel reclaim them.
+    pub forbids_reclaiming: bool,
 }
 
 impl Confinement {
@@ -44,12 +46,14 @@ impl Confinement {
         let optional = &stub_calls::MAKE_EXECUTABLE;
         let is_fatal = !allows(optional) && verdict(filter, optional) != libc::SECCOMP_RET_ERRNO;
         let evict = first_forbidden(stub_calls::EVICT).or(is_fatal.then_some(optional.0));
-        Self { is_unknown: false, attach: first_forbidden(stub_calls::ATTACH), evict }
+        let forbids_reclaiming = first_forbidden(stub_calls::RECLAIM).is_some();
+        Self { is_unknown: false, attach: first_forbidden(stub_calls::ATTACH), evict, forbids_reclaiming }
     }
 
     fn and(self, other: Self) -> Self {
         let is_unknown = self.is_unknown || other.is_unknown;
-        Self { is_unknown, attach: self.attach.or(other.attach), evict: self.evict.or(other.evict) }
+        let forbids_reclaiming = self.forbids_reclaiming || other.forbids_reclaiming;
+        Self { is_unknown, attach: self.attach.or(other.attach), evict: self.evict.or(other.evict), forbids_reclaiming }
     }
 }
 

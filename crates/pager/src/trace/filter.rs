@@ -42,7 +42,12 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
         (SYS_mremap, &[]),
         (SYS_mprotect, &[Is(argument(2), PROT_WRITE, 0)]),
-        (SYS_pkey_mprotect, &[Is(argument(2), PROT_WRITE, 0)]),
+        // Another key can make a page unwritable too.
+        (SYS_pkey_mprotect, &[]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED_LOCKED)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTNEED)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTNEED_LOCKED)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_FREE)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_WIPEONFORK)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTFORK)]),
@@ -119,7 +124,9 @@ pub fn program() -> Vec<Instruction> {
     ];
     // Waits and wakes are among the most frequent calls, so they get their verdict first.
     let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
-    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 2), step(LOAD, argument(1)), step(AND, FUTEX_OPERATION)]);
+    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 4), step(LOAD, argument(2))]);
+    program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 2, 0));
+    program.extend([step(LOAD, argument(1)), step(AND, FUTEX_OPERATION)]);
     for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {
         program.push(branch(IF_EQUAL, operation.cast_unsigned(), FUTEX_WRITES.len() - index, 0));
     }

@@ -191,8 +191,10 @@ impl Tracer {
         if let Some(obstacle) = self.obstacle_to_evicting(id) {
             return self.end_job(id, Some(obstacle));
         }
-        // The launcher closes its copies of the descriptors, which may wait for a file system that another thread serves.
+        let forbids_reclaiming = self.threads[&id].confinement.forbids_reclaiming;
         if let Some(image) = self.image(id) {
+            image.space.must_move_pages.fetch_or(forbids_reclaiming, SeqCst);
+            // The launcher closes its copies of the descriptors, which may wait for a file system that another thread serves.
             image.owner = None;
         }
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))

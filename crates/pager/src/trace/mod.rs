@@ -10,6 +10,7 @@ mod crowds;
 pub mod debug;
 mod descriptor;
 mod direct;
+mod discard;
 pub mod filter;
 mod finish;
 mod helpers;

@@ -17,6 +17,7 @@ use crate::space::Space;
 /// Where `io_uring_params` has its flags.
 const FLAGS_OFFSET: u64 = 8;
 const SETUP_DISABLED: u64 = 1 << 6;
+const SETUP_IN_OWN_MEMORY: u64 = 1 << 14;
 const SETUP_WITHOUT_DESCRIPTOR: u64 = 1 << 15;
 
 impl Tracer {
@@ -28,7 +29,11 @@ impl Tracer {
     ) -> Result<Option<Call>, Hitch> {
         let address = registers.rsi.saturating_add(FLAGS_OFFSET);
         self.bring_in(id, Arc::clone(space), span(address, 8))?;
-        let error = match id.read_word(address) {
+        let flags = id.read_word(address);
+        if flags.as_ref().is_ok_and(|flags| flags & SETUP_IN_OWN_MEMORY != 0) {
+            self.stop_reclaiming(id, space)?;
+        }
+        let error = match flags {
             Ok(flags) if flags & SETUP_WITHOUT_DESCRIPTOR != 0 => libc::EINVAL,
             // The program will enable the ring itself, with a call that stops.
             Ok(flags) if flags & SETUP_DISABLED != 0 => return Ok(None),
@@ -56,11 +61,19 @@ impl Tracer {
         if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
             if let Some(image) = self.image(id) {
                 image.has_registered.store(true, SeqCst);
+                let space = Arc::clone(&image.space);
+                self.stop_reclaiming(id, &space)?;
             }
         } else if registers.rsi != u64::from(ring::ENABLE) || !forbid_advice(id, registers.rdi) {
             refuse(id, registers, libc::EBADFD)?;
         }
         Ok(())
+    }
+
+    /// A ring writes to the pages that it has pinned without marking them dirty, so reclaiming one could lose a write.
+    fn stop_reclaiming(&mut self, id: Tracee, space: &Space) -> Handled {
+        space.must_move_pages.store(true, SeqCst);
+        self.pause_eviction(id, space)
     }
 }
 

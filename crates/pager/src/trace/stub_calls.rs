@@ -1,6 +1,6 @@
 //! The system calls that the code in `stub/` makes, for checking against a tenant's seccomp filter.
 
-use crate::abi::{PAGE, area};
+use crate::abi::{PAGE, UNTRACED, area};
 
 /// A call's name, its number, and its first arguments.
 pub type Call = (&'static str, i64, &'static [u64]);
@@ -8,6 +8,7 @@ pub type Call = (&'static str, i64, &'static [u64]);
 /// Stands for any pointer.
 pub const ADDRESS: u64 = 0x7F00_0000_0000;
 const NONE: u64 = u64::MAX;
+const OWN_THREAD: u64 = (-10_000_i64).cast_unsigned();
 
 const TRAP: Call = ("mremap", libc::SYS_mremap, &[0, 0, 0, NONE, 0, 0]);
 const SOCKETPAIR: Call = ("socketpair", libc::SYS_socketpair, &[1, 1, 0, ADDRESS]);
@@ -63,6 +64,19 @@ pub const EVICT: &[Call] = &[
     SOCKETPAIR,
     CLOSE,
     TRAP,
+];
+
+/// Those with which an evictor has the kernel reclaim pages. It can do without them.
+pub const RECLAIM: &[Call] = &[
+    ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 8, 0]),
+    ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 23, 0]),
+    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 21]),
+    ("futex", libc::SYS_futex, &[ADDRESS, 133, UNTRACED as u64, 0, ADDRESS, 0x1000_0801]),
+    ("pipe2", libc::SYS_pipe2, &[ADDRESS, 0]),
+    ("fcntl", libc::SYS_fcntl, &[3, 1031, PAGE]),
+    ("vmsplice", libc::SYS_vmsplice, &[3, ADDRESS, 1, 2]),
+    ("writev", libc::SYS_writev, &[0, ADDRESS, 1]),
+    ("close", libc::SYS_close, &[2]),
 ];
 
 /// The call with which an evictor takes executable pages. It may fail, as it does under rules against writable code.

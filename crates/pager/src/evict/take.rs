@@ -1,0 +1,253 @@
+//! Taking victims out of an address space, and storing them.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::SeqCst;
+
+use zerocopy::IntoBytes;
+
+use super::{Reclaimer, spans};
+use crate::abi::{action, outcome};
+use crate::cache::Packed;
+use crate::clock::{self, Observation, Victim};
+use crate::crew::lock;
+use crate::pager::Pager;
+use crate::remote::Request;
+use crate::slots::{Slot, Stored};
+use crate::space::Space;
+use crate::table::{CHUNK_PAGES, State};
+use crate::{Failure, PAGE_BYTES, ZEROS, growth};
+
+/// How many pages are recorded under one hold of the locks, for which faults wait.
+const PAGES_PER_LOCK: usize = 16;
+
+/// The pages that the evictor left in place.
+#[derive(Default)]
+struct Left {
+    busy: Vec<u64>,
+    refused: Vec<u64>,
+}
+
+/// Pages that have been made `Moving`, each with its former state.
+#[derive(Default)]
+struct Claim {
+    pages: Vec<u64>,
+    former: Vec<State>,
+}
+
+impl Reclaimer<'_> {
+    /// Tries each way of taking a page, from the cheapest on. A page that none of them takes is pinned.
+    pub(super) fn evict(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
+        let mut pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
+        if may_reclaim(space) {
+            let spans;
+            (spans, pages) = spans::divide(&space.table(), victims);
+            let Left { busy, refused } = self.reclaim(space, &spans, caches)?;
+            pages.extend(busy.into_iter().chain(refused));
+            pages.sort_unstable();
+        }
+        let shared = victims.iter().filter(|victim| victim.seen.is_shared()).map(|victim| victim.page);
+        unshare(space, &shared.filter(|page| pages.contains(page)).collect::<Vec<_>>());
+        let mut take = |action, pages: &[u64]| self.take(space, action, pages, caches);
+        let first = take(action::MOVE, &pages)?;
+        // A page stays copy-on-write after the other side of a fork has gone, which the page map does not show.
+        unshare(space, &first.busy);
+        let second = take(action::MOVE, &first.busy)?;
+        let third = take(action::MOVE_EXECUTABLE, &first.refused)?;
+        unshare(space, &third.busy);
+        let mut pinned = [second.busy, take(action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
+        let mut runs: Vec<&[u64]> = third.refused.chunk_by(|a, b| a + 1 == *b).collect();
+        while let Some(run) = runs.pop() {
+            let Left { busy, refused } = take(action::REMAP, run)?;
+            pinned.extend(busy);
+            // A run that crosses from one mapping into another is refused whole.
+            match run.split_at(run.len() / 2) {
+                (low @ [_, ..], high) if !refused.is_empty() => runs.extend([low, high]),
+                _ => pinned.extend(refused),
+            }
+        }
+        for page in pinned {
+            let mut table = space.table();
+            if table.get(page).is_local() {
+                table.set(page, State::Pinned).standing.arrive(clock::RANK_MAX);
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the kernel reclaim those pages of the spans that are still local, and stores them.
+    fn reclaim(&mut self, space: &Space, spans: &[Vec<u64>], caches: bool) -> Result<Left, Failure> {
+        if spans.is_empty() {
+            return Ok(Left::default());
+        }
+        let channel = lock(&space.evictor);
+        let Some(evictor) = channel.clone() else { return Ok(Left { busy: spans.concat(), refused: Vec::new() }) };
+        let claim = claim(self.pager, space, &spans.concat(), action::RECLAIM);
+        if claim.pages.is_empty() {
+            return Ok(Left::default());
+        }
+        let outcomes = evictor.reclaim(&spans::addresses(spans, &claim.pages), &mut self.data);
+        drop(channel);
+        let outcomes = outcomes.and_then(|mut outcomes| {
+            // The kernel could drop a survivor later, when its copy is out of date.
+            let survivors = survivors(space, &claim.pages, &outcomes);
+            if !survivors.is_empty() {
+                let pages: Vec<u64> = survivors.iter().map(|index| claim.pages[*index]).collect();
+                let _channel = lock(&space.evictor);
+                for (index, outcome) in survivors.into_iter().zip(evictor.ask(action::KEEP, &pages)?) {
+                    outcomes[index] = outcome;
+                }
+            }
+            space.must_move_pages.fetch_or(outcomes.contains(&outcome::UNSUPPORTED), SeqCst);
+            Ok(outcomes)
+        });
+        self.settle(space, &claim, outcomes, caches)
+    }
+
+    /// Has the evictor move those of the pages that are still local, and stores them.
+    fn take(&mut self, space: &Space, action: u32, pages: &[u64], caches: bool) -> Result<Left, Failure> {
+        if pages.is_empty() {
+            return Ok(Left::default());
+        }
+        let channel = lock(&space.evictor);
+        let Some(evictor) = channel.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
+        let bay = evictor.bay();
+        // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
+        // The evictor would take that one. A `REMAP` has events of its own, and takes no writable page.
+        let steady = (action != action::REMAP && space.has_unregistered.load(SeqCst)).then(|| space.steady());
+        let claim = claim(self.pager, space, pages, action);
+        if claim.pages.is_empty() {
+            return Ok(Left::default());
+        }
+        space.evictor_may_fault.store(action == action::REMAP, SeqCst);
+        let outcomes = bay.ask(action, &claim.pages);
+        space.evictor_may_fault.store(false, SeqCst);
+        drop((steady, channel));
+        let outcomes = outcomes.and_then(|outcomes| bay.unload(&outcomes, &mut self.data).map(|()| outcomes));
+        self.settle(space, &claim, outcomes, caches)
+    }
+
+    /// Records what became of each `Moving` page, and writes out those that have changed.
+    fn settle(
+        &mut self,
+        space: &Space,
+        claim: &Claim,
+        outcomes: io::Result<Vec<u8>>,
+        caches: bool,
+    ) -> Result<Left, Failure> {
+        // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
+        let Ok(outcomes) = outcomes else {
+            space.under_clock.store(false, SeqCst);
+            return Ok(Left::default());
+        };
+        let pager = self.pager;
+        pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
+        let (now, mut left, mut writes) = (pager.budget.now(), Left::default(), Vec::new());
+        let (mut contents, mut cached) = (Vec::with_capacity(PAGES_PER_LOCK), Vec::new());
+        for first in (0..outcomes.len()).step_by(PAGES_PER_LOCK) {
+            contents.extend((first..outcomes.len().min(first + PAGES_PER_LOCK)).map(|index| {
+                let data = &self.data[index * PAGE_BYTES..][..PAGE_BYTES];
+                let has_content = outcomes[index] == outcome::TAKEN && data != &ZEROS[..PAGE_BYTES];
+                (index, has_content.then(|| (data, pager.key.digest(data), caches.then(|| Packed::new(data)))))
+            }));
+            let mut table = space.table();
+            let mut slots = lock(&pager.slots);
+            for (index, content) in contents.drain(..) {
+                let (page, outcome) = (claim.pages[index], outcomes[index]);
+                match (outcome, content) {
+                    _ if table.get(page).state() == State::Dropped => table.forget(page),
+                    (_, Some((data, digest, packed))) => {
+                        let Some(stored) = slots.store(table.set(page, State::Moving).slot.take(), digest) else {
+                            drop((slots, table));
+                            return Err(growth::out_of_room(pager));
+                        };
+                        let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
+                        let entry = table.set(page, State::Absent);
+                        (entry.slot, entry.standing.evicted) = (Some(slot), now);
+                        writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
+                        cached.extend(packed.map(|packed| (slot, packed)));
+                    }
+                    (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),
+                    _ => {
+                        table.set(page, claim.former[index]);
+                        if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
+                    }
+                }
+            }
+            drop(slots);
+            drop(table);
+            cached.drain(..).for_each(|(slot, packed)| pager.cache.insert(slot, &packed, &pager.budget));
+        }
+
+        for (slot, data) in &writes {
+            self.link.submit(slot.page().into(), slot.page(), Request::Write(data)).map_err(Failure::Remote)?;
+        }
+        self.await_answers(writes.len(), |page| lock(&pager.slots).written(Slot::at(page)))?;
+        Ok(left)
+    }
+}
+
+/// Whether the kernel may be asked to reclaim this space's pages. With swap it would write out their neighbours.
+fn may_reclaim(space: &Space) -> bool {
+    !must_move(space) && rustix::system::sysinfo().totalswap == 0
+}
+
+/// A mapping that is not paged could take a victim's place, and its page would be freed.
+fn must_move(space: &Space) -> bool {
+    space.must_move_pages.load(SeqCst) || space.has_unregistered.load(SeqCst)
+}
+
+/// The indices of the pages that the evictor has freed, and that are not known to have gone.
+fn survivors(space: &Space, pages: &[u64], outcomes: &[u8]) -> Vec<usize> {
+    let (mut survivors, mut index, mut words) = (Vec::new(), 0, [0_u64; 512]);
+    for group in pages.chunk_by(|a, b| a < b && a / CHUNK_PAGES == b / CHUNK_PAGES) {
+        let offset = |page: u64| crate::table::index(page - group[0]);
+        let words = &mut words[..=offset(group[group.len() - 1])];
+        let is_known =
+            space.page_map.get().is_some_and(|map| map.read_exact_at(words.as_mut_bytes(), group[0] * 8).is_ok());
+        for page in group {
+            if outcomes[index] == outcome::TAKEN && !(is_known && Observation(words[offset(*page)]).is_empty()) {
+                survivors.push(index);
+            }
+            index += 1;
+        }
+    }
+    survivors
+}
+
+fn unshare(space: &Space, pages: &[u64]) {
+    if !pages.is_empty()
+        && let Some(evictor) = &*lock(&space.evictor)
+    {
+        space.evictor_may_fault.store(true, SeqCst);
+        // If the evictor has gone, the next command finds that out.
+        let _ = evictor.ask(action::UNSHARE, pages);
+        space.evictor_may_fault.store(false, SeqCst);
+    }
+}
+
+/// Makes `Moving` those of the pages that may be evicted by this action.
+fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
+    let mut table = space.table();
+    let must_stay = pager.eviction_barred.load(SeqCst) || space.page_map.get().is_none();
+    let mut claim = Claim::default();
+    if table.eviction_paused || (action == action::RECLAIM && must_move(space)) {
+        return claim;
+    }
+    let unsettled = table.unsettled.as_ref().map_or(0..0, |call| call.pages.clone());
+    for &page in pages {
+        let entry = table.get(page);
+        if action == action::REMAP && claim.pages.last().is_some_and(|last| last + 1 != page) {
+            break;
+        } else if !entry.is_local() || unsettled.contains(&page) {
+            continue;
+        } else if must_stay || table.is_kept(page) {
+            table.set(page, State::Pinned);
+        } else {
+            table.set(page, State::Moving);
+            claim.pages.push(page);
+            claim.former.push(entry.state());
+        }
+    }
+    claim
+}
