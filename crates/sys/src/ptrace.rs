@@ -120,10 +120,12 @@ impl Tracee {
         self.command(libc::PTRACE_INTERRUPT, 0, 0)
     }
 
-    /// Reads the registers.
+    /// Reads the registers. The call's number in `orig_rax` is given as the kernel takes it, from its lower half alone.
     pub fn registers(self) -> io::Result<Registers> {
         // SAFETY: this request fills a `user_regs_struct`.
-        unsafe { self.fetch(libc::PTRACE_GETREGS, 0) }
+        let registers: Registers = unsafe { self.fetch(libc::PTRACE_GETREGS, 0) }?;
+        let number = registers.orig_rax.cast_signed() << 32 >> 32;
+        Ok(Registers { orig_rax: number.cast_unsigned(), ..registers })
     }
 
     /// The architecture, as audit numbers them, and the number of the call in a [`Stop::CallEntry`].

@@ -122,6 +122,13 @@ static void a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection(void)
     expect_in_child(memory, 1);
 }
 
+/* The kernel reads only the lower half of a call's number. */
+static void a_call_counts_whatever_the_upper_half_of_its_number(void) {
+    char *memory = chill(fill(map(BYTES, 0), PAGES));
+    MUST(!syscall(1L << 32 | SYS_madvise, memory, BYTES / 2, MADV_WIPEONFORK));
+    expect_in_child(memory, 1);
+}
+
 static void a_discard_by_any_route_reaches_remote_pages(void) { by_every_route(MADV_DONTNEED, expect_first_half); }
 
 static void expect_guards(char *memory, int applied) {
@@ -266,6 +273,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(every_kind_of_ring_works_but_for_advice), SCENE(a_mapping_that_grew_downwards_moves_and_grows_again),
     SCENE(a_discard_counts_while_another_thread_resizes), SCENE(an_exec_survives_a_thread_that_dies_in_mremap),
     SCENE(a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection),
+    SCENE(a_call_counts_whatever_the_upper_half_of_its_number),
     SCENE(the_memory_file_reaches_fresh_and_remote_pages), SCENE(direct_reads_land_in_the_programs_pages),
 };
 
