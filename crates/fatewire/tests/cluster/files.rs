@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -226,10 +227,18 @@ fn an_ordinary_user_can_map_a_file() {
     cluster.ok(&["credentials", "--tenant", "alice", "--out", "alice.key"]);
     fs::write(cluster.scratch("file"), "").unwrap();
     std::os::unix::fs::chown(cluster.scratch("alice.key"), Some(NOBODY), None).unwrap();
-    let alice = |args: &[&str]| output(as_nobody(&cluster, args).env("FATEWIRE_CREDENTIALS", "alice.key")).ok();
-    alice(&["region", "create", "data", "--size", "1MiB"]);
+    let alice = |args: &[&str]| output(as_nobody(&cluster, args).env("FATEWIRE_CREDENTIALS", "alice.key"));
+    alice(&["region", "create", "data", "--size", "1MiB"]).ok();
     let script = "id -u > file; head -n 1 file";
-    assert_eq!(alice(&["run", "--local", "16MiB", "--map", "data:file", "--", "sh", "-ec", script]), "65534\n");
+    let ended = alice(&["run", "--local", "16MiB", "--map", "data:file", "--", "sh", "-ec", script]);
+    let may_open = "test -r /dev/fuse && test -w /dev/fuse";
+    if output(cluster.program("sh").args(["-c", may_open]).uid(NOBODY).gid(NOBODY)).status.success() {
+        assert_eq!(ended.ok(), "65534\n");
+    } else {
+        // Some machines keep the device for root. The user must then be told what to ask for.
+        assert_eq!(ended.status.code(), Some(125), "{ended:?}");
+        ended.refused("let this user open that device");
+    }
 }
 
 #[test]
