@@ -53,8 +53,9 @@ scripted scenarios catch those. The rule that taint ends a region's links was mi
 
 The auditor's `domains`, run against the previous release, reports both the missing links and the errors that passed for clean ends.
 
-## What is left inexact
+## Emptying a region
 
-`reset` and `delete` answer at once, and the links two steps further down end at the next survey. If such a source gets its first
-writer within that time, its link stays. That errs towards taint. Making the operator's command wait would need it to be
-repeatable, and a second `reset` would empty the region again.
+After a `reset` or a `delete`, the links two steps further down end only at the next survey. At first the command answered at
+once, so a first write to such a source could follow the answer and still keep its link, which tainted too much. Making the
+command wait seemed to need it to be repeatable, and a second `reset` would empty the region again. But the controller
+already stores each request's outcome. So it stores this one, and answers `Busy` to that request until the survey has come.

@@ -8,11 +8,11 @@ use crate::declare::Edges;
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::shares::Table;
 use crate::{Rack, Step};
-use fatewire_wire::command::{Refusal, TaskEnd};
+use fatewire_wire::command::{Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::derived::{Link, Pending, Survey};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::view::{Change, MappingRow, RegionState, Rule, TaskState};
-use fatewire_wire::{MapId, RegionId, TaskId};
+use fatewire_wire::{MapId, RegionId, TaskId, Version};
 use std::collections::BTreeSet;
 
 /// Whether a mapping with this rule can be an end of a link.
@@ -177,5 +177,20 @@ impl Rack {
             self.record(Change::Pending(Pending::Recheck(view.version), true));
         }
         self.unlink(region);
+    }
+
+    /// Holds back the outcome of a command that emptied a region until the links further down have been looked at.
+    ///
+    /// Otherwise a write that follows the answer could keep one of those links alive. The command's outcome is stored
+    /// already, so the caller's next try only asks again, and does not empty the region twice.
+    pub(crate) fn after_recheck(&self, outcome: Outcome) -> Outcome {
+        let waits = |done: Version| self.view().pending.contains(&Pending::Recheck(Version(done.0.saturating_sub(1))));
+        match outcome {
+            Ok(Reply::Done(done)) if waits(done) => Err(Refusal::Busy(
+                "the region's contents are gone, but the links of what was derived from it wait for a serving switch"
+                    .into(),
+            )),
+            outcome => outcome,
+        }
     }
 }

@@ -125,6 +125,7 @@ impl Rack {
             notify(Ruling { notices, declared: None });
         }
         let (request, account) = self.identify(id, sender, &command);
+        let empties_region = matches!(command, Command::Reset(_) | Command::Delete { .. });
         let outcome = match self.state.answered.get(&request) {
             Some(outcome) => outcome.clone(),
             None => {
@@ -137,7 +138,7 @@ impl Rack {
                 outcome
             }
         };
-        (outcome, self.take_update())
+        (if empties_region { self.after_recheck(outcome) } else { outcome }, self.take_update())
     }
 
     /// The name under which a request's outcome is kept, and the account that it is charged to.

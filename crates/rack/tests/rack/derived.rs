@@ -3,7 +3,8 @@
 use crate::rig::*;
 use fatewire_rack::Rack;
 use fatewire_rack::status::RegionHealth;
-use fatewire_wire::command::{Admission, Command, Reply, TaskEnd};
+use fatewire_wire::command::{Admission, Command, Refusal, Reply, TaskEnd};
+use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::Survey;
 use fatewire_wire::domain::{Cause, Edge};
 use fatewire_wire::view::TableSizes;
@@ -162,5 +163,30 @@ fn an_end_waits_for_no_survey_in_an_old_log_or_where_it_can_make_no_link() {
         writer(&mut rig, "first", "a");
         let job = rig.add(task("job", "mirrored", &[source, "b"])).task;
         assert!(matches!(rig.ok(ending(job)), Reply::Done(_)));
+    }
+}
+
+#[test]
+fn a_reset_or_a_delete_is_applied_once_and_answered_when_the_links_further_down_have_ended() {
+    for command in [Command::Reset(named("b")), Command::Delete { name: named("b"), durable: false }] {
+        let mut rig = with_regions(Rig::new());
+        rig.create(region("d", "tainted", &[]));
+        writer(&mut rig, "writer", "a");
+        for (source, output) in [("a", "b"), ("b", "c"), ("c", "d")] {
+            copier(&mut rig, source, output);
+            rig.ok(surveying(&rig));
+        }
+        assert_eq!(rig.rack.view().links.len(), 3);
+        let ask = |rig: &mut Rig| {
+            let request = RequestId { client: 2, serial: 1 };
+            let (outcome, update) = rig.rack.apply(0, request, &Identity::Operator, command.clone());
+            rig.follower.apply(&update);
+            (outcome, update.changes.is_empty())
+        };
+        assert!(matches!(ask(&mut rig), (Err(Refusal::Busy(_)), false)));
+        assert!(matches!(ask(&mut rig), (Err(Refusal::Busy(_)), true)));
+        rig.ok(surveying(&rig));
+        assert!(rig.rack.view().links.is_empty());
+        assert!(matches!(ask(&mut rig), (Ok(Reply::Done(_)), true)));
     }
 }
