@@ -9,6 +9,7 @@ mod failover;
 mod fate;
 mod greedy;
 mod hosts;
+mod lateness;
 mod marks;
 mod path;
 mod rebuild;

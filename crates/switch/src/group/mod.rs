@@ -6,12 +6,14 @@
 //!
 //! - [`sequence`] is the page path of a group that serves.
 //! - [`open`] gets it there, and [`choose`] picks the copy to trust.
+//! - [`lateness`] turns reads away from a replica that is late.
 //! - [`flush`] makes a volume's writes durable.
 //! - [`transfer`] copies pages between replicas, to [`rebuild`] one or to repair a page; [`scrub`] compares them.
 //! - [`validate`] checks what blades send.
 
 mod choose;
 mod flush;
+mod lateness;
 mod open;
 mod rebuild;
 mod scrub;
@@ -53,6 +55,14 @@ struct Replica {
     synced: u64,
     /// Operations sent since the last round.
     operations: u64,
+    punctuality: lateness::Punctuality,
+}
+
+impl Replica {
+    /// A replica that has all up to `seq` on its disk.
+    fn at(seq: u64, life: Incarnation, link: LinkId, whole: bool) -> Self {
+        Self { life, link, whole, applied: seq, synced: seq, operations: 0, punctuality: Default::default() }
+    }
 }
 
 /// What this switch knows from having served the group, which a volume needs once every copy has restarted.
@@ -80,6 +90,7 @@ pub struct Group {
     replicas: Vec<Replica>,
     term: u64,
     stream: sequence::Stream,
+    checks: lateness::Checks,
     ledger: Ledger,
     sweep_at: usize,
     /// With none, a group that is not serving has not served in this reign.
@@ -111,6 +122,7 @@ impl Group {
             replicas: Vec::new(),
             term: 0,
             stream: sequence::Stream::default(),
+            checks: lateness::Checks::default(),
             ledger,
             sweep_at: LEDGER_SWEEP_MIN,
             past,
@@ -210,7 +222,7 @@ impl Group {
         turn.shared.reads_in_flight -= self.stream.reads_in_flight();
         std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
         self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.life, replica.operations));
-        (self.transfers, self.rebuild) = Default::default();
+        (self.checks, self.transfers, self.rebuild) = Default::default();
         self.restart_scrub();
     }
 
@@ -226,7 +238,10 @@ impl Group {
         match self.phase {
             Phase::Stopped(until) if until <= turn.now => self.open(turn),
             Phase::Opening(_) => self.decide(turn),
-            Phase::Serving => self.drive_rebuild(turn),
+            Phase::Serving => {
+                self.check_lateness(turn);
+                self.drive_rebuild(turn);
+            }
             Phase::Stopped(_) | Phase::Committing => {}
         }
     }

@@ -258,14 +258,7 @@ impl Group {
     }
 
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
-        let replica = |it: &Candidate| Replica {
-            life: it.life,
-            link: it.link,
-            whole: true,
-            applied: seq,
-            synced: seq,
-            operations: 0,
-        };
+        let replica = |it: &Candidate| Replica::at(seq, it.life, it.link, true);
         self.replicas = members.iter().map(replica).collect();
         (self.phase, self.term, self.stream, self.past) = (Phase::Serving, term, Stream::at(seq), None);
         (self.reopen_delay, self.stalled_rounds, self.assignment.wants_writers) = (REOPEN_DELAY_MIN, 0, false);

@@ -127,7 +127,9 @@ impl Group {
                 turn.wake_at(next_chunk, self.id);
             }
             Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
-                let source = self.replicas.iter().rfind(|replica| replica.whole).expect("a group serves from a member");
+                let source =
+                    self.replicas.iter().filter(|replica| replica.whole).max_by_key(|it| it.punctuality.health);
+                let source = source.expect("a group serves from a member");
                 let mut range = rebuild.next.clone();
                 // The last chunk may be a long run of holes, which is not worth cutting.
                 if in_pieces && range.end < self.assignment.row.pages {
@@ -160,8 +162,7 @@ impl Group {
                 rebuild.imports = 1;
                 // Writes before the mark reach it with the copy, and are on its disk once it is sealed.
                 let mark = self.stream.sequenced;
-                let life = rebuild.newcomer;
-                self.replicas.push(Replica { life, link, whole: false, applied: mark, synced: mark, operations: 0 });
+                self.replicas.push(Replica::at(mark, rebuild.newcomer, link, false));
                 (rebuild.mark, rebuild.next, rebuild.step) = (mark, 0..0, Step::Resting(turn.now));
             }
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,

@@ -12,6 +12,7 @@
 //! record follows the other write in the sequence, so no replica has it without the page. A hot page so costs one
 //! write and one fetch for each round trip, however many tasks use it.
 
+use super::lateness::Health;
 use super::{Group, Past};
 use crate::Map;
 use crate::mail::Mail;
@@ -68,6 +69,8 @@ struct Read {
     /// The replica that was asked, and how much it will have applied by the time it answers.
     asked: Incarnation,
     sequenced: u64,
+    /// That replica is late, so others have been asked under the same ticket. The first answer counts.
+    is_hedged: bool,
     /// The answer waits until this much is confirmed.
     gate: u64,
     /// Replicas that found the page corrupt.
@@ -124,8 +127,21 @@ impl Stream {
             let length =
                 if read.fetch.tag == Tag::Probe { read.fetch.arg.get().div_ceil(8) as usize } else { PAGE_SIZE };
             let may_be_empty = read.fetch.tag == Tag::Read;
-            read.asked == from && (body.len() == length || may_be_empty && body.is_empty())
+            (read.asked == from || read.is_hedged) && (body.len() == length || may_be_empty && body.is_empty())
         })
+    }
+
+    /// The ticket of the oldest read that was first sent to this replica and has no answer.
+    pub fn oldest_read_at(&self, replica: Incarnation) -> Option<u64> {
+        self.reads.iter().filter(|(_, read)| read.asked == replica).map(|(ticket, _)| *ticket).min()
+    }
+
+    /// How much must be confirmed before the answer to a fetch that is sent now may be released.
+    fn gate(&self, fetch: &Fetch) -> u64 {
+        match fetch.tag {
+            Tag::Probe => self.sequenced,
+            _ => self.last_discard.max(self.dirty.get(&fetch.page.get()).copied().unwrap_or(0)),
+        }
     }
 
     /// Everyone who waits for an answer.
@@ -161,7 +177,7 @@ impl Group {
     pub fn has_room(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, request: &Request, page: u32) -> bool {
         let writes = matches!(request.op, Op::Write | Op::Discard);
         let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
-        self.serving() && !(writes && (blocked() || self.durable() && !self.settled(turn)))
+        self.serving() && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.settled(turn)))
     }
 
     /// Whether the request must wait so that the links to the blades stay within their limits.
@@ -233,6 +249,7 @@ impl Group {
         body: &[u8],
     ) {
         self.requests += 1;
+        self.schedule_check(turn);
         match request.op {
             Op::Write | Op::Discard if self.ledger.has(caller.origin.port, caller.slot.get(), caller.serial.get()) => {
                 turn.shared.counters.duplicates += 1;
@@ -312,25 +329,43 @@ impl Group {
     ) {
         let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let sound = self.replicas.iter_mut().filter(|replica| replica.whole && !corrupt.contains(&replica.life));
-        let Some(replica) = sound.max_by_key(|replica| u64::from(replica.life.part.0) ^ spread) else {
+        let Some(replica) = sound.max_by_key(|it| (it.punctuality.health, u64::from(it.life.part.0) ^ spread)) else {
             let reason = format!("no copy of page {} of extent {} passes its checksum", fetch.page, self.id);
             turn.shared.counters.refused += 1;
             return audience.iter().for_each(|caller| turn.answer(caller, Status::Corrupt, reason.as_bytes()));
         };
         let stream = &mut self.stream;
-        let gate = match fetch.tag {
-            Tag::Probe => stream.sequenced,
-            _ => stream.last_discard.max(stream.dirty.get(&fetch.page.get()).copied().unwrap_or(0)),
-        };
+        let gate = stream.gate(&fetch);
         fetch.ticket = turn.serial().into();
         replica.operations += 1;
         turn.io.send(replica.link, fetch.as_bytes(), &[]);
         if fetch.tag == Tag::Read {
             stream.fetching.insert(fetch.page.get(), fetch.ticket.get());
         }
-        let read = Read { audience, fetch, asked: replica.life, sequenced: stream.sequenced, gate, corrupt };
+        let read =
+            Read { audience, fetch, asked: replica.life, sequenced: stream.sequenced, is_hedged: false, gate, corrupt };
         stream.reads.insert(fetch.ticket.get(), read);
         turn.shared.reads_in_flight += 1;
+    }
+
+    /// Sends each read that waits at one member to the members that are in better health too, once.
+    pub(super) fn hedge_reads(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        let mut tickets: Vec<u64> = self.stream.reads.keys().copied().collect();
+        tickets.sort_unstable();
+        for ticket in tickets {
+            let read = &self.stream.reads[&ticket];
+            let Some(asked) = self.replica(read.asked).filter(|_| !read.is_hedged) else { continue };
+            // The page may have been written since the first fetch, and the second would show that write.
+            let (health, gate) = (asked.punctuality.health, self.stream.gate(&read.fetch));
+            let read = self.stream.reads.get_mut(&ticket).expect("just looked up");
+            for other in &mut self.replicas {
+                if other.whole && other.punctuality.health > health && !read.corrupt.contains(&other.life) {
+                    other.operations += 1;
+                    turn.io.send(other.link, read.fetch.as_bytes(), &[]);
+                    (read.is_hedged, read.gate) = (true, gate);
+                }
+            }
+        }
     }
 
     /// What a volume's answers carry, once it has `confirmed` this much.
@@ -353,7 +388,8 @@ impl Group {
         }
     }
 
-    pub fn fetched(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, head: &Fetched, body: &[u8]) {
+    pub fn fetched(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, head: &Fetched, body: &[u8]) {
+        self.heard(from);
         let Some(mut read) = self.stream.reads.remove(&head.ticket.get()) else { return };
         turn.shared.reads_in_flight -= 1;
         if let Entry::Occupied(latest) = self.stream.fetching.entry(read.fetch.page.get())
@@ -362,15 +398,15 @@ impl Group {
             latest.remove();
         }
         if head.tag == Tag::Corrupt {
-            read.corrupt.push(read.asked);
+            read.corrupt.push(from);
             return self.read(turn, read.audience, read.fetch, read.corrupt);
         }
         for bad in read.corrupt {
-            self.repair(turn, read.fetch.page.get(), read.asked, bad);
+            self.repair(turn, read.fetch.page.get(), from, bad);
         }
         if read.gate > self.stream.confirmed {
             // The answer proves that its replica has come this far, which often opens the gate without a copy.
-            self.progress(turn, read.asked, read.sequenced, false);
+            self.progress(turn, from, read.sequenced, false);
         } else if self.stream.writes.is_empty() && self.stream.flushes.is_empty() {
             self.stalled_rounds = 0;
         }
@@ -378,6 +414,7 @@ impl Group {
     }
 
     pub fn marked(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, mark: &Mark) {
+        self.heard(from);
         self.progress(turn, from, mark.seq.get(), mark.tag == Tag::Synced);
     }
 
@@ -419,6 +456,7 @@ impl Group {
             replica.applied < stream.sequenced
                 || replica.synced < stream.syncing
                 || stream.reads.values().any(|read| read.asked == replica.life)
+                || replica.punctuality.health == Health::Silent
                 || self.transfers.involves(replica.life)
         };
         self.replicas.iter().filter(behind).map(|replica| replica.life)

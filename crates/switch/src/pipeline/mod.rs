@@ -329,7 +329,7 @@ impl Pipeline {
             return Err(Malformed);
         }
         self.visit(now, id, io, |group, turn| match frame {
-            Outbound::Fetched(head, body) => group.fetched(turn, &head, body),
+            Outbound::Fetched(head, body) => group.fetched(turn, from, &head, body),
             Outbound::Mark(mark) => group.marked(turn, from, &mark),
             Outbound::Control(message) => group.answered(turn, from, message),
         });

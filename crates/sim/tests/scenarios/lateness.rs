@@ -1,0 +1,84 @@
+//! A replica that is silent or slow, and has not been declared dead.
+
+use crate::scene::{Scene, play, play_on};
+use fatewire_check::oracle::Class;
+use fatewire_check::record::TaskIndex;
+use fatewire_sim::Verb::{Read, Write};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+
+/// Reads a page, and requires the answer within this many milliseconds.
+#[track_caller]
+fn read_within(it: &mut Scene, milliseconds: u64, task: TaskIndex, page: u64) {
+    it.rig.request(task, Read, it.region, page);
+    assert!(it.rig.run_until(milliseconds * MILLISECOND, |rig| rig.task_idle(task)), "the read of {page} waits");
+}
+
+#[test]
+fn reads_go_on_at_the_other_copy_while_writes_wait_for_the_declaration() {
+    for durable in [false, true] {
+        play_on(Class::MIRRORED, durable, |it| {
+            it.complete(it.t0, Write, 1);
+            it.delay(it.s0, it.b);
+            read_within(it, 60, it.t1, 1);
+            // Only the first read finds out that a copy is silent.
+            read_within(it, 5, it.t1, 2);
+            it.stuck(it.t0, Write, 0);
+            it.rig.run_for(600 * MILLISECOND);
+            read_within(it, 5, it.t1, 1);
+            assert!(!it.rig.task_idle(it.t0) && !it.is_dead(it.b));
+        });
+    }
+}
+
+#[test]
+fn a_write_that_comes_during_a_silence_holds_up_no_reader_of_its_page() {
+    play(|it| {
+        let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Write, 1);
+        it.delay(it.s0, it.b);
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(60 * MILLISECOND);
+        it.stuck(late, Write, 1);
+        read_within(it, 5, it.t1, 1);
+    });
+}
+
+/// The first fetch is sent before the write, and the second after it.
+#[test]
+fn a_read_that_is_sent_again_shows_no_write_that_one_copy_lacks() {
+    play(|it| {
+        it.complete(it.t0, Write, 0);
+        let slow = it.delay(it.s0, it.b);
+        it.begin(it.t1, Read, 0);
+        let waits = !it.rig.task_idle(it.t1);
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(100 * MILLISECOND);
+        assert_eq!(!it.rig.task_idle(it.t1), waits);
+        it.fault(Fault::Crash(it.a));
+        it.lift(&slow);
+    });
+}
+
+#[test]
+fn a_late_answer_counts_when_the_other_copy_is_later_still() {
+    play(|it| {
+        let slow = [it.a, it.b].map(|blade| it.delay(blade, it.s0));
+        it.stuck(it.t1, Read, 0);
+        it.rig.run_for(200 * MILLISECOND);
+        it.lift(&slow[0]);
+        assert!(it.rig.run_until(5 * MILLISECOND, |rig| rig.task_idle(it.t1)));
+    });
+}
+
+#[test]
+fn writes_go_on_as_soon_as_a_silent_copy_answers() {
+    play(|it| {
+        let slow = it.delay(it.s0, it.b);
+        read_within(it, 60, it.t1, 1);
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(100 * MILLISECOND);
+        it.lift(&slow);
+        assert!(it.rig.run_until(5 * MILLISECOND, |rig| rig.task_idle(it.t0)));
+        it.rig.run_for(2 * SECOND);
+        assert!(!it.is_dead(it.b));
+    });
+}

@@ -1,0 +1,123 @@
+//! Noticing that a replica is late, long before its blade could be declared dead, and reading from the others.
+//!
+//! Any member may answer a read, so a wrong guess here costs one more fetch and nothing else. No write is acknowledged
+//! any sooner. While one replica is silent, the group sequences no more writes: each would wait for that replica
+//! anyway, and would make the readers of its page wait with it.
+//!
+//! Lateness is counted in checks and not in time, which leaves out this thread's own stalls.
+
+use super::{Group, Replica};
+use crate::mail::Mail;
+use crate::pipeline::Turn;
+use fatewire_wire::page::Op;
+use fatewire_wire::{Incarnation, Io, Time};
+use std::time::Duration;
+
+/// The time between checks, while a group has requests. An answer is late at the third check that it misses.
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(15);
+
+/// For how long reads avoid a replica after its last late answer.
+const AVOIDANCE: Duration = Duration::from_secs(1);
+
+/// How a replica has been answering. Reads go to the greatest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// It is late, and has sent nothing since the check before that was noticed.
+    Silent,
+    Late,
+    #[default]
+    Prompt,
+}
+
+/// What the checks know of one replica.
+#[derive(Default)]
+pub struct Punctuality {
+    pub health: Health,
+    /// It has answered something since the last check.
+    has_answered: bool,
+    avoided_until: Time,
+}
+
+impl Punctuality {
+    pub fn answered(&mut self) {
+        self.has_answered = true;
+        self.health = self.health.max(Health::Late);
+    }
+
+    fn judge(&mut self, now: Time, is_late: bool) {
+        let has_answered = std::mem::take(&mut self.has_answered);
+        if is_late || self.health == Health::Silent {
+            self.health = if has_answered { Health::Late } else { Health::Silent };
+            self.avoided_until = now + AVOIDANCE;
+        } else if now >= self.avoided_until {
+            self.health = Health::Prompt;
+        }
+    }
+}
+
+/// How much a group had asked of its replicas at some moment.
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    ticket: u64,
+    sequenced: u64,
+    syncing: u64,
+}
+
+/// A group's schedule of checks.
+#[derive(Default)]
+pub struct Checks {
+    next: Option<Time>,
+    /// What had been asked by the last two checks, the earlier first.
+    asked: [Asked; 2],
+}
+
+impl Group {
+    /// Makes sure that a check is coming, if the group has a second replica to turn to.
+    pub(super) fn schedule_check(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        if self.checks.next.is_none() && self.replicas.len() > 1 {
+            let at = *self.checks.next.insert(turn.now + CHECK_INTERVAL);
+            turn.wake_at(at, self.id);
+        }
+    }
+
+    /// Whether new writes wait because a replica is silent while another could answer reads.
+    pub(super) fn holds_writes(&self) -> bool {
+        let is_silent = |replica: &Replica| replica.punctuality.health == Health::Silent;
+        self.replicas.iter().any(is_silent) && self.replicas.iter().any(|it| it.whole && !is_silent(it))
+    }
+
+    /// Notes that a replica has sent an answer, even one that nobody waits for any more.
+    pub(super) fn heard(&mut self, from: Incarnation) {
+        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.life == from) {
+            replica.punctuality.answered();
+        }
+    }
+
+    /// Judges each replica if a check is due, and sends the reads of those that are late to better ones.
+    pub(super) fn check_lateness(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+        if self.checks.next.take_if(|at| *at <= turn.now).is_none() {
+            return;
+        }
+        let stream = &self.stream;
+        let [due, last] = self.checks.asked;
+        let present = Asked { ticket: turn.serial(), sequenced: stream.sequenced, syncing: stream.syncing };
+        self.checks.asked = [last, present];
+        for replica in &mut self.replicas {
+            let is_late = replica.applied < due.sequenced
+                || replica.synced < due.syncing
+                || stream.oldest_read_at(replica.life).is_some_and(|ticket| ticket < due.ticket);
+            replica.punctuality.judge(turn.now, is_late);
+        }
+        if self.replicas.iter().any(|replica| replica.punctuality.health != Health::Prompt) {
+            self.hedge_reads(turn);
+        }
+        if self.holds_writes() {
+            // The backlog starts in order, so a read must not stand behind a write that is held.
+            let is_write = |op| matches!(op, Op::Write | Op::Discard);
+            self.backlog.make_contiguous().sort_by_key(|parked| is_write(parked.request.op));
+        }
+        if self.stream.callers().next().is_some() || !self.backlog.is_empty() {
+            self.schedule_check(turn);
+        }
+    }
+}
