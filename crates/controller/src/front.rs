@@ -14,14 +14,18 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::view::{Update, View};
 use fatewire_wire::*;
 use feed::Feed;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::oneshot;
 
 /// A peer that owes an answer for this long is dialled afresh, in case the link alone is stuck.
 const SILENCE: Duration = Duration::from_secs(3);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(1);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// Parts ping every second, so one that has said nothing for this long is out of reach.
+const PART_SILENCE: Duration = Duration::from_millis(1500);
 
 /// A full rack's rows take about half this long to send, so a late ruling waits for one rack's at most.
 const LULLS_APART: Duration = Duration::from_millis(4);
@@ -43,6 +47,10 @@ pub enum Mail {
     Close(LinkId),
     /// A frame for another replica.
     Call(ReplicaId, Vec<u8>),
+    /// Asks whether the front would refuse a command that another replica relays.
+    Screen(RackId, Box<Command>, oneshot::Sender<Option<Refusal>>),
+    /// Asks how many of each rack's parts this replica hears.
+    CountParts(oneshot::Sender<BTreeMap<RackId, usize>>),
     /// The replica cannot go on.
     Failed(String),
 }
@@ -85,6 +93,7 @@ struct Client {
     rack: Option<RackId>,
     /// Calls that have yet to be answered.
     owed: usize,
+    heard_at: Time,
 }
 
 struct Peer {
@@ -129,6 +138,7 @@ impl<B: Backend> Front<B> {
             self.backend.answered(id, frame);
             return Ok(());
         };
+        client.heard_at = now;
         if frame.first() == Some(&CALL_TAG) {
             client.owed += 1;
             if client.owed > CALLS_MAX && !matches!(client.identity, Identity::Part(_)) {
@@ -154,16 +164,36 @@ impl<B: Backend> Front<B> {
                 }
             }
             (ToController::Propose(id, command), Some(rack)) => {
-                let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
-                let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease()).map(|it| it.0);
-                let hasty =
-                    matches!(command, Command::Promote { replacing, urgent: false, .. } if leased == Some(replacing));
-                let refusal = hasty.then(|| Refusal::Busy("the active switch still renews its lease".into()));
-                self.backend.propose(Proposal { link, rack, sender: client.identity.clone(), id, command, refusal });
+                let (sender, refusal) = (client.identity.clone(), self.screen(now, rack, &command));
+                self.backend.propose(Proposal { link, rack, sender, id, command, refusal });
             }
             _ => return Err(Malformed),
         }
         Ok(())
+    }
+
+    /// The refusal of a promotion that would depose a switch to which this replica still grants leases.
+    fn screen(&self, now: Time, rack: RackId, command: &Command) -> Option<Refusal> {
+        let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
+        let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease()).map(|it| it.0);
+        let hasty = matches!(command, Command::Promote { replacing, urgent: false, .. } if leased == Some(*replacing));
+        hasty.then(|| Refusal::Busy("the active switch still renews its lease".into()))
+    }
+
+    fn count_parts(&self, now: Time) -> BTreeMap<RackId, usize> {
+        let heard = self.clients.values().filter(|it| now.since(it.heard_at) < PART_SILENCE + self.timing.slack());
+        // A part that dials afresh may leave an old link open for a while.
+        let parts: BTreeSet<_> = heard
+            .filter_map(|client| match (client.rack, &client.identity) {
+                (Some(rack), Identity::Part(name)) => Some((rack, name)),
+                _ => None,
+            })
+            .collect();
+        let mut counts = BTreeMap::new();
+        for (rack, _) in parts {
+            *counts.entry(rack).or_default() += 1;
+        }
+        counts
     }
 
     fn forget(&mut self, now: Time, link: LinkId, refused: bool) {
@@ -220,6 +250,8 @@ impl<B: Backend> Front<B> {
             }
             Mail::Close(link) => self.close(now, link, io),
             Mail::Call(peer, frame) => self.ask(now, peer, &frame, io),
+            Mail::Screen(rack, command, reply) => drop(reply.send(self.screen(now, rack, &command))),
+            Mail::CountParts(reply) => drop(reply.send(self.count_parts(now))),
             Mail::Failed(reason) => self.exit = Some(Exit::Failed(reason)),
         }
     }
@@ -240,7 +272,7 @@ impl<B: Backend> Machine for Front<B> {
                     .find(is_back)
                     .into_iter()
                     .for_each(|peer| peer.due = now);
-                self.clients.insert(link, Client { identity, rack: None, owed: 0 });
+                self.clients.insert(link, Client { identity, rack: None, owed: 0, heard_at: now });
             }
             Event::Frame(link, frame) => {
                 if self.receive(now, link, frame, io).is_err() {
