@@ -35,6 +35,10 @@ impl Pins {
         self.pipelines.extend(self.since.and(Some(region)));
     }
 
+    pub fn has_blades(&self, region: RegionId) -> bool {
+        self.blades.contains(&region)
+    }
+
     pub fn forget(&mut self, region: RegionId) {
         self.blades.remove(&region);
         self.pipelines.remove(&region);

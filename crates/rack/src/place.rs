@@ -6,6 +6,7 @@
 //! moves no other pipeline's home.
 
 pub(crate) mod hosts;
+mod stripes;
 
 use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, count, kind_noun, show};
@@ -21,10 +22,6 @@ const EXTENT_PAGES_MIN: u64 = 256;
 
 /// An extent is at most this fraction of a blade, so that a dead blade's extents fit the gaps left on the others.
 const EXTENTS_PER_BLADE: u64 = 32;
-
-/// The most pipelines that a private region grows across, and the least that it puts on one at a time.
-const STRIPES_MAX: u16 = 8;
-const STRIPE_PAGES_MIN: u32 = 1024;
 
 fn longest_extent(blade_pages: u64) -> u64 {
     (blade_pages / EXTENTS_PER_BLADE).clamp(EXTENT_PAGES_MIN, EXTENT_PAGES_MAX.into())
@@ -172,35 +169,6 @@ impl<'r> Ring<'r> {
 impl Rack {
     pub(crate) fn free_pages(&self, blade: PartId) -> u64 {
         self.state.parts[&blade].capacity_pages.saturating_sub(self.index.pages_on.of(&blade))
-    }
-
-    /// Cuts a plan into even extents on the region's pipelines, of which it takes on more until it has `lanes`.
-    pub(crate) fn stripe(
-        &self,
-        region: &RegionInfo,
-        existing: &[Extent],
-        plan: Vec<Planned>,
-        lanes: u16,
-    ) -> Step<Vec<Planned>> {
-        let ring = Ring::of(self, region.shelf.blades());
-        let mut held = std::collections::BTreeMap::<PipelineId, u64>::new();
-        existing.iter().for_each(|extent| *held.entry(extent.pipeline).or_default() += u64::from(extent.pages));
-        let mut stripes = Vec::new();
-        for Planned { pages, pipeline, blades } in plan {
-            let mut others: Vec<_> = ring.after(pipeline).filter(|other| !held.contains_key(other)).collect();
-            others.sort_by_key(|other| ring.new_links(*other, &blades));
-            others.truncate(usize::from(lanes.clamp(1, STRIPES_MAX)).saturating_sub(held.len()));
-            held.extend(others.into_iter().map(|other| (other, 0)));
-            let share = pages.div_ceil(held.len().try_into().unwrap_or(1)).next_multiple_of(STRIPE_PAGES_MIN);
-            for first in (0..pages).step_by(share as usize) {
-                let (pipeline, least) = held.iter_mut().min_by_key(|(_, pages)| **pages).expect("it has a pipeline");
-                let pages = share.min(pages - first);
-                *least += u64::from(pages);
-                stripes.push(Planned { pages, pipeline: *pipeline, blades: blades.clone() });
-            }
-        }
-        self.check_table(Table::Translation, &region.tenant, stripes.len())?;
-        Ok(stripes)
     }
 
     /// Finds places for `pages` more of a region, changing nothing. `existing` is its layout so far, and `on` holds

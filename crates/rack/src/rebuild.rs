@@ -149,10 +149,9 @@ impl Rack {
         }
         // A drained member is no candidate anyway, and its host is about to be free.
         let beside: Vec<_> = present.into_iter().filter(|part| !self.view().parts[part].drained).collect();
-        let siblings = self.view().regions[&row.region].extents.iter().map(|extent| &self.view().groups[&extent.group]);
         let prefer: Vec<_> = match self.state.regions[&row.region].spread {
             true => Vec::new(),
-            false => siblings.flat_map(GroupRow::copies).map(|life| life.part).collect(),
+            false => self.blades_to_rebuild_on(row),
         };
         let wish = Wish { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
         let best = Ring::of(self, kind).pick(&wish)?;

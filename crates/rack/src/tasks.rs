@@ -195,7 +195,7 @@ impl Rack {
         let (row, region) = (&self.view().regions[&id], &self.state.regions[&id]);
         if let more @ 1.. = pages.saturating_sub(region.pages) {
             self.check_quota(region, more)?;
-            let plan = self.stripe(region, &row.extents, self.plan(region, &row.extents, more, &[])?, lanes)?;
+            let plan = self.stripe(id, self.plan(region, &row.extents, more, &[])?, lanes)?;
             self.build(id, row.clone(), region.clone(), plan);
         }
         Ok(self.attachment(mapping))

@@ -30,21 +30,21 @@ const ANY: [&str; 4] = ["m0", "m1", "m2", "m3"];
 
 #[test]
 fn a_task_s_stripes_move_together_and_stay_apart() {
-    let mut rig = Rig::shaped(Shape::default());
+    let mut rig = Rig::shaped(Shape { memory: 6, ..Shape::default() });
     let id = rig.add(NewTask { private_pages: 1024, ..task("t", "mirrored", &[]) }).task;
     rig.ok(Command::Grow { task: id, pages: 8192, lanes: 2 });
     let pipelines = |rig: &Rig| newest(rig).iter().map(|extent| extent.pipeline.0).collect::<Vec<_>>();
-    assert_eq!(pipelines(&rig), [0, 2, 0]);
+    assert_eq!(pipelines(&rig), [0, 0, 2]);
     rig.refused(shift(&rig, Way::Pipeline { from: PipelineId(0), to: vec![PipelineId(2)] }), "already");
     rig.ok(off_pipeline(&rig));
-    assert_eq!(pipelines(&rig), [1, 2, 1]);
+    assert_eq!(pipelines(&rig), [3, 3, 2]);
     rig.ok(off_blade(&rig, &["m3"]));
     rig.finish_rebuilds();
     let said: Vec<_> = rig.events(EventKind::Balanced).into_iter().map(|event| event.cause).collect();
     let why = "where others made 90000 requests a second";
-    assert_eq!(said[0], format!("the memory of task t moves to pipeline 1 from pipeline 0, {why}"));
+    assert_eq!(said[0], format!("the memory of task t moves to pipeline 3 from pipeline 0, {why}"));
     assert_eq!(said[1], format!("the memory of task t moves to memory blade m3 from memory blade m0, {why}"));
-    assert_eq!(rig.status().tasks[0].blades, ["m1", "m3"]);
+    assert_eq!(rig.status().tasks[0].blades, ["m1", "m3", "m4", "m5"]);
 }
 
 #[test]

@@ -41,6 +41,53 @@ fn a_private_region_grows_on_the_same_blades_through_other_pipelines() {
     assert_eq!(links(&rig).len(), 64);
 }
 
+/// The blades of each extent that a task's growth by 16 MiB adds.
+fn grown(rig: &mut Rig, task: NewTask) -> Vec<Vec<PartId>> {
+    let task = rig.add(task).task;
+    let Reply::Attached(attachment) = rig.ok(Command::Grow { task, pages: 8192, lanes: 2 }) else { panic!() };
+    attachment.extents[1..].iter().map(|extent| blades(rig, extent.group)).collect()
+}
+
+fn blades(rig: &Rig, group: GroupId) -> Vec<PartId> {
+    rig.rack.view().groups[&group].members.iter().map(|life| life.part).collect()
+}
+
+#[test]
+fn no_blade_and_no_host_has_every_stripe_of_a_task_that_outlives_one() {
+    for (memory, blades_per_host, pipelines) in [(3, 99, 2), (4, 99, 4), (16, 99, 32), (4, 1, 1), (6, 2, 4), (8, 2, 4)]
+    {
+        let mut rig = Rig::shaped(Shape { memory, blades_per_host, pipelines, ..Shape::default() });
+        for name in ["a", "b", "c"] {
+            let stripes = grown(&mut rig, private(name, 4096));
+            let all: Vec<_> = (0..memory).map(|nth| rig.life(&format!("m{nth}")).part).collect();
+            for silent in all.chunks(if blades_per_host < memory { blades_per_host } else { 1 }) {
+                let is_clear = |blades: &Vec<PartId>| blades.iter().all(|blade| !silent.contains(blade));
+                assert!(stripes.iter().any(is_clear), "{memory} blades: {silent:?} has all of {stripes:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_task_that_any_blade_s_death_ends_or_that_named_its_blades_grows_on_no_others() {
+    let mut rig = Rig::shaped(full_size());
+    let named = NewTask { memory_on: vec!["m0".into(), "m5".into()], ..private("named", 4096) };
+    let [fragile, single] =
+        ["process", "unmirrored"].map(|class| NewTask { private_pages: 4096, ..task(class, class, &[]) });
+    for (task, count) in [(named, 2), (fragile, 2), (single, 1)] {
+        assert_eq!(grown(&mut rig, task).concat().into_iter().collect::<BTreeSet<_>>().len(), count);
+    }
+}
+
+#[test]
+fn stripes_stay_apart_through_a_rebuild() {
+    let mut rig = Rig::shaped(full_size());
+    grown(&mut rig, private("t", 4096));
+    rig.kill(&["m0"]);
+    rig.finish_rebuilds();
+    assert_eq!(rig.status().tasks[0].blades.len(), 4);
+}
+
 #[test]
 fn a_death_gives_each_of_its_pipelines_one_new_link() {
     let mut rig = Rig::shaped(full_size());
