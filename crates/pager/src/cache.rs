@@ -1,6 +1,7 @@
 //! Compressed copies of evicted pages, kept within the cap.
 //!
-//! A fault that finds its page here costs a fraction of one that goes to the rack, and most memory shrinks to a third.
+//! Most memory shrinks to a third, and a fault that finds its page here costs a fraction of one that crosses a network.
+//! Against a rack on the same host it saves next to nothing and makes more faults, so it is on only for a distant one.
 //! Every page is written to its slot all the same, so a copy can be dropped at any time, and fates do not change.
 //!
 //! The cache takes its room from ordinary pages, and finds its own size. A hit on a page that has only just been
@@ -9,7 +10,7 @@
 //!
 //! Nothing keeps it in step with the slots, so what it gives must be held against the slot's digest.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -37,9 +38,12 @@ const CAP_BYTES_PER_SHARD: usize = 48 << 20;
 const SHARDS_MAX: usize = 16;
 /// What a fault that hits costs its thread, with the eviction that it causes.
 const HIT_COST_NANOS: u64 = 20_000;
+/// The cache turns on when even the quickest misses take longer than the first of these, and off below the second.
+/// The mean would not do, since on a crowded host it is mostly a wait for a core, which a hit has too.
+const DISTANT: Duration = Duration::from_micros(70);
+const NEAR: Duration = Duration::from_micros(45);
 /// A longer wait is a stall of the rack's, which says nothing of the next.
 const MISS_COST_MAX: Duration = Duration::from_millis(2);
-const MISSES_AVERAGED: u64 = 1024;
 /// Scans take the same pages over and over, and store none. Those taken beyond this many are left to grow old.
 const SPENT_MAX: usize = 4096;
 /// Pages that are compared to choose one to drop.
@@ -67,8 +71,9 @@ impl Packed {
 pub struct Cache {
     shards: Vec<Mutex<Shard>>,
     /// Whether the cap is large enough for it to keep anything.
-    pub has_room: bool,
-    /// A running mean of how long a miss waits for the rack, in nanoseconds.
+    has_room: bool,
+    is_on: AtomicBool,
+    /// How long a quick miss has waited for the rack lately, in nanoseconds.
     miss_cost: AtomicU64,
 }
 
@@ -77,7 +82,12 @@ impl Cache {
     pub fn new(cap: usize) -> Self {
         let shards = (cap / CAP_BYTES_PER_SHARD).clamp(1, SHARDS_MAX);
         let shards = (0..shards).map(|_| Mutex::new(Shard::new(cap / shards))).collect();
-        Self { shards, has_room: cap > ORDINARY_BYTES_MIN, miss_cost: HIT_COST_NANOS.into() }
+        Self { shards, has_room: cap > ORDINARY_BYTES_MIN, is_on: false.into(), miss_cost: HIT_COST_NANOS.into() }
+    }
+
+    /// Whether evicted pages should be offered to it.
+    pub fn is_on(&self) -> bool {
+        self.is_on.load(Relaxed)
     }
 
     /// Keeps a page that has just been evicted.
@@ -92,21 +102,30 @@ impl Cache {
 
     /// Takes out a page that is coming back. Only one that a thread waits for says anything of the cache's size.
     pub fn take(&self, slot: Slot, is_awaited: bool) -> Option<Packed> {
-        self.shard(slot).take(slot, is_awaited.then(|| self.miss_cost.load(Relaxed)))
+        self.is_on().then(|| self.shard(slot))?.take(slot, is_awaited.then(|| self.miss_cost.load(Relaxed)))
     }
 
-    /// Takes note of how long the rack took over a page that a thread waited for.
-    pub fn record_miss(&self, wait: Duration) {
-        let (mean, wait) = (self.miss_cost.load(Relaxed), u64::from(wait.min(MISS_COST_MAX).subsec_nanos()));
-        self.miss_cost.store((mean * (MISSES_AVERAGED - 1) + wait) / MISSES_AVERAGED, Relaxed);
+    /// Takes note of the shortest wait for the rack among many recent misses.
+    pub fn record_quickest_miss(&self, wait: Duration, budget: &Budget) {
+        self.miss_cost.store(wait.min(MISS_COST_MAX).subsec_nanos().into(), Relaxed);
+        if wait > DISTANT && self.has_room {
+            self.is_on.store(true, Relaxed);
+        } else if wait < NEAR {
+            self.is_on.store(false, Relaxed);
+            for index in (0..).take(if budget.cached() > 0 { self.shards.len() } else { 0 }) {
+                self.change(Slot::at(index), budget, |shard| shard.shelves = Shelves::default());
+            }
+        }
     }
 
     /// Forgets a slot whose contents no longer matter.
     pub fn forget(&self, slot: Slot, budget: &Budget) {
-        self.change(slot, budget, |shard| {
-            shard.shelves.remove(slot);
-            shard.bury(slot);
-        });
+        if self.is_on() {
+            self.change(slot, budget, |shard| {
+                shard.shelves.remove(slot);
+                shard.bury(slot);
+            });
+        }
     }
 
     fn shard(&self, slot: Slot) -> MutexGuard<'_, Shard> {
@@ -235,14 +254,16 @@ mod tests {
             if let Some(packed) = cache.take(Slot::at(number), true) {
                 assert!(packed.unpack(&mut unpacked) && unpacked == page(number, noise));
             } else {
-                cache.record_miss(miss);
+                cache.record_quickest_miss(miss, &budget);
                 misses += usize::from(left < 10_000);
             }
             local.push_back(number);
             while budget.free() < local.len().cast_signed() as i64 {
                 let victim = local.pop_front().expect("the cache leaves room for ordinary pages");
                 is_local[victim as usize] = false;
-                cache.insert(Slot::at(victim), &Packed::new(&page(victim, noise)), &budget);
+                if cache.is_on() {
+                    cache.insert(Slot::at(victim), &Packed::new(&page(victim, noise)), &budget);
+                }
             }
         }
         (budget.charged() * 100 / budget.cap(), misses)
@@ -252,6 +273,16 @@ mod tests {
     fn it_grows_until_a_working_set_that_compresses_fits() {
         let (share, misses) = replay(8000, 800, Duration::from_micros(200));
         assert!((25..60).contains(&share) && misses < 600, "it took {share}% and missed {misses} times");
+    }
+
+    #[test]
+    fn it_gives_its_room_back_when_the_rack_comes_near() {
+        let (cache, budget) = (Cache::new(CAP_PAGES * PAGE_BYTES), Budget::new(CAP_PAGES.cast_signed() as i64));
+        cache.record_quickest_miss(2 * DISTANT, &budget);
+        cache.insert(Slot::at(0), &Packed::new(&page(0, 800)), &budget);
+        assert!(cache.is_on() && budget.charged() > 0);
+        cache.record_quickest_miss(NEAR / 2, &budget);
+        assert!(!cache.is_on() && budget.charged() == 0);
     }
 
     #[test]

@@ -19,7 +19,6 @@ pub struct Crew {
 struct Roster {
     resting: usize,
     called: usize,
-    away: usize,
 }
 
 impl Crew {
@@ -43,23 +42,6 @@ impl Crew {
         self.call.notify_all();
     }
 
-    /// Counts the calling thread as away on other work, if another can be had in its place.
-    pub fn step_out(&self) -> bool {
-        let mut roster = lock(&self.roster);
-        let allowed = roster.away + 1 < self.most;
-        if allowed {
-            roster.away += 1;
-            self.awake.fetch_sub(1, Relaxed);
-        }
-        allowed
-    }
-
-    pub fn step_in(&self) {
-        let mut roster = lock(&self.roster);
-        roster.away -= 1;
-        self.awake.fetch_add(1, Relaxed);
-    }
-
     /// Puts one more thread to work, unless `enough` are. Returns whether the caller must start a new one.
     #[must_use]
     pub fn recruit(&self, enough: usize) -> bool {
@@ -67,7 +49,7 @@ impl Crew {
             return false;
         }
         let mut roster = lock(&self.roster);
-        if self.awake() >= enough.min(self.most - roster.away) {
+        if self.awake() >= enough.min(self.most) {
             return false;
         }
         self.awake.fetch_add(1, Relaxed);

@@ -79,7 +79,7 @@ impl Reclaimer<'_> {
             std::thread::sleep(PAUSE);
             return Ok(());
         };
-        self.evict_all(&space, &self.advance_hand(&space), pager.cache.has_room)
+        self.evict_all(&space, &self.advance_hand(&space), pager.cache.is_on())
     }
 
     fn evict_all(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {

@@ -13,6 +13,9 @@ use crate::remote::{Link, Request};
 use crate::slots::Slot;
 use crate::{Failure, PAGE_BYTES};
 
+/// The cache is told the shortest wait among this many misses.
+const MISSES_COMPARED: u32 = 512;
+
 pub struct Fetcher<'a> {
     pager: &'a Pager,
     /// Opened at the first miss, which many tasks never have.
@@ -28,12 +31,14 @@ pub struct Fetcher<'a> {
     unsent: Vec<(u64, Slot)>,
     /// The runs that have all their pages.
     pub ready: VecDeque<Run>,
+    /// The shortest wait among the latest misses, and their number.
+    quickest: (Duration, u32),
 }
 
 impl<'a> Fetcher<'a> {
     pub fn new(pager: &'a Pager) -> Self {
         let (queued, waiting, unsent, ready) = Default::default();
-        Self { pager, link: None, queued, waiting, next_run: 0, reads: 0, unsent, ready }
+        Self { pager, link: None, queued, waiting, next_run: 0, reads: 0, unsent, ready, quickest: (Duration::MAX, 0) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,7 +110,7 @@ impl<'a> Fetcher<'a> {
             }
             run.data[index * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(data);
             if is_awaited {
-                pager.cache.record_miss(began.elapsed());
+                self.quickest = (self.quickest.0.min(began.elapsed()), self.quickest.1 + 1);
             }
             run.unanswered -= 1;
             self.reads -= 1;
@@ -114,6 +119,10 @@ impl<'a> Fetcher<'a> {
             }
         };
         link.poll(&mut answer).map_err(Failure::Remote)?;
+        if self.quickest.1 >= MISSES_COMPARED {
+            let (wait, _) = std::mem::replace(&mut self.quickest, (Duration::MAX, 0));
+            pager.cache.record_quickest_miss(wait, &pager.budget);
+        }
         wrong.map_or(Ok(self.reads < expected), |slot| Err(Failure::WrongPage(slot.page())))
     }
 

@@ -10,7 +10,7 @@ use crate::crew::lock;
 use crate::pager::Pager;
 use crate::readahead::Plan;
 use crate::slots::{Digest, Slot, Slots};
-use crate::space::{Space, addresses};
+use crate::space::Space;
 use crate::table::{State, Table};
 use crate::{PAGE_BYTES, ZEROS};
 
@@ -62,7 +62,7 @@ impl Run {
     }
 
     /// Fills those pages that still want its contents. Returns the run if some of that has to wait.
-    pub fn fill(self, pager: &Pager, wake: bool) -> Option<Self> {
+    pub fn fill(self, pager: &Pager) -> Option<Self> {
         let space = &self.space;
         let events = space.steady();
         let mut table = space.table();
@@ -77,32 +77,36 @@ impl Run {
         drop(table);
 
         let data = if self.data.is_empty() { &ZEROS[..] } else { &self.data };
-        let style = FillStyle { wake, mark: self.scanned && !self.data.is_empty() };
+        let style = FillStyle { wake: true, mark: self.scanned && !self.data.is_empty() };
         let mut states = Vec::with_capacity(claimed.len());
         for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
             let offset = usize::try_from(pages[0] - self.pages.start).unwrap_or(0) * PAGE_BYTES;
             fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], style, &mut states);
         }
         let pages = self.pages.clone();
+        let unfinished = states.contains(&State::Fetching);
+        if !unfinished {
+            space.release(pages.clone());
+        }
 
         let mut table = space.table();
         for (page, state) in claimed.iter().zip(&states) {
             table.set(*page, *state).standing.set_marked(style.mark);
         }
-        let unfinished = states.contains(&State::Fetching);
         space.set_put_off(unfinished);
         if !unfinished {
             table.released.extend(self.sources.iter().map(|source| source.slot));
+            table.stalls.end(&pages);
+            if table.stalls.is_flush_due() {
+                table.stalls.flush(&pager.totals);
+            }
         }
         drop((table, events));
         if self.scanned && !unfinished {
             lock(&pager.streams).push(space, pages.clone(), pager.budget.cap().cast_unsigned());
         }
-        if states.iter().filter(|state| **state == State::Resident).count() < pages.clone().count()
-            && !unfinished
-            && wake
-        {
-            space.uffd.wake(addresses(pages));
+        if states.iter().filter(|state| **state == State::Resident).count() < pages.clone().count() && !unfinished {
+            space.wake(pages);
         }
         unfinished.then_some(self)
     }

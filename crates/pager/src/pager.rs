@@ -1,11 +1,12 @@
 //! What all of the pager's threads share.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
+use fatewire_sys::hold::Holds;
 use fatewire_sys::uffd::Uffd;
 use rustix::event::{EventfdFlags, epoll, eventfd};
 
@@ -18,6 +19,7 @@ use crate::growth::{Growth, Parallelism};
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
 use crate::space::{Fault, Origin, Space};
+use crate::stalls::Totals;
 use crate::streams::Streams;
 use crate::table::Table;
 use crate::{Failure, PAGE_BYTES, evict, serve};
@@ -54,15 +56,16 @@ pub struct Pager {
     pub listening: Mutex<()>,
     /// Pages that the tracer needs, to be served as faults are.
     pub requests: Mutex<VecDeque<Fault>>,
-    /// Runs that an escort has left to other servers, so that its thread can go on meanwhile.
-    pub errands: Mutex<VecDeque<Run>>,
-    /// Rings for both.
+    /// Rings for those.
     pub request_bell: OwnedFd,
+    /// Runs of read-ahead, which any server starts when it has nothing more urgent, and their number.
+    pub errands: Mutex<VecDeque<Run>>,
+    pub errands_waiting: AtomicUsize,
     pub servers: Crew,
-    /// Servers that are polling with nothing else to do.
-    pub idle_servers: AtomicUsize,
+    /// `None` inside if the kernel refuses to hold threads.
+    pub holds: OnceLock<Option<Holds>>,
+    pub totals: Totals,
     pub parallelism: Parallelism,
-    pub escorted_cores: Mutex<BTreeSet<usize>>,
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
     pub clock: AtomicU64,
@@ -104,10 +107,11 @@ impl Pager {
             requests: Mutex::default(),
             errands: Mutex::default(),
             request_bell,
-            servers: Crew::new((1 + afford(8 << 10)).min(cores).min(SERVERS_MAX)),
-            idle_servers: 0.into(),
+            servers: Crew::new((1 + afford(8 << 10)).min(cores.div_ceil(3)).min(SERVERS_MAX)),
+            errands_waiting: 0.into(),
+            holds: OnceLock::new(),
+            totals: Totals::default(),
             parallelism: Parallelism::default(),
-            escorted_cores: Mutex::default(),
             reclaimers: Crew::new(afford(8 << 10).min(cores.div_ceil(3)).min(RECLAIMERS_MAX)),
             clock: 0.into(),
             streams: Mutex::default(),
@@ -147,11 +151,15 @@ impl Pager {
         let _ = space.origin.anchor.set(space.place, None);
     }
 
-    /// Says whether the listening server is to hear a space's faults.
-    pub fn listen_to(&self, space: &Space, listen: bool) {
-        let flags = if listen { epoll::EventFlags::IN } else { epoll::EventFlags::empty() };
-        // It fails only for a space that has been removed.
-        let _ = epoll::modify(&self.faults, &space.uffd, epoll::EventData::new_u64(space.place.into()), flags);
+    pub fn holds(&self) -> Option<&Holds> {
+        self.holds.get()?.as_ref()
+    }
+
+    /// How many descriptors may be used for speed, which is those of half the places that no space has taken.
+    pub fn spare_descriptors(&self) -> usize {
+        let spaces = crew::read(&self.spaces);
+        let used: usize = spaces.values().map(|space| 1 + lock(&space.hold_events).len()).sum();
+        (self.places as usize).saturating_sub(used) / 2
     }
 
     pub fn space(&self, place: u32) -> Option<Arc<Space>> {
@@ -167,7 +175,7 @@ impl Pager {
 
     /// Has a page brought in, as a fault on it would.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
-        lock(&self.requests).push_back(Fault { space: Arc::clone(space), address: page * PAGE, write: false });
+        lock(&self.requests).push_back(Fault::new(space, page * PAGE, false, std::time::Instant::now()));
         ring(&self.request_bell);
     }
 
@@ -195,7 +203,6 @@ impl Pager {
         if crew(self).recruit(enough) {
             let pager = Arc::clone(self);
             let started = std::thread::Builder::new().name(name.into()).spawn(move || {
-                crate::escort::use_all_cores();
                 work(&pager).unwrap_or_else(|failure| pager.fail(failure));
             });
             if let Err(error) = started
@@ -226,8 +233,18 @@ impl Pager {
     pub fn report(&self) {
         let pages = |count: i64| u64::try_from(count).unwrap_or(0);
         let remote = lock(&self.slots).used().into();
+        let Totals { faults, remote_faults, stall_nanos } = &self.totals;
+        let [faults, remote_faults, stall_nanos] =
+            [faults, remote_faults, stall_nanos].map(|count| count.load(Relaxed));
         let local = pages(self.budget.charged() + self.budget.overhead());
-        self.remote.report(Usage { local, pinned: pages(self.budget.pinned()), remote });
+        self.remote.report(Usage {
+            local,
+            pinned: pages(self.budget.pinned()),
+            remote,
+            faults,
+            remote_faults,
+            stall_nanos,
+        });
     }
 
     pub fn clock(&self) -> u64 {

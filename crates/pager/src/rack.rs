@@ -48,10 +48,16 @@ impl Remote for PrivateRegion {
         lock(&self.attachment).extents.iter().map(|extent| end(extent.first, extent.pages)).collect()
     }
 
-    fn report(&self, Usage { local, pinned, remote }: Usage) {
-        let gauges = [(Gauge::LocalBytes, local + pinned), (Gauge::PinnedBytes, pinned), (Gauge::RemoteBytes, remote)];
-        for (gauge, pages) in gauges {
-            self.task.gate().gauge(gauge).store(pages * PAGE, Relaxed);
+    fn report(&self, Usage { local, pinned, remote, faults, remote_faults, stall_nanos }: Usage) {
+        for (gauge, value) in [
+            (Gauge::LocalBytes, (local + pinned) * PAGE),
+            (Gauge::PinnedBytes, pinned * PAGE),
+            (Gauge::RemoteBytes, remote * PAGE),
+            (Gauge::Faults, faults),
+            (Gauge::RemoteFaults, remote_faults),
+            (Gauge::StallNanos, stall_nanos),
+        ] {
+            self.task.gate().gauge(gauge).store(value, Relaxed);
         }
     }
 

@@ -33,7 +33,7 @@ pub enum NoRoom {
     Later(String),
 }
 
-/// Where a tenant's pageable memory is, in pages.
+/// Where a tenant's pageable memory is, in pages, and what paging has cost it so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// Local, and counted against the cap.
@@ -42,6 +42,12 @@ pub struct Usage {
     pub pinned: u64,
     /// With a remote copy.
     pub remote: u64,
+    /// The faults that the pager has answered.
+    pub faults: u64,
+    /// Those of them that were on evicted pages.
+    pub remote_faults: u64,
+    /// The time for which threads have waited for them, summed over the threads.
+    pub stall_nanos: u64,
 }
 
 /// An operation on one remote page.

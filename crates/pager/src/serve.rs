@@ -1,49 +1,77 @@
 //! Servers: the threads that answer faults.
 //!
-//! One listens at a time, and whoever hears a fault sees it through on its own link, so that a fault crosses between
-//! no threads. A server that is busy when the next fault comes recruits another.
+//! Whoever hears a fault sees it through on its own link, so that a fault crosses between no threads. While cores are
+//! spare a server polls, and takes the faults of threads that are held awake. Otherwise it sleeps on the userfaultfds.
+//! A server that is busy for much of its time starts another, and one that is seldom busy stops.
 
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
+use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::uffd::{FillError, FillStyle};
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
-use crate::company::CROWD;
 use crate::crew::lock;
-use crate::escort::{self, Escort};
 use crate::fetch::Fetcher;
 use crate::fill::{RUN_PAGES_MAX, Run};
 use crate::pager::{Pager, REQUESTS, ring, silence};
-use crate::readahead;
-use crate::space::{Fault, Space, addresses};
+use crate::polling::Polling;
+use crate::space::{CROWD, Fault, Space};
 use crate::table::{Entry, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, growth};
+use crate::{Failure, PAGE_BYTES, ZEROS, growth, holds, proc, readahead};
 
-const ERRANDS_AT_ONCE: usize = 4;
 /// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
 const FAULTS_AT_ONCE: usize = 32;
-/// How long a server polls after its last work. Waking it would cost about as much as a whole fault.
-const SPIN: Duration = Duration::from_millis(1);
 /// How often a sleeping server looks again at faults that had to wait.
 const RETRY: Duration = Duration::from_micros(500);
+/// A server asks for slices this short, so that it runs soon after it wakes on a busy core.
+const SLICE: Duration = Duration::from_micros(200);
+/// How often the userfaultfds are polled while threads are held, since few faults then come that way.
+const LISTEN_PERIOD: Duration = Duration::from_micros(3);
+/// How often a polling server offers its core to other threads.
+const YIELD_PERIOD: Duration = Duration::from_micros(20);
+/// The time over which a server's load is judged.
+const LOAD_PERIOD: Duration = Duration::from_millis(2);
+/// A server stops below the first of these percentages of busy time. It starts another above the second if it polls,
+/// and otherwise above the third.
+const LOAD_MIN: u32 = 15;
+const POLLING_LOAD_MAX: u32 = 50;
+const SLEEPING_LOAD_MAX: u32 = 90;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
-    let (fetcher, faults) = (Fetcher::new(pager), VecDeque::new());
-    let mut server = Server { pager, fetcher, faults, idle: false, wakes: true, filled: None, invitation: None };
-    let mut worked = Instant::now();
+    // Without it a fault only waits longer for the server.
+    let _ = priority::set(Priority::Prompt(SLICE));
+    let mut now = Instant::now();
+    let mut server = Server {
+        pager,
+        fetcher: Fetcher::new(pager),
+        faults: VecDeque::new(),
+        polling: Polling::new(now),
+        last_space: None,
+        passed_over: None,
+        listened: now,
+        yielded: now,
+        core_waits: proc::CoreWaits::of_this_thread(),
+        load: (now, Duration::ZERO),
+    };
     while !pager.servers.is_disbanded() {
-        if server.step()? {
-            worked = Instant::now();
-        } else if worked.elapsed() < SPIN {
-            std::thread::yield_now();
-        } else if server.sleep() {
-            worked = Instant::now();
+        let (began, worked) = (now, server.step(now)?);
+        now = Instant::now();
+        if worked {
+            server.polling.note_work(now);
+            server.load.1 += now - began;
+        } else if !server.polling.is_worthwhile(now) {
+            server.sleep();
+            now = Instant::now();
+            server.listened = now - LISTEN_PERIOD;
+        }
+        now = server.share_load(now);
+        if server.polling.is_worthwhile(now) && now - server.yielded >= YIELD_PERIOD {
+            now = server.offer_core();
         }
     }
     // This server may have silenced the bell that another sleeps on.
@@ -54,154 +82,153 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
 struct Server<'a> {
     pager: &'a Arc<Pager>,
     fetcher: Fetcher<'a>,
-    /// At most one for each of the tenant's threads, but for those that a signal has made fault again.
+    /// At most one for each of the tenant's threads, but for those that have faulted again.
     faults: VecDeque<Fault>,
-    /// Whether this server is counted in [`Pager::idle_servers`].
-    idle: bool,
-    /// Whether a fill wakes its waiters. An escort wakes them itself, last of all.
-    wakes: bool,
-    /// What covers the pages whose waiters an escort has yet to wake.
-    filled: Option<Range<u64>>,
-    /// A space that this server is to escort, once it has nothing else in hand.
-    invitation: Option<Arc<Space>>,
+    polling: Polling,
+    /// The space of the last held fault, which saves looking it up.
+    last_space: Option<Arc<Space>>,
+    /// A core whose held fault this server has left for an idle one, once.
+    passed_over: Option<usize>,
+    listened: Instant,
+    yielded: Instant,
+    core_waits: proc::CoreWaits,
+    /// When the present period began, and for how much of it the server has been busy.
+    load: (Instant, Duration),
 }
 
 impl Server<'_> {
     /// Does what can be done now, and says whether there was anything.
-    fn step(&mut self) -> Result<bool, Failure> {
-        let busy = !self.fetcher.is_empty();
-        self.set_idle(!busy);
-        let mut worked = false;
-        if !busy || self.pager.idle_servers.load(Relaxed) == 0 {
-            let waiting = self.faults.len();
-            worked |= self.listen()?;
-            let heard = self.faults.len() - waiting;
-            if heard > 0 {
-                self.set_idle(false);
-                if self.faults.len() > CROWD / 2 {
-                    ring(&self.pager.alarm);
-                }
-            }
-            if heard + usize::from(busy) > 1 && self.pager.idle_servers.load(Relaxed) == 0 {
-                self.pager.recruit_server(usize::MAX);
-            }
+    fn step(&mut self, now: Instant) -> Result<bool, Failure> {
+        let mut worked = self.claim_held_fault(now);
+        if !worked && now - self.listened >= LISTEN_PERIOD {
+            worked |= self.listen(now)?;
+            self.listened =
+                if self.pager.holds().is_some() && self.polling.is_allowed(now) { now } else { now - LISTEN_PERIOD };
         }
-        worked |= self.work()?;
-        if self.is_free()
-            && let Some(space) = self.invitation.take()
-        {
-            self.set_idle(false);
-            self.escort(&space)?;
-        }
-        Ok(worked)
-    }
-
-    fn is_free(&self) -> bool {
-        self.faults.is_empty() && self.fetcher.is_empty()
-    }
-
-    fn must_retry(&self) -> bool {
-        !self.faults.is_empty() || self.fetcher.must_retry()
-    }
-
-    /// Serves one thread's faults from its own core, for as long as that goes well.
-    fn escort(&mut self, space: &Arc<Space>) -> Result<(), Failure> {
-        let Some(mut escort) = Escort::begin(self.pager, space) else { return Ok(()) };
-        self.wakes = false;
-        escort.receive(&mut self.faults)?;
-        loop {
-            self.pager.make_room();
-            let began = Instant::now();
-            while !self.is_free() && began.elapsed() < escort::WAIT_MAX {
-                if !self.work()? {
-                    // What holds up a fault or a fill may be an event that nobody else will read.
-                    if self.must_retry() {
-                        escort.receive(&mut self.faults)?;
-                    }
-                    std::thread::yield_now();
-                }
-            }
-            if !self.is_free() || !escort.hand_over_core(self.filled.take(), &mut self.faults)? {
-                self.wakes = true;
-                self.filled.take().into_iter().for_each(|pages| space.uffd.wake(addresses(pages)));
-                return Ok(());
-            }
-        }
-    }
-
-    fn note_filled(&mut self, pages: Range<u64>) {
-        if !self.wakes {
-            let others = self.filled.take().unwrap_or(pages.clone());
-            self.filled = Some(others.start.min(pages.start)..others.end.max(pages.end));
-        }
-    }
-
-    /// Moves on the faults in hand.
-    fn work(&mut self) -> Result<bool, Failure> {
-        let mut worked = false;
         for _ in 0..self.faults.len().min(FAULTS_AT_ONCE) {
             let Some(fault) = self.faults.pop_front() else { break };
             if self.serve(&fault)? {
                 worked = true;
+            } else if fault.is_held {
+                // A held thread delays TLB flushes, and so the eviction that it may be waiting for. It sleeps instead.
+                fault.space.release(fault.address / PAGE..fault.address / PAGE + 1);
             } else {
                 self.faults.push_back(fault);
             }
         }
         worked |= self.fetcher.collect()?;
         if let Some(run) = self.fetcher.ready.pop_front() {
-            self.note_filled(run.pages.clone());
-            let unfinished = run.fill(self.pager, self.wakes);
+            let unfinished = run.fill(self.pager);
             worked |= unfinished.is_none();
             self.fetcher.ready.extend(unfinished);
         }
-        Ok(worked)
+        Ok(worked || self.take_errand())
     }
 
-    fn set_idle(&mut self, idle: bool) {
-        match (std::mem::replace(&mut self.idle, idle), idle) {
-            (false, true) => drop(self.pager.idle_servers.fetch_add(1, Relaxed)),
-            (true, false) => drop(self.pager.idle_servers.fetch_sub(1, Relaxed)),
-            _ => {}
-        }
-    }
-
-    /// Sleeps until there may be work. Returns whether it was recruited, and so should poll for a while.
-    fn sleep(&mut self) -> bool {
-        let pager = self.pager;
-        self.set_idle(false);
-        let retrying = self.must_retry();
-        if self.fetcher.wait(if retrying { RETRY } else { Duration::from_secs(1) }) {
+    fn claim_held_fault(&mut self, now: Instant) -> bool {
+        let Some(holds) = self.pager.holds() else { return false };
+        let Some(core) = holds.posted().next() else { return false };
+        if !self.fetcher.is_empty() && self.passed_over.replace(core) != Some(core) {
             return false;
-        } else if !retrying && pager.servers.rest(1) {
-            return true;
+        }
+        self.passed_over = None;
+        let Some(held) = holds.claim(core) else { return false };
+        if self.last_space.as_ref().is_none_or(|space| space.place != held.space || space.is_closed()) {
+            self.last_space = self.pager.space(held.space);
+        }
+        match &self.last_space {
+            Some(space) => self.faults.push_front(Fault::held(space, held.address, now)),
+            None => holds.release(held.space, held.address..held.address + 1),
+        }
+        true
+    }
+
+    /// Takes one run of another fault's read-ahead.
+    fn take_errand(&mut self) -> bool {
+        if self.pager.errands_waiting.load(Relaxed) == 0 || !self.fetcher.queued.is_empty() {
+            return false;
+        }
+        let mut errands = lock(&self.pager.errands);
+        self.fetcher.queued.extend(errands.pop_front());
+        self.pager.errands_waiting.store(errands.len(), Relaxed);
+        true
+    }
+
+    /// Lets another thread have the core if any wants it, and returns the time afterwards.
+    fn offer_core(&mut self) -> Instant {
+        std::thread::yield_now();
+        let now = Instant::now();
+        self.yielded = now;
+        if let Some(holds) = self.pager.holds().filter(|_| self.polling.is_worthwhile(now)) {
+            holds.open_for(4 * YIELD_PERIOD);
+        }
+        now
+    }
+
+    /// At the end of each period, starts another server or rests, as the load calls for. Returns the time afterwards.
+    fn share_load(&mut self, now: Instant) -> Instant {
+        let (period, busy) = (now - self.load.0, self.load.1);
+        if period < LOAD_PERIOD {
+            return now;
+        }
+        self.pager.report();
+        self.polling.note_period(now, period, self.core_waits.take());
+        let most = if self.polling.is_allowed(now) { POLLING_LOAD_MAX } else { SLEEPING_LOAD_MAX };
+        let least = if self.polling.is_allowed(now) { LOAD_MIN } else { POLLING_LOAD_MAX };
+        if busy * 100 > period * most {
+            self.pager.recruit_server(usize::MAX);
+        } else if busy * 100 < period * least && self.is_free() {
+            self.rest();
+        }
+        self.load = (Instant::now(), Duration::ZERO);
+        self.load.0
+    }
+
+    fn is_free(&self) -> bool {
+        self.faults.is_empty() && self.fetcher.is_empty() && self.pager.errands_waiting.load(Relaxed) == 0
+    }
+
+    /// Rests until it is needed, unless it is the last server. Says whether it did.
+    fn rest(&mut self) -> bool {
+        self.last_space = None;
+        let rested = self.pager.servers.rest(1);
+        if rested {
+            self.polling.note_work(Instant::now());
+        }
+        rested
+    }
+
+    /// Sleeps until there may be work.
+    fn sleep(&mut self) {
+        let pager = self.pager;
+        let retrying = !self.faults.is_empty() || self.fetcher.must_retry();
+        if self.fetcher.wait(if retrying { RETRY } else { Duration::from_secs(1) }) || (self.is_free() && self.rest()) {
+            return;
         }
         pager.report();
         if growth::has_stale_slots(pager) {
             pager.recruit_reclaimer(1);
         }
-        let limit = Timespec::try_from(RETRY).ok().filter(|_| retrying);
+        let limit = Timespec::try_from(RETRY).ok().filter(|_| !self.is_free());
         let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
-        false
     }
 
-    fn listen(&mut self) -> Result<bool, Failure> {
+    fn listen(&mut self, now: Instant) -> Result<bool, Failure> {
         let pager = self.pager;
         let Ok(_listening) = pager.listening.try_lock() else { return Ok(false) };
-        // With others waiting for work, one space's faults are this server's share.
         let mut events = [MaybeUninit::uninit(); 8];
-        let share = if pager.idle_servers.load(Relaxed) > 1 { 1 } else { events.len() };
-        let Ok((events, _)) = epoll::wait(&pager.faults, &mut events[..share], Some(&Timespec::default())) else {
+        let Ok((events, _)) = epoll::wait(&pager.faults, &mut events, Some(&Timespec::default())) else {
             return Ok(false);
         };
         for key in events.iter().map(|event| event.data.u64()) {
             if key == REQUESTS {
                 silence(&pager.request_bell);
                 self.faults.append(&mut lock(&pager.requests));
-                self.take_errands();
             } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
-                space.receive(&mut self.faults)?;
-                if lock(&space.company).wants_escort() {
-                    self.invitation = Some(space);
+                space.receive(&mut self.faults, now)?;
+                holds::note_fault(pager, &space);
+                if self.faults.len() > CROWD / 2 {
+                    ring(&pager.alarm);
                 }
                 pager.make_room();
             }
@@ -209,21 +236,8 @@ impl Server<'_> {
         Ok(!events.is_empty())
     }
 
-    /// Takes a share of the errands, and leaves the rest to be heard of again.
-    fn take_errands(&mut self) {
-        let mut errands = lock(&self.pager.errands);
-        let share = errands.len().min(ERRANDS_AT_ONCE);
-        self.fetcher.queued.extend(errands.drain(..share));
-        let is_more = !errands.is_empty();
-        drop(errands);
-        if is_more {
-            ring(&self.pager.request_bell);
-            self.pager.recruit_server(2);
-        }
-    }
-
     /// Sets about a fault. Returns false if it has to wait.
-    fn serve(&mut self, &Fault { ref space, address, write }: &Fault) -> Result<bool, Failure> {
+    fn serve(&mut self, &Fault { ref space, address, write, heard, is_held }: &Fault) -> Result<bool, Failure> {
         let (pager, page) = (self.pager, address / PAGE);
         let events = space.steady();
         if events.closed {
@@ -231,6 +245,12 @@ impl Server<'_> {
         }
         let mut table = space.table();
         let entry = table.get(page);
+        // A hold begins before the kernel has looked at the page, so it may be for any kind of fault.
+        if is_held && (entry.is_local() || (entry.is_blank() && !table.mapped.contains(&page))) {
+            drop((table, events));
+            space.release(page..page + 1);
+            return Ok(true);
+        }
         let link_room = self.fetcher.room();
         let free = usize::try_from(pager.budget.free()).unwrap_or(0);
         match entry.state() {
@@ -251,13 +271,11 @@ impl Server<'_> {
             state @ (State::Resident | State::Pinned) => {
                 table.set(page, State::Filling);
                 drop(table);
-                let result =
-                    space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: self.wakes, mark: false });
+                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: true, mark: false });
                 space.table().set(page, state);
                 space.set_put_off(matches!(result, Err(FillError::Later)));
-                self.note_filled(page..page + 1);
-                if result.is_err() && self.wakes {
-                    space.uffd.wake(addresses(page..page + 1));
+                if result.is_err() {
+                    space.wake(page..page + 1);
                 }
                 return Ok(true);
             }
@@ -268,12 +286,14 @@ impl Server<'_> {
         let most = if is_born && table.unsettled.is_none() { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
         let is_ready = |entry: Entry| entry.slot.is_none() || link_room > 0;
         let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
+        table.stalls.begin(page, heard, entry.slot.is_some());
         let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan);
         drop((table, events));
         let urgent = usize::from(runs.first().is_some_and(|run| run.pages.contains(&page)));
-        if !self.wakes && plan.pages.len() > RUN_PAGES_MAX / 2 && runs.len() > urgent {
-            lock(&pager.errands).extend(runs.drain(urgent..));
-            ring(&pager.request_bell);
+        if plan.pages.len() > RUN_PAGES_MAX && runs.len() > urgent {
+            let mut errands = lock(&pager.errands);
+            errands.extend(runs.drain(urgent..));
+            pager.errands_waiting.store(errands.len(), Relaxed);
         }
         runs.into_iter().try_for_each(|run| self.fetcher.start(run))?;
         pager.make_room();

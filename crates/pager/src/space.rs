@@ -1,10 +1,13 @@
 //! One address space of the tenant: its userfaultfd, its table, and the events that keep the two in step.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicBool, AtomicI64, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
+};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Instant;
 
@@ -17,7 +20,6 @@ use zerocopy::IntoBytes;
 
 use crate::abi::{PAGE, area};
 use crate::clock::Observation;
-use crate::company::Company;
 use crate::crew::{self, lock};
 use crate::evictor::Evictor;
 use crate::pager::{Pager, ring};
@@ -26,6 +28,9 @@ use crate::{Failure, proc};
 
 /// The count in [`Space::overtaken`] at which a space has starved.
 const STARVED: u32 = 16;
+
+/// With more threads than this waiting for pages, the tracer stops some of them.
+pub const CROWD: usize = 128;
 
 /// What the stub set up at an exec, and every fork of that address space inherits.
 pub struct Origin {
@@ -50,7 +55,14 @@ pub struct Space {
     pub local_pages: AtomicI64,
     /// The same of [`Table::eviction_paused`].
     pub is_paused: AtomicBool,
-    pub company: Mutex<Company>,
+    /// The process that had it first.
+    pub process: OnceLock<Tracee>,
+    pub threads: AtomicUsize,
+    /// The threads that have faulted since the tracer last asked, if there are enough threads for a crowd.
+    pub faulters: Mutex<BTreeSet<i32>>,
+    /// How often its userfaultfd has been read, and the events by which its threads are held.
+    pub slept_faults: AtomicU64,
+    pub hold_events: Mutex<Vec<OwnedFd>>,
     pub page_map: OnceLock<File>,
     /// Whether it has anonymous mappings that are not paged. One could take the place of a victim's mapping.
     pub has_unregistered: AtomicBool,
@@ -74,7 +86,20 @@ pub struct Space {
 pub struct Fault {
     pub space: Arc<Space>,
     pub address: u64,
+    /// Whether it is known to be a write. A held fault never is.
     pub write: bool,
+    pub heard: Instant,
+    pub is_held: bool,
+}
+
+impl Fault {
+    pub fn new(space: &Arc<Space>, address: u64, write: bool, heard: Instant) -> Self {
+        Self { space: Arc::clone(space), address, write, heard, is_held: false }
+    }
+
+    pub fn held(space: &Arc<Space>, address: u64, heard: Instant) -> Self {
+        Self { is_held: true, ..Self::new(space, address, false, heard) }
+    }
 }
 
 #[derive(Default)]
@@ -102,7 +127,11 @@ impl Space {
             table: Mutex::new(table),
             local_pages: (census.charged + census.pinned).into(),
             is_paused: false.into(),
-            company: Mutex::default(),
+            process: OnceLock::new(),
+            threads: 0.into(),
+            faulters: Mutex::default(),
+            slept_faults: 0.into(),
+            hold_events: Mutex::default(),
             page_map: OnceLock::new(),
             has_unregistered: false.into(),
             must_move_pages: false.into(),
@@ -187,12 +216,29 @@ impl Space {
         table.unmap(start..range.end);
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.steady().closed
+    }
+
+    /// Lets go of the threads that are held for these pages.
+    pub fn release(&self, pages: Range<u64>) {
+        if let Some(holds) = self.pager.holds() {
+            holds.release(self.place, addresses(pages));
+        }
+    }
+
+    /// Makes the threads that wait for these pages, asleep or held, try again.
+    pub fn wake(&self, pages: Range<u64>) {
+        self.uffd.wake(addresses(pages.clone()));
+        self.release(pages);
+    }
+
     pub fn sentinel(&self) -> Range<u64> {
         self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
     }
 
     /// Applies the events that are waiting, and appends the pages that threads wait for.
-    pub fn receive(self: &Arc<Self>, faults: &mut VecDeque<Fault>) -> Result<(), Failure> {
+    pub fn receive(self: &Arc<Self>, faults: &mut VecDeque<Fault>, now: Instant) -> Result<(), Failure> {
         let mut events = self.exclusive();
         // A thread reports its fork some time after the copy is made. An unmapping that another began in between must not
         // be read first, or the child would lose pages that it has a right to.
@@ -209,8 +255,9 @@ impl Space {
             }
             match message {
                 Message::Fault { address, write, thread } => {
-                    if !lock(&self.company).record_fault(thread, address, write) {
-                        faults.push_back(Fault { space: Arc::clone(self), address, write });
+                    faults.push_back(Fault::new(self, address, write, now));
+                    if self.threads.load(Relaxed) > CROWD {
+                        lock(&self.faulters).insert(thread);
                     }
                     self.pager.parallelism.record_fault(thread);
                 }
@@ -249,6 +296,7 @@ impl Space {
     pub fn close(&self) {
         self.exclusive().closed = true;
         self.under_clock.store(false, SeqCst);
+        self.table().stalls.flush(&self.pager.totals);
         self.table().clear();
     }
 }

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 use crate::clock::Standing;
 use crate::readahead::{Spills, Trail};
 use crate::slots::Slot;
+use crate::stalls::Stalls;
 
 /// Pages in a chunk, which is what one page table of the kernel's covers.
 pub const CHUNK_PAGES: u64 = 1 << CHUNK_BITS;
@@ -120,6 +121,7 @@ pub struct Table {
     /// Counts the turns of the clock's hand.
     pub turns: u64,
     pub spills: Spills,
+    pub stalls: Stalls,
     /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
     pub eviction_paused: bool,
 }

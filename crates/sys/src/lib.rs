@@ -18,6 +18,7 @@ pub mod anchor;
 pub mod courtesy;
 pub mod frames;
 pub mod heap;
+pub mod hold;
 pub mod page_map;
 pub mod ptrace;
 mod raw;

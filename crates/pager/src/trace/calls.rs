@@ -11,7 +11,6 @@ use super::discard::Discard;
 use super::mappings::{adopt, exit_mremap};
 use super::{Handled, Hitch, Image, Phase, Tracer, to};
 use crate::abi::PAGE;
-use crate::crew::lock;
 use crate::proc;
 use crate::space::{Space, pages};
 use crate::table::{Entry, State};
@@ -48,8 +47,8 @@ pub enum Call {
     /// A call that reads or writes through `/proc/PID/mem`.
     MemoryFile,
     Fork,
-    /// A call that reads or sets the cores on which a thread may run, or takes them to another program.
-    Affinity,
+    /// An `execve`, which comes back only if it fails.
+    Exec,
     /// A clone that shares the address space, with the new thread's exit word.
     Clone {
         exit_word: u64,
@@ -72,7 +71,7 @@ pub(super) fn refuse(id: Tracee, registers: &Registers, error: i32) -> Handled {
 impl Call {
     /// Whether the space's other threads must wait with their traced calls until this one ends.
     fn is_exclusive(&self) -> bool {
-        !matches!(self, Self::Clone { .. } | Self::Affinity | Self::Open | Self::MemoryFile)
+        !matches!(self, Self::Clone { .. } | Self::Exec | Self::Open | Self::MemoryFile)
     }
 }
 
@@ -115,8 +114,7 @@ impl Tracer {
                 }
             }
             libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
-            libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => Some(Call::Affinity),
-            libc::SYS_execve | libc::SYS_execveat => self.prepare_exit(id, &space).map(|()| Some(Call::Affinity))?,
+            libc::SYS_execve | libc::SYS_execveat => self.prepare_exit(id, &space).map(|()| Some(Call::Exec))?,
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
             libc::SYS_mlockall => {
                 if let Some(image) = self.image(id) {
@@ -139,9 +137,6 @@ impl Tracer {
             self.release(id);
             return self.resume(id, Resume::Run(0));
         };
-        if matches!(call, Call::Fork | Call::Clone { .. } | Call::Affinity) {
-            lock(&space.company).look(id);
-        }
         if call.is_exclusive() {
             self.own(id);
         }
@@ -272,7 +267,6 @@ impl Tracer {
         let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
         self.accesses.remove(&id);
         let Some(image) = self.image(id) else { return };
-        lock(&image.space.company).look_away(id);
         if image.owner.take_if(|owner| *owner == id).is_none() {
             return;
         }

@@ -11,9 +11,9 @@ use fatewire_sys::ptrace::{Resume, Tracee};
 use foldhash::HashSet;
 
 use super::{Phase, Tracer};
-use crate::company::CROWD;
 use crate::crew::lock;
 use crate::proc;
+use crate::space::CROWD;
 
 /// How many waiters keep the servers busy.
 const WAITERS_ENOUGH: usize = CROWD / 4;
@@ -52,7 +52,7 @@ impl Tracer {
         }
         let mut waiters = 0;
         for image in self.images.values().filter(|image| image.users > CROWD) {
-            let faulters = lock(&image.space.company).take_faulters();
+            let faulters = std::mem::take(&mut *lock(&image.space.faulters));
             if faulters.is_empty() && self.crowds.queue.is_empty() {
                 continue;
             }

@@ -33,7 +33,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
@@ -41,7 +41,6 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::inject::send_descriptor;
 use crate::abi::STRANDED;
-use crate::crew::lock;
 use crate::pager::Pager;
 use crate::space::Space;
 use crate::{Failure, Privilege, proc};
@@ -399,7 +398,8 @@ impl Tracer {
         self.thread(id).image = Some(place);
         if let Some(image) = self.image(id) {
             image.users += 1;
-            lock(&image.space.company).join(id);
+            image.space.threads.store(image.users, Relaxed);
+            let _ = image.space.process.set(id);
         }
     }
 
@@ -410,8 +410,8 @@ impl Tracer {
         let kept = std::mem::take(&mut thread.kept);
         let Some(image) = thread.image.take().and_then(|place| self.images.get_mut(&place)) else { return };
         kept.into_iter().for_each(|page| image.space.table().let_go(page));
-        lock(&image.space.company).leave(id);
         image.users -= 1;
+        image.space.threads.store(image.users, Relaxed);
         if image.users == 0 {
             let space = Arc::clone(&image.space);
             self.unevictable -= image.unevictable;
