@@ -17,6 +17,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Benchmark {
     Pages(pages::Args),
+    Paging(pages::paging::Args),
     Fate(fate::Args),
     Tasks(starts::Args),
     FateMember(fate::member::Args),
@@ -26,6 +27,7 @@ enum Benchmark {
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match args.benchmark {
         Benchmark::Pages(args) => pages::run(global, args),
+        Benchmark::Paging(args) => pages::paging::run(global, &args),
         Benchmark::Fate(args) => fate::run(global, args),
         Benchmark::Tasks(args) => starts::run(global, args).map(|()| ExitCode::SUCCESS),
         Benchmark::FateMember(args) => fate::member::run(global, args).map(|()| ExitCode::SUCCESS),

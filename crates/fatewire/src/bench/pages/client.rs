@@ -88,7 +88,7 @@ struct Request {
 }
 
 /// What a schedule has to offer.
-enum Next {
+pub enum Next {
     Now { place: u64, writes: bool, due: Time },
     At(Time),
     Finished,
@@ -135,7 +135,7 @@ impl<W: Way> Client<'_, W> {
     }
 
     /// Sends what `next` offers until it finishes or something fails, and then waits for what is in flight.
-    fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Tally {
+    pub fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Tally {
         let (way, ledger) = (&mut self.way, self.ledger);
         let mut requests = vec![Request { place: 0, due: Time::NEVER, intent: Intent::Read(0) }; self.depth];
         let (mut free, mut tally, mut image) = (Vec::from_iter(0..self.depth), Tally::new(), [0; PAGE_SIZE]);

@@ -3,6 +3,7 @@
 mod client;
 mod fixtures;
 mod ledger;
+pub mod paging;
 mod way;
 
 use crate::cli::{FateArgs, Global};

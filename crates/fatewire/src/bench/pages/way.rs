@@ -1,8 +1,8 @@
 //! The ways in which a client's requests can reach the rack: a port of its own, or an NBD connection.
 
 use crate::nbd_client::{self, READ, REPLY_BYTES, WRITE};
-use fatewire_client::Task;
 use fatewire_client::pipelined::Op;
+use fatewire_client::{Attachment, Task};
 use fatewire_net::now;
 use fatewire_wire::page::SLOTS_PER_PORT;
 use fatewire_wire::{MapId, PAGE_SIZE, Page, Time};
@@ -39,7 +39,10 @@ pub struct Library {
 impl Library {
     pub fn new(task: &Task) -> anyhow::Result<Self> {
         let region = task.private().or(task.maps().first()).expect("the task was opened with a region");
-        let mut port = task.port()?;
+        Self::on(task.port()?, region)
+    }
+
+    pub fn on(mut port: fatewire_client::Port, region: &Attachment) -> anyhow::Result<Self> {
         port.pipelined().attach(region)?;
         Ok(Self { port, mapping: region.mapping })
     }
