@@ -4,11 +4,16 @@
 //! them, and the listener follows once it sees that. Each says in the rings how many bytes it had sent until then, so
 //! the stream stays whole. From there a byte on the socket is only a bell for a peer that sleeps, and the socket's end
 //! is still the link's end. A dialler that cannot map the rings never moves, and neither does its listener.
+//!
+//! An eventfd comes with the rings, as a cheaper bell for the listener. The listener only watches it, and never reads or
+//! writes it, because a dialler could make either call block.
 
 use crate::error::LinkError;
 use crate::ring::Rings;
 use crate::socket::LinkSocket;
 use fatewire_sys::packet;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, eventfd};
 use rustix::net::{SendFlags, send};
 use socket2::Socket;
 use std::io::{self, ErrorKind};
@@ -18,6 +23,8 @@ pub struct Carrier {
     pub socket: LinkSocket,
     /// The peer is a listener that has proved itself, and may yet offer rings.
     pub takes_rings: bool,
+    /// The last write went to a ring whose reader needed no bell. Any other write may have woken a thread.
+    pub peer_was_awake: bool,
     /// The stream's bytes that have gone over the socket.
     sent: u64,
     received: u64,
@@ -28,6 +35,8 @@ struct Shared {
     rings: Rings,
     /// Their descriptor, until it has been sent.
     offer: Option<OwnedFd>,
+    listener_bell: OwnedFd,
+    dialled: bool,
     sending: bool,
     receiving: bool,
 }
@@ -47,23 +56,41 @@ fn receive(socket: &LinkSocket, buffer: &mut [u8]) -> Result<usize, LinkError> {
     }
 }
 
-fn ring_bell(socket: &Socket, rings: &Rings) {
-    if rings.claim_bell() {
-        // A full socket has bells enough, and the next read reports one that has ended.
-        let _ = send(socket, &[0], SendFlags::NOSIGNAL);
+impl Shared {
+    /// Wakes the peer if it sleeps, and returns whether it did.
+    fn ring_bell(&self, socket: &Socket) -> bool {
+        let asleep = self.rings.claim_bell();
+        // The listener finds out that the dialler has moved only when it reads the socket.
+        if asleep && self.dialled && self.receiving {
+            // A 64-bit count does not overflow.
+            let _ = rustix::io::write(&self.listener_bell, &1_u64.to_ne_bytes());
+        } else if asleep {
+            // A full socket has bells enough, and the next read reports one that has ended.
+            let _ = send(socket, &[0], SendFlags::NOSIGNAL);
+        }
+        asleep
     }
 }
 
 impl Carrier {
     pub fn new(socket: LinkSocket) -> Self {
-        Self { socket, takes_rings: false, sent: 0, received: 0, shared: None }
+        Self { socket, takes_rings: false, peer_was_awake: false, sent: 0, received: 0, shared: None }
     }
 
-    /// Makes rings, which go to the peer with the next output.
-    pub fn offer_rings(&mut self) -> io::Result<()> {
+    /// Makes rings, which go to the peer with the next output. `poller` reports their bell with `token`.
+    pub fn offer_rings(&mut self, poller: &OwnedFd, token: u64) -> io::Result<()> {
         let (rings, file) = Rings::create()?;
-        self.shared = Some(Box::new(Shared { rings, offer: Some(file), sending: false, receiving: false }));
+        let listener_bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        epoll::add(poller, &listener_bell, EventData::new_u64(token), EventFlags::IN | EventFlags::ET)?;
+        let offer = Some(file);
+        self.shared =
+            Some(Box::new(Shared { rings, offer, listener_bell, dialled: false, sending: false, receiving: false }));
         Ok(())
+    }
+
+    /// The bell that [`Carrier::offer_rings`] has given to a poller.
+    pub fn watched_bell(&self) -> Option<&OwnedFd> {
+        self.shared.as_ref().filter(|shared| !shared.dialled).map(|shared| &shared.listener_bell)
     }
 
     /// The rings, once both directions use them.
@@ -79,17 +106,17 @@ impl Carrier {
 
     /// Reads once, and returns how many bytes came. `signalled` says that the socket is readable.
     pub fn read(&mut self, buffer: &mut [u8], signalled: bool) -> Result<usize, LinkError> {
-        let Some(Shared { rings, receiving: true, .. }) = self.shared.as_deref_mut() else {
+        let Some(shared @ Shared { receiving: true, .. }) = self.shared.as_deref_mut() else {
             return self.read_socket(buffer);
         };
         let bells = if signalled { receive(&self.socket, &mut [0; 64]) } else { Ok(0) };
-        let count = rings.take(buffer)?;
+        let count = shared.rings.take(buffer)?;
         if count == 0 {
             // The socket's end is reported again and again, so it can wait until the ring is empty.
             return bells.map(|_| 0);
         }
-        if rings.peer_is_blocked() {
-            ring_bell(&self.socket, rings);
+        if shared.rings.peer_is_blocked() {
+            shared.ring_bell(&self.socket);
         }
         Ok(count)
     }
@@ -113,14 +140,23 @@ impl Carrier {
     }
 
     fn read_offer(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
-        let (count, file) = match progress(packet::receive_with(&self.socket, buffer))? {
+        let (count, files) = match progress(packet::receive_with(&self.socket, buffer))? {
             None => return Ok(0),
             Some((message, _)) if message.bytes == 0 => return Err(LinkError::Ended),
-            Some((message, file)) => (message.bytes, file),
+            Some((message, files)) => (message.bytes, files),
         };
-        if let Some(Ok(rings)) = file.map(Rings::open) {
+        if let Ok([file, listener_bell]) = <[OwnedFd; 2]>::try_from(files)
+            && let Ok(rings) = Rings::open(file)
+        {
             rings.announce_move(self.sent);
-            self.shared = Some(Box::new(Shared { rings, offer: None, sending: true, receiving: false }));
+            self.shared = Some(Box::new(Shared {
+                rings,
+                offer: None,
+                listener_bell,
+                dialled: true,
+                sending: true,
+                receiving: false,
+            }));
             self.takes_rings = false;
         }
         Ok(count)
@@ -136,13 +172,16 @@ impl Carrier {
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
         let mut count = None;
         match self.shared.as_deref_mut() {
-            Some(Shared { rings, sending: true, .. }) => {
-                return rings.put(bytes).inspect(|_| ring_bell(&self.socket, rings));
+            Some(shared @ Shared { sending: true, .. }) => {
+                let count = shared.rings.put(bytes)?;
+                self.peer_was_awake = !shared.ring_bell(&self.socket);
+                return Ok(count);
             }
             _ if bytes.is_empty() => return Ok(0),
             // The kernel limits descriptors in flight. If it refuses this one, the offer waits for the next output.
-            Some(Shared { offer: offer @ Some(_), .. }) => {
-                count = packet::send_with(&self.socket, bytes, offer.as_ref().map(AsFd::as_fd)).ok();
+            Some(Shared { offer: offer @ Some(_), listener_bell, .. }) => {
+                count =
+                    packet::send_with(&self.socket, bytes, offer.iter().chain([&*listener_bell]).map(AsFd::as_fd)).ok();
                 offer.take_if(|_| count.is_some());
             }
             _ => {}

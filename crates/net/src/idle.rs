@@ -1,12 +1,13 @@
 //! When a thread with nothing to do should poll, and when it should sleep.
 //!
 //! Waking a sleeping core costs more than a whole page operation, so a thread that has just had work polls for a
-//! moment. It yields between polls, because the thread that it waits for often shares its core.
+//! moment. It yields between polls if the thread that it waits for may share its core, and otherwise only now and then.
 //!
 //! A lane cannot leave its core, so it sleeps with a high weight, and then wakes ahead of whatever has moved in. It polls
 //! with an ordinary one, since a yield from a heavy thread gives a tenant on that core too little.
 
 use crate::now;
+use crate::spare::{self, SpareCore};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::Time;
 use rustix::event::epoll::{self, EventFlags};
@@ -22,6 +23,12 @@ const GAP_MAX: Duration = Duration::from_millis(2);
 
 /// The first waits after such a gap poll for only one part in this many of the window, in case a burst has begun.
 const DOUBT: u32 = 8;
+
+/// While its yields run nobody else, a thread doubles the time between them up to this.
+const YIELD_INTERVAL_MAX: Duration = Duration::from_micros(50);
+
+/// A yield that takes longer than this has run another thread.
+const SWITCH_MIN: Duration = Duration::from_micros(2);
 
 /// A yield that takes longer than this gave the core to a thread that did not give it back soon. A sleeper would have
 /// been woken ahead of that thread.
@@ -40,6 +47,12 @@ pub const FAVOUR: i32 = 10;
 pub struct Idle {
     /// The longest that one wait polls.
     pub window: Duration,
+    /// The thread has done something since its last wait that may have woken another on its core.
+    pub woke_peer: bool,
+    /// It is set on a lane that polls only on a core that is spare.
+    pub spare: Option<SpareCore>,
+    next_yield: Time,
+    yield_interval: Duration,
     /// The thread's own niceness, if it may be favoured, and whether it is.
     favour: Option<(i32, bool)>,
     not_before: Time,
@@ -66,20 +79,60 @@ impl Idle {
 
     /// Polls until `found` is true, or until it is better to sleep.
     pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut(Time) -> bool) -> bool {
-        let window = if start < self.doubtful_until { self.window / DOUBT } else { self.window };
-        let (mut last, end) = (start, until.min(start + window));
-        while self.not_before <= last && last < end {
+        if let Some(spare) = &mut self.spare {
+            spare.turn(start);
+        }
+        if std::mem::take(&mut self.woke_peer) {
+            (self.next_yield, self.yield_interval) = (start, Duration::ZERO);
+        }
+        let mut last = start;
+        while last < until && last < self.poll_until(start) {
             if found(last) {
                 return true;
             }
-            self.set_favoured(false);
-            std::thread::yield_now();
-            let time = now();
-            self.yielded(time, time.since(last));
-            last = time;
+            last = now();
+            if last >= self.next_yield {
+                last = self.give_way(last);
+            }
+        }
+        if let Some(spare) = self.spare.as_mut().filter(|_| last < until) {
+            spare.go_home();
         }
         self.set_favoured(true);
         false
+    }
+
+    /// When a wait that began at `start` stops polling.
+    #[inline]
+    fn poll_until(&self, start: Time) -> Time {
+        if self.spare.as_ref().is_some_and(SpareCore::is_away) {
+            start + spare::PERIOD
+        } else if start < self.not_before {
+            start
+        } else if start < self.doubtful_until {
+            start + self.window / DOUBT
+        } else {
+            start + self.window
+        }
+    }
+
+    /// Yields, and returns the time afterwards.
+    fn give_way(&mut self, before: Time) -> Time {
+        self.set_favoured(false);
+        std::thread::yield_now();
+        let time = now();
+        let took = time.since(before);
+        self.yield_interval = if took > SWITCH_MIN {
+            Duration::ZERO
+        } else {
+            (2 * self.yield_interval).clamp(SWITCH_MIN, YIELD_INTERVAL_MAX)
+        };
+        self.next_yield = time + self.yield_interval;
+        if let Some(spare) = self.spare.as_mut().filter(|_| took > SWITCH_MIN) {
+            spare.lost(time, took);
+        }
+        self.yielded(time, took);
+        time
     }
 
     /// Stops polling once another thread keeps taking the core, and for twice as long each time that it is still there.

@@ -17,12 +17,14 @@ mod link;
 mod local;
 mod mail;
 mod polled;
+mod precedence;
 mod queue;
 mod ring;
 mod roll_call;
 mod seats;
 mod serve;
 mod socket;
+mod spare;
 mod stream;
 mod tls;
 
@@ -39,6 +41,7 @@ use fatewire_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The time on this host's monotonic clock, which all its processes share.
+#[inline]
 pub fn now() -> Time {
     let time = clock_gettime(ClockId::Monotonic);
     Time(time.tv_sec.cast_unsigned() * 1_000_000_000 + time.tv_nsec.cast_unsigned())

@@ -1,6 +1,7 @@
 //! A link's phases and limits, and the table that a thread keeps its links in.
 
 use crate::handshake::Dialling;
+use crate::precedence::Traffic;
 use crate::queue::Queue;
 use crate::stream::Stream;
 use fatewire_wire::machine::PART_FRAME_BYTES_MAX;
@@ -61,6 +62,8 @@ pub struct Link {
     pub limits: Limits,
     /// It is on the list of links to flush.
     pub dirty: bool,
+    /// What a port last sent on it. Other links have none.
+    pub traffic: Option<Traffic>,
     /// When it was last read.
     pub heard: Time,
     /// The reads until it is offered rings, if it ever may be.

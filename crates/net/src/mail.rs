@@ -72,6 +72,7 @@ impl<Mail> Mailbox<Mail> {
         &self.0.bell
     }
 
+    #[inline]
     pub(crate) fn is_filled(&self) -> bool {
         self.0.filled.load(SeqCst)
     }

@@ -57,6 +57,7 @@ impl Polled {
         Some((id, links.peek(id)?.stream.carrier.rings()?))
     }
 
+    #[inline]
     fn rings<'a>(&self, links: &'a Table<Link>) -> impl Iterator<Item = (LinkId, &'a Rings)> {
         (0..).map_while(|index| self.at(index, links))
     }
@@ -71,6 +72,11 @@ impl Polled {
         self.asleep = true;
         self.rings(links).for_each(|(_, rings)| rings.set_awake(false));
         self.have_work(links)
+    }
+
+    #[inline]
+    pub fn is_asleep(&self) -> bool {
+        self.asleep
     }
 
     /// Spares the peers their bells.

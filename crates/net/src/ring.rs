@@ -9,10 +9,15 @@ use fatewire_sys::shared::SharedWords;
 use fatewire_wire::PAGE_SIZE;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// The bytes in one ring.
 const RING_BYTES: usize = 256 << 10;
+
+/// A writer that has come this far into its ring starts again at the front if the ring is empty. A link with little in
+/// flight so keeps to a few pages, which stay in the cache, and the rest are never touched.
+const REWIND_BYTES: usize = 16 << 10;
 
 /// A page of both ends' words, and then the rings.
 const WORDS: usize = (PAGE_SIZE + 2 * RING_BYTES) / size_of::<u64>();
@@ -22,6 +27,8 @@ const WORDS: usize = (PAGE_SIZE + 2 * RING_BYTES) / size_of::<u64>();
 enum Word {
     /// The bytes that it has put into its ring, ever.
     Written = 0,
+    /// The position that lies at the front of its ring. It changes only while the ring is empty.
+    Front = 1,
     /// The bytes that it has taken from the peer's.
     Taken = 16,
     /// Zero while it needs the bell to notice anything. The peer sets it as it rings, so one sleep costs one bell.
@@ -40,6 +47,9 @@ pub struct Rings {
     /// Zero at the end that made them, and one at the other.
     end: usize,
     written: u64,
+    /// How much of that the peer has been told of.
+    published: u64,
+    front: u64,
     /// The room that there was at the last look, less what has been written since.
     room: usize,
     taken: u64,
@@ -58,13 +68,15 @@ impl Rings {
     }
 
     fn new(memory: SharedWords, end: usize) -> Self {
-        Self { memory, end, written: 0, room: RING_BYTES, taken: 0, blocked: false }
+        Self { memory, end, written: 0, published: 0, front: 0, room: RING_BYTES, taken: 0, blocked: false }
     }
 
+    #[inline]
     fn own(&self, word: Word) -> &AtomicU64 {
         &self.memory.as_ref()[self.end * WORDS_PER_END + word as usize]
     }
 
+    #[inline]
     fn peers(&self, word: Word) -> &AtomicU64 {
         &self.memory.as_ref()[(1 - self.end) * WORDS_PER_END + word as usize]
     }
@@ -82,16 +94,34 @@ impl Rings {
     /// Writes all of `pieces` or, if they may not fit, none. The peer sees them after the next [`Rings::put`].
     #[inline]
     pub fn stage(&mut self, pieces: [&[u8]; 3]) -> bool {
-        let fits = pieces.iter().map(|piece| piece.len()).sum::<usize>() <= self.room;
+        let bytes = pieces.iter().map(|piece| piece.len()).sum::<usize>();
+        let begins_deep = self.written == self.published && offset(self.front, self.written) >= REWIND_BYTES;
+        if begins_deep || bytes > self.room {
+            // An impossible position leaves no room, and is reported by the `put` that then gets these bytes.
+            let _ = self.measure_room();
+        }
+        let fits = bytes <= self.room;
         if fits {
-            pieces.into_iter().for_each(|piece| self.append(piece));
+            for piece in pieces {
+                self.append(piece);
+            }
         }
         fits
     }
 
+    /// Reads the peer's position. That is a cache miss, so a writer does it only when it has a reason.
+    fn measure_room(&mut self) -> Result<(), LinkError> {
+        self.room = 0;
+        self.room = RING_BYTES - distance(self.peers(Word::Taken).load(SeqCst), self.written)?;
+        if self.room == RING_BYTES {
+            self.front = self.written;
+        }
+        Ok(())
+    }
+
     #[inline]
     fn append(&mut self, bytes: &[u8]) {
-        let (ring, at) = place(self.end, self.written);
+        let (ring, at) = (start(self.end), offset(self.front, self.written));
         let (first, wrapped) = bytes.split_at(bytes.len().min(RING_BYTES - at));
         self.memory.copy_in(ring + at, first);
         if !wrapped.is_empty() {
@@ -103,10 +133,14 @@ impl Rings {
 
     /// Writes as much as fits, and returns how much that was.
     pub fn put(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
-        self.room = RING_BYTES - distance(self.peers(Word::Taken).load(SeqCst), self.written)?;
+        if !bytes.is_empty() {
+            self.measure_room()?;
+        }
         let count = bytes.len().min(self.room);
         self.append(&bytes[..count]);
+        self.own(Word::Front).store(self.front, Relaxed);
         self.own(Word::Written).store(self.written, SeqCst);
+        self.published = self.written;
         if self.blocked != (count < bytes.len()) {
             self.blocked = !self.blocked;
             self.own(Word::Blocked).store(self.blocked.into(), SeqCst);
@@ -117,7 +151,7 @@ impl Rings {
     /// Reads as much as there is and fits, and returns how much that was.
     pub fn take(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
         let count = buffer.len().min(distance(self.taken, self.peers(Word::Written).load(SeqCst))?);
-        let (ring, at) = place(1 - self.end, self.taken);
+        let (ring, at) = (start(1 - self.end), offset(self.peers(Word::Front).load(Relaxed), self.taken));
         let (first, wrapped) = buffer[..count].split_at_mut(count.min(RING_BYTES - at));
         self.memory.copy_out(ring + at, first);
         self.memory.copy_out(ring, wrapped);
@@ -139,6 +173,7 @@ impl Rings {
     }
 
     /// Whether the peer waits for room.
+    #[inline]
     pub fn peer_is_blocked(&self) -> bool {
         self.peers(Word::Blocked).load(SeqCst) != 0
     }
@@ -150,6 +185,7 @@ impl Rings {
     }
 
     /// Whether the caller must wake the peer.
+    #[inline]
     pub fn claim_bell(&self) -> bool {
         let awake = self.peers(Word::Awake);
         awake.load(SeqCst) == 0 && awake.swap(1, SeqCst) == 0
@@ -161,9 +197,14 @@ fn distance(taken: u64, written: u64) -> Result<usize, LinkError> {
     usize::try_from(written.wrapping_sub(taken)).ok().filter(|bytes| *bytes <= RING_BYTES).ok_or(LinkError::Malformed)
 }
 
-/// Where an end's ring starts, and where a position lies in it.
-fn place(end: usize, position: u64) -> (usize, usize) {
-    (PAGE_SIZE + end * RING_BYTES, usize::try_from(position % RING_BYTES as u64).expect("it is within a ring"))
+/// Where an end's ring starts.
+fn start(end: usize) -> usize {
+    PAGE_SIZE + end * RING_BYTES
+}
+
+/// Where a position lies in a ring. Any `front` gives a place inside the ring.
+fn offset(front: u64, position: u64) -> usize {
+    usize::try_from(position.wrapping_sub(front) % RING_BYTES as u64).expect("it is within a ring")
 }
 
 #[cfg(test)]
@@ -194,6 +235,19 @@ mod tests {
             }
             assert_eq!((far.has_input(), near.has_input()), (!model.is_empty(), false));
         }
+    }
+
+    #[test]
+    fn lone_pages_keep_to_the_front_of_the_ring() {
+        let (mut near, mut far) = pair();
+        for round in 1..=200 {
+            let mut page = [round; PAGE_SIZE];
+            assert!(near.stage([&[], &[], &page]) && near.put(&[]).is_ok());
+            page.fill(0);
+            assert_eq!((far.take(&mut page).unwrap(), page), (PAGE_SIZE, [round; PAGE_SIZE]));
+        }
+        let rest = &near.memory.as_ref()[(start(0) + REWIND_BYTES + PAGE_SIZE) / size_of::<u64>()..];
+        assert!(rest.iter().all(|word| word.load(Relaxed) == 0));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use crate::credentials::Credentials;
 use crate::door::{Door, Listener};
 use crate::driver::Driver;
 use crate::mail::Mailbox;
+use crate::spare::SpareCore;
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Lane, Machine, PipelineId, Time};
@@ -30,6 +31,8 @@ pub struct Options {
     pub lane_cores: Vec<Option<usize>>,
     /// Lanes poll briefly before they sleep. One such thread keeps a core awake, and a second only gets in its way.
     pub spin: bool,
+    /// The cores on which a lane that does not spin may poll, while it is busy and they are idle.
+    pub spare_cores: Vec<usize>,
     /// Busy links from this host to the data lanes move to shared memory.
     pub shared_memory: bool,
     /// The descriptors that it may need all at once. Each costs the kernel 8 bytes until then.
@@ -120,6 +123,7 @@ where
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }
+                driver.idle.spare = SpareCore::new(options.lane_cores[usize::from(pipeline.0)], &options.spare_cores);
                 let mut machine = make_lane(pipeline);
                 loop {
                     driver.turn(&mut machine, Time::NEVER);

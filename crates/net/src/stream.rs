@@ -40,7 +40,7 @@ pub struct Scratch(Vec<u8>);
 
 impl Scratch {
     /// The most that is read from one link in one turn. It keeps a turn fair, and a batch in the core's cache.
-    const READ_BYTES: usize = 128 << 10;
+    pub const READ_BYTES: usize = 128 << 10;
     /// Room in front of a read for the start of a page's frame.
     const HELD_BYTES: usize = 2 * PAGE_SIZE;
 
@@ -144,8 +144,18 @@ impl Stream {
     /// Reads once. The caller gives back what it cannot use yet, with [`Stream::hold`].
     /// `signalled` says that the socket is readable, and not just a ring.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch, signalled: bool) -> Result<Input<'a>, LinkError> {
+        self.read_at_most(Scratch::READ_BYTES, scratch, signalled)
+    }
+
+    /// The same, for at most `limit` new bytes.
+    pub fn read_at_most<'a>(
+        &mut self,
+        limit: usize,
+        scratch: &'a mut Scratch,
+        signalled: bool,
+    ) -> Result<Input<'a>, LinkError> {
         let (scratch, start) = (scratch.aligned(), Scratch::HELD_BYTES);
-        let count = self.carrier.read(&mut scratch[start..], signalled)?;
+        let count = self.carrier.read(&mut scratch[start..start + limit], signalled)?;
         let mut held = mem::take(&mut self.held);
         if let (None, Some(front)) = (&self.tls, start.checked_sub(held.len())) {
             scratch[front..start].copy_from_slice(&held);
@@ -214,6 +224,9 @@ impl Stream {
     /// Closing would not do while a forked child still shares the socket.
     pub fn deregister(&self, poller: &OwnedFd) {
         epoll::delete(poller, self.socket()).expect("the socket is registered");
+        if let Some(bell) = self.carrier.watched_bell() {
+            epoll::delete(poller, bell).expect("the bell is registered");
+        }
     }
 
     /// Says whether the poller should report room to write.

@@ -8,7 +8,7 @@ use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use rustix::event::{PollFd, PollFlags, poll};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -70,8 +70,13 @@ impl Part {
         let (address, credentials) = (listener.address(), authority.part("echo"));
         let listener = listener.with_local(address).unwrap();
         let echo = move |lane| Echo { lane, closed: sender.clone() };
-        let options =
-            Options { lane_cores: vec![None; 2], spin: true, shared_memory: near == Near::Shared, descriptors: 256 };
+        let options = Options {
+            lane_cores: vec![None; 2],
+            spin: true,
+            shared_memory: near == Near::Shared,
+            descriptors: 256,
+            ..Options::default()
+        };
         thread::spawn(move || {
             serve(listener, &credentials, echo(Lane::Control), move |p| echo(Lane::Data(p)), options)
         });
@@ -201,6 +206,94 @@ fn an_owner_that_waits_elsewhere_hears_of_every_answer_in_shared_memory() {
             assert_eq!(ready, Ok(1), "a wake-up was lost");
             driver.poll(Time::default(), |_, event, _| awaited -= i32::from(matches!(event, Event::Frame(..))));
         }
+    }
+}
+
+#[test]
+fn a_driver_that_spins_misses_neither_an_answer_nor_its_other_descriptors() {
+    let part = Part::start();
+    let mut driver = Driver::new(&part.port()).unwrap();
+    let link = busy_link(&part, &mut driver);
+    let deadline = now() + PATIENCE;
+    let spin = |driver: &mut Driver| {
+        while driver.is_quiet(now()) {}
+        assert!(now() < deadline, "the driver noticed nothing");
+        let mut frames = 0;
+        driver.poll(Time::default(), |_, event, _| frames += usize::from(matches!(event, Event::Frame(..))));
+        frames + driver.take_ready().len()
+    };
+    while !driver.is_quiet(now()) {
+        driver.poll(Time::default(), |_, event, _| panic!("{event:?}"));
+        assert!(now() < deadline, "an idle driver keeps asking the kernel");
+    }
+    driver.send(link, b"ping", &[]);
+    assert!(!driver.is_quiet(now()));
+    while spin(&mut driver) == 0 {}
+    let (near, mut far) = std::os::unix::net::UnixStream::pair().unwrap();
+    driver.watch(&near, 1, fatewire_net::Interest::Read).unwrap();
+    far.write_all(b"x").unwrap();
+    while spin(&mut driver) == 0 {}
+}
+
+#[test]
+fn a_short_frame_overtakes_another_port_s_batch_of_pages() {
+    let authority = Authority::generate();
+    let credentials = authority.part("part");
+    let (listener, lane) = (listener(), Order::default());
+    let address = listener.address();
+    let (listener, seen, stalled) = (listener.with_local(address).unwrap(), lane.seen.clone(), lane.stalled.clone());
+    let ticket = authority.ticket(RackId(0), TaskId(1));
+    let options = Options { lane_cores: vec![None], ..Options::default() };
+    thread::spawn(move || serve(listener, &credentials, Order::default(), move |_| lane.clone(), options));
+    let to = Endpoint { name: "part".into(), address, lane: DATA };
+    let mut drivers = [0, 1].map(|index| Driver::<()>::new(&ticket.port(index)).unwrap());
+    let [(writer, bulk), (reader, light)] = drivers.each_mut().map(|driver| {
+        let link = driver.dial(&to);
+        driver.send(link, &[1; 4096], &[]);
+        assert_eq!(collect(driver, 1).0.len(), 1);
+        (driver, link)
+    });
+    reader.send(light, b"read", &[]);
+    assert_eq!(collect(reader, 1).0.len(), 1);
+
+    // The lane is held in a turn of its own, so that both ports' frames are there when it goes on.
+    let stall = stalled.lock().unwrap();
+    seen.lock().unwrap().clear();
+    writer.send(bulk, &[1; 4100], &[]);
+    writer.flush();
+    while seen.lock().unwrap().is_empty() {
+        thread::yield_now();
+    }
+    (0..30).for_each(|_| writer.send(bulk, &[1; 4096], &[]));
+    writer.flush();
+    reader.send(light, b"read", &[]);
+    reader.flush();
+    drop(stall);
+    assert_eq!(collect(writer, 31).0.len(), 31);
+    assert_eq!(seen.lock().unwrap()[..3], [4100, 4, 4096]);
+}
+
+/// Answers each frame, and lists their lengths in the order in which it got them.
+#[derive(Clone, Default)]
+struct Order {
+    seen: Arc<Mutex<Vec<usize>>>,
+    /// Each frame waits for this lock.
+    stalled: Arc<Mutex<()>>,
+}
+
+impl Machine for Order {
+    type Mail = ();
+
+    fn handle(&mut self, _: Time, event: Event<'_, ()>, io: &mut impl Io<()>) {
+        if let Event::Frame(link, frame) = event {
+            self.seen.lock().unwrap().push(frame.len());
+            drop(self.stalled.lock().unwrap());
+            io.send(link, b"done", &[]);
+        }
+    }
+
+    fn tick(&mut self, _: Time, _: &mut impl Io<()>) -> Time {
+        Time::NEVER
     }
 }
 

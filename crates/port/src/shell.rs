@@ -85,11 +85,16 @@ impl Port {
 
     /// Sends what is queued, waits until something happens or `until` comes, and gives `done` each completion.
     ///
-    /// It returns how many there were, which may be none. `Time::default()` does not wait at all.
+    /// It returns how many there were, which may be none. `Time::default()` does not wait at all. On links
+    /// in shared memory it then makes no system call, except once in 50 µs, so a caller may spin on it.
     pub fn poll(&mut self, until: Time, mut done: impl FnMut(Completion<'_>)) -> usize {
         let Self { core, driver, .. } = self;
-        let before = core.outstanding();
-        let next_tick = core.tick(now(), driver, &mut done);
+        let (before, start) = (core.outstanding(), now());
+        if until <= start && start < self.next_tick && driver.is_quiet(start) {
+            self.ready.clear();
+            return 0;
+        }
+        let next_tick = core.tick(start, driver, &mut done);
         let until = if core.outstanding() < before { Time::default() } else { until.min(next_tick) };
         // A wait that ends within the window is polled all the same, since arming a timer would cost more.
         let sleeps = before > POLLED_REQUESTS_MAX && core.is_scattered() && until > now() + self.spin;

@@ -88,35 +88,43 @@ impl PacketSocket {
             Err(Errno::AGAIN) => Received::Nothing,
             // The peer left with packets of ours unread. The kernel says so once, ahead of what the peer had sent.
             Err(Errno::CONNRESET) => self.receive(buffer),
-            Ok((message, descriptor)) if message.bytes > 0 && !message.flags.contains(ReturnFlags::TRUNC) => {
-                Received::Packet(message.bytes, descriptor)
+            Ok((message, descriptors)) if message.bytes > 0 && !message.flags.contains(ReturnFlags::TRUNC) => {
+                Received::Packet(message.bytes, descriptors.into_iter().next())
             }
             _ => Received::End,
         }
     }
 }
 
-/// Sends bytes on any Unix socket without blocking, and with them perhaps a descriptor. Returns how many went.
-pub fn send_with(socket: impl AsFd, bytes: &[u8], descriptor: Option<BorrowedFd<'_>>) -> Result<usize, Errno> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+/// The most descriptors that go with one message.
+const DESCRIPTORS_MAX: usize = 2;
+
+/// Sends bytes on any Unix socket without blocking, and with them up to two descriptors. Returns how many bytes went.
+pub fn send_with<'a>(
+    socket: impl AsFd,
+    bytes: &[u8],
+    descriptors: impl IntoIterator<Item = BorrowedFd<'a>>,
+) -> Result<usize, Errno> {
+    let descriptors: Vec<_> = descriptors.into_iter().collect();
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
     let mut control = SendAncillaryBuffer::new(&mut space);
-    if descriptor.is_some() {
-        control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+    if !descriptors.is_empty() {
+        assert!(control.push(SendAncillaryMessage::ScmRights(&descriptors)), "too many descriptors");
     }
     net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
 }
 
 /// The other end of [`send_with`].
-pub fn receive_with(socket: impl AsFd, buffer: &mut [u8]) -> Result<(net::RecvMsg, Option<OwnedFd>), Errno> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+pub fn receive_with(socket: impl AsFd, buffer: &mut [u8]) -> Result<(net::RecvMsg, Vec<OwnedFd>), Errno> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
     let message = net::recvmsg(socket, &mut [IoSliceMut::new(buffer)], &mut control, flags)?;
-    let descriptor = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+    let descriptors = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(descriptors) => Some(descriptors.collect()),
         _ => None,
     });
-    Ok((message, descriptor))
+    Ok((message, descriptors.unwrap_or_default()))
 }
 
 impl From<OwnedFd> for PacketSocket {

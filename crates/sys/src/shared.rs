@@ -80,6 +80,7 @@ unsafe fn copy_shared(from: *const u8, to: *mut u8, bytes: usize) {
 }
 
 impl AsRef<[AtomicU64]> for SharedWords {
+    #[inline]
     fn as_ref(&self) -> &[AtomicU64] {
         // SAFETY: the mapping is page-aligned, cannot shrink, and lasts as long as `self`. Any bits are a valid word.
         unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.words) }

@@ -35,10 +35,17 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
         Options {
             lane_cores,
             spin: part.kind == PartKind::Switch,
+            spare_cores: if part.kind == PartKind::Memory && !has_quota() { config.cores.clone() } else { Vec::new() },
             shared_memory: config.links == Links::Shared,
             descriptors,
         },
     ))
+}
+
+/// Whether a control group grants less processor time than the cores have. An idle core is then not free to use.
+fn has_quota() -> bool {
+    let cores = rustix::thread::sched_getaffinity(None).map_or(0, |cores| cores.count() as usize);
+    std::thread::available_parallelism().is_ok_and(|granted| granted.get() < cores)
 }
 
 pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {

@@ -1,13 +1,14 @@
 //! What a turn does with its mail, and with the bytes that have come on a link.
 
-use super::Driver;
+use super::{BELL, Driver};
 use crate::error::LinkError;
 use crate::link::{Limits, Link, Phase};
 use crate::polled::{READS_BEFORE_OFFER, Room};
+use crate::precedence::Traffic;
 use crate::queue::next_frame;
 use crate::stream::{Input, Scratch};
 use crate::{handshake, now};
-use fatewire_wire::{Event, LinkId, Time};
+use fatewire_wire::{Event, Identity, LinkId, Time};
 use std::mem;
 
 impl<Mail> Driver<Mail> {
@@ -21,6 +22,8 @@ impl<Mail> Driver<Mail> {
             let input = stream.take_held();
             let offer_in = (self.offers_rings && stream.unix).then_some(READS_BEFORE_OFFER);
             if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer), offer_in) {
+                let link = self.links.get(id).expect("it has just been inserted");
+                link.traffic = matches!(peer, Identity::Port(..)).then_some(Traffic::Light);
                 handle(now(), Event::Accepted(id, peer), self);
                 self.deliver(now(), id, input, handle);
             }
@@ -28,10 +31,44 @@ impl<Mail> Driver<Mail> {
         self.post = post;
     }
 
-    pub(super) fn read(
+    /// Reads a link now, unless it is a port's that has brought bulk traffic.
+    #[inline]
+    pub(super) fn read_or_defer(
         &mut self,
         id: LinkId,
         signalled: bool,
+        scratch: &mut Scratch,
+        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
+    ) {
+        if self.links.peek(id).is_some_and(|link| link.traffic == Some(Traffic::Bulk)) {
+            self.deferred.push((id, signalled));
+        } else {
+            self.read(id, signalled, Scratch::READ_BYTES, scratch, handle);
+        }
+    }
+
+    /// Reads the links with bulk traffic. What the turn has for the others leaves first, if they are waiting for it.
+    pub(super) fn read_deferred(
+        &mut self,
+        scratch: &mut Scratch,
+        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
+    ) {
+        let mut deferred = mem::take(&mut self.deferred);
+        for (nth, (id, signalled)) in deferred.drain(..).enumerate() {
+            let quantum = self.precedence.quantum(now(), id);
+            if nth == 0 && quantum < Scratch::READ_BYTES {
+                self.send_queued();
+            }
+            self.read(id, signalled, quantum, scratch, handle);
+        }
+        self.deferred = deferred;
+    }
+
+    fn read(
+        &mut self,
+        id: LinkId,
+        signalled: bool,
+        limit: usize,
         scratch: &mut Scratch,
         handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
     ) {
@@ -41,14 +78,19 @@ impl<Mail> Driver<Mail> {
             self.dirty.push(id);
         }
         let had_rings = link.stream.carrier.rings().is_some();
-        let input = match link.stream.read(scratch, signalled) {
+        let input = match link.stream.read_at_most(limit, scratch, signalled) {
             Ok(input) => input,
             Err(error) => return self.fail(id, error),
         };
         let time = now();
         link.heard = time;
-        if !had_rings && link.stream.carrier.rings().is_some() {
+        if link.stream.carrier.rings().is_none() {
+            self.kernel.found_work();
+        } else if !had_rings {
             self.polled.links.push(id);
+        }
+        if let Some(traffic) = link.traffic.as_mut().filter(|_| !input.bytes().is_empty()) {
+            *traffic = self.precedence.observe(time, id, input.bytes().len());
         }
         link.offer_in = link.offer_in.map(|reads| reads - 1);
         if link.offer_in == Some(0) {
@@ -65,7 +107,7 @@ impl<Mail> Driver<Mail> {
         }
         let link = self.links.get(id).expect("it has just been read, and so is not stale");
         link.offer_in = Some(READS_BEFORE_OFFER);
-        if !matches!(room, Room::None) && link.stream.carrier.offer_rings().is_ok() {
+        if !matches!(room, Room::None) && link.stream.carrier.offer_rings(&self.poller, BELL).is_ok() {
             link.offer_in = None;
             self.polled.note_offer(id);
         }

@@ -1,15 +1,17 @@
 //! One thread's event loop.
 
 mod input;
+mod waiting;
 
 use crate::credentials::Credentials;
 use crate::door::{Door, Listener};
 use crate::error::LinkError;
 use crate::handshake::{self, Dialling};
-use crate::idle::{Idle, wait};
+use crate::idle::Idle;
 use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
 use crate::mail::{Mailbox, Post};
 use crate::polled::Polled;
+use crate::precedence::Precedence;
 use crate::queue::{Queue, Spares};
 use crate::serve::Outbox;
 use crate::stream::{Scratch, Stream};
@@ -25,11 +27,9 @@ use std::{io, mem};
 /// How long a closed link may take to drain.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// While rings keep a thread busy, it asks the kernel about its descriptors only this often.
-const KERNEL_INTERVAL: Duration = Duration::from_micros(20);
-
 /// Marks the tokens of the owner's descriptors. No link's id has this bit.
 const WATCHED: u64 = 1 << 63;
+/// The token of the bells of the mailbox and of rings, which only end a wait.
 const BELL: u64 = u64::MAX;
 
 /// What to watch a descriptor for.
@@ -72,7 +72,10 @@ pub struct Driver<Mail = ()> {
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
-    asked_kernel: Time,
+    kernel: waiting::KernelSchedule,
+    precedence: Precedence,
+    /// Links with bulk input, which this turn reads last, and whether each one's socket is readable.
+    deferred: Vec<(LinkId, bool)>,
     dirty: Vec<LinkId>,
     spares: Spares,
     dials: Deadlines,
@@ -108,7 +111,9 @@ impl<Mail> Driver<Mail> {
             links: Table::new(),
             polled: Polled::default(),
             offers_rings: false,
-            asked_kernel: Time::default(),
+            kernel: waiting::KernelSchedule::default(),
+            precedence: Precedence::default(),
+            deferred: Vec::new(),
             dirty: Vec::new(),
             spares: Spares::default(),
             dials: Deadlines::default(),
@@ -226,7 +231,7 @@ impl<Mail> Driver<Mail> {
     }
 
     fn gather(&mut self, until: Time, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
-        self.polled.wake(&self.links);
+        self.resume();
         self.send_queued();
         self.ready.clear();
         let until = until.min(self.link_deadline());
@@ -240,13 +245,16 @@ impl<Mail> Driver<Mail> {
             let writable = flags.contains(EventFlags::OUT);
             match token {
                 BELL => {}
-                token if token & WATCHED != 0 => self.ready.push(Ready { token: token ^ WATCHED, readable, writable }),
+                token if token & WATCHED != 0 => {
+                    self.kernel.found_work();
+                    self.ready.push(Ready { token: token ^ WATCHED, readable, writable });
+                }
                 token => {
                     if writable {
                         self.dirty.push(LinkId(token));
                     }
                     if readable {
-                        self.read(LinkId(token), true, &mut scratch, handle);
+                        self.read_or_defer(LinkId(token), true, &mut scratch, handle);
                     }
                 }
             }
@@ -258,9 +266,10 @@ impl<Mail> Driver<Mail> {
                 self.dirty.push(id);
             }
             if rings.has_input() {
-                self.read(id, false, &mut scratch, handle);
+                self.read_or_defer(id, false, &mut scratch, handle);
             }
         }
+        self.read_deferred(&mut scratch, handle);
         (self.events, self.scratch) = (events, scratch);
         self.expire();
         // A handler may dial again and fail again at once. That waits for the next turn.
@@ -269,36 +278,6 @@ impl<Mail> Driver<Mail> {
             let refused = error.refused();
             self.last_failure = Some(error);
             handle(now(), Event::Closed { link, refused }, self);
-        }
-    }
-
-    fn await_events(&mut self, until: Time) {
-        let Self { idle, poller, events, mailbox, polled, links, asked_kernel, .. } = self;
-        let start = now();
-        let found = polled.have_work(links)
-            || idle.poll(start, until, |time| {
-                polled.have_work(links) || {
-                    *asked_kernel = time;
-                    wait(poller, events, Some(Duration::ZERO));
-                    !events.is_empty() || mailbox.is_filled()
-                }
-            });
-        if !found {
-            mailbox.set_asleep(true);
-            let has_work = mailbox.is_filled() || until > start && polled.sleep(links);
-            let until = if has_work { start } else { until };
-            wait(poller, events, (until != Time::NEVER).then(|| until.since(now())));
-            polled.wake(links);
-            *asked_kernel = now();
-            idle.slept(start, *asked_kernel);
-        } else if events.is_empty() && now().since(*asked_kernel) >= KERNEL_INTERVAL {
-            *asked_kernel = now();
-            wait(poller, events, Some(Duration::ZERO));
-        }
-        // An owner may wait on the driver's descriptor between turns, and then the bell must ring.
-        let waits_elsewhere = self.outbox.is_none();
-        if !found || waits_elsewhere {
-            mailbox.set_asleep(waits_elsewhere);
         }
     }
 
@@ -317,13 +296,21 @@ impl<Mail> Driver<Mail> {
             }
             (Err(error), _) => return self.fail(id, error),
         };
+        self.idle.woke_peer |= !link.stream.carrier.peer_was_awake;
         link.stream.await_room(&self.poller, id.0, !drained);
         self.spares.reclaim(&mut link.stream.output);
     }
 
     fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, offer_in: Option<u32>) -> io::Result<LinkId> {
-        let (id, link) =
-            self.links.insert(Link { stream, phase, limits, dirty: false, heard: Time::default(), offer_in });
+        let (id, link) = self.links.insert(Link {
+            stream,
+            phase,
+            limits,
+            dirty: false,
+            traffic: None,
+            heard: Time::default(),
+            offer_in,
+        });
         link.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.links.remove(id)))?;
         Ok(id)
     }

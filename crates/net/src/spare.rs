@@ -1,0 +1,187 @@
+//! A busy lane of a memory blade polls on a core that nothing else wants.
+//!
+//! At home, the lane sleeps on its pipeline's core. Each hand-off there is a wake-up and two context switches, which cost
+//! several times as much as the request, and the pipeline can do nothing else meanwhile. On a core of its own, a hand-off
+//! is a few cache misses. So the lane leaves while its turns are frequent and cores are idle, and it comes home as soon
+//! as either ends.
+
+use fatewire_wire::Time;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// The lane decides where to run once in this long. Away from home it also polls for this long before it gives up.
+pub const PERIOD: Duration = Duration::from_millis(10);
+
+/// It leaves when it has this many turns in a period, and stays away with half as many.
+const TURNS_TO_LEAVE: u32 = 100;
+
+/// It comes home once other threads have had its core for this much of a period.
+const LOST_MAX: Duration = Duration::from_millis(3);
+
+/// It leaves only for a choice of this many idle cores, so that one is left for a tenant's thread that wakes.
+const IDLE_CORES_MIN: u32 = 2;
+
+/// The kernel counts idle time in hundredths of a second, so a sample must span several. One that spans too long a
+/// time says little about now.
+const TICK: Duration = Duration::from_millis(10);
+const SAMPLE_MIN: Duration = Duration::from_millis(50);
+const SAMPLE_MAX: Duration = Duration::from_millis(200);
+
+/// The lanes of a process share their samples, since reading one takes as long as dozens of requests.
+static SAMPLE: Mutex<Option<Sample>> = Mutex::new(None);
+
+/// How long each core has been idle, and which were idle for most of the time since the sample before.
+struct Sample {
+    time: Time,
+    idle_ticks: Vec<(usize, u32)>,
+    idle_cores: Vec<usize>,
+}
+
+impl Sample {
+    /// `stat` is the text of `/proc/stat`.
+    fn after(last: Option<&Self>, time: Time, stat: &str) -> Self {
+        let parse = |line: &str| {
+            let mut fields = line.strip_prefix("cpu")?.split(' ');
+            Some((fields.next()?.parse().ok()?, fields.nth(3)?.parse().ok()?))
+        };
+        let idle_ticks: Vec<(usize, u32)> = stat.lines().filter_map(parse).collect();
+        let mut idle_cores = Vec::new();
+        if let Some(last) = last.filter(|last| time.since(last.time) <= SAMPLE_MAX) {
+            for ((core, ticks), (same, earlier)) in idle_ticks.iter().zip(&last.idle_ticks) {
+                if core == same && TICK * ticks.saturating_sub(*earlier) >= time.since(last.time) * 3 / 4 {
+                    idle_cores.push(*core);
+                }
+            }
+        }
+        Self { time, idle_ticks, idle_cores }
+    }
+}
+
+/// The cores that have lately been idle. There are none while another lane is finding out, or if the kernel does not say.
+fn idle_cores(now: Time) -> Vec<usize> {
+    let Ok(mut sample) = SAMPLE.try_lock() else { return Vec::new() };
+    if sample.as_ref().is_none_or(|last| now.since(last.time) >= SAMPLE_MIN) {
+        *sample = Some(Sample::after(sample.as_ref(), now, &std::fs::read_to_string("/proc/stat").unwrap_or_default()));
+    }
+    sample.as_ref().map(|sample| sample.idle_cores.clone()).unwrap_or_default()
+}
+
+fn set_of(cores: impl IntoIterator<Item = usize>) -> CpuSet {
+    let mut set = CpuSet::new();
+    for core in cores.into_iter().filter(|core| *core < CpuSet::MAX_CPU) {
+        set.set(core);
+    }
+    set
+}
+
+/// Moves the calling thread between its lane's core and idle ones.
+pub struct SpareCore {
+    home: usize,
+    /// The other cores that it may use.
+    others: Vec<usize>,
+    away: bool,
+    period_ends: Time,
+    turns: u32,
+    lost: Duration,
+    /// After it has lost a core, the lane waits for a sample that shows who took it.
+    not_before: Time,
+}
+
+impl SpareCore {
+    /// `None` if the lane has no home, or too few other cores.
+    pub fn new(home: Option<usize>, cores: &[usize]) -> Option<Self> {
+        let home = home.filter(|_| cores.len() > IDLE_CORES_MIN as usize)?;
+        Some(Self::among(home, cores.iter().copied().filter(|core| *core != home).collect()))
+    }
+
+    fn among(home: usize, others: Vec<usize>) -> Self {
+        let (period_ends, not_before) = Default::default();
+        Self { home, others, away: false, period_ends, turns: 0, lost: Duration::ZERO, not_before }
+    }
+
+    #[inline]
+    pub fn is_away(&self) -> bool {
+        self.away
+    }
+
+    /// Counts a turn, and moves the thread if its place has become the wrong one.
+    #[inline]
+    pub fn turn(&mut self, now: Time) {
+        self.turns += 1;
+        if now >= self.period_ends {
+            self.review(now, idle_cores);
+        }
+    }
+
+    fn review(&mut self, now: Time, idle_cores: impl FnOnce(Time) -> Vec<usize>) {
+        let turns = std::mem::take(&mut self.turns);
+        (self.period_ends, self.lost) = (now + PERIOD, Duration::ZERO);
+        if self.away && turns < TURNS_TO_LEAVE / 2 {
+            self.go_home();
+        } else if !self.away && turns >= TURNS_TO_LEAVE && now >= self.not_before {
+            let idle = set_of(idle_cores(now).into_iter().filter(|core| self.others.contains(core)));
+            self.away = idle.count() >= IDLE_CORES_MIN && sched_setaffinity(None, &idle).is_ok();
+        }
+    }
+
+    /// Notes that another thread has had the core for so long.
+    pub fn lost(&mut self, now: Time, time: Duration) {
+        self.lost += time;
+        if self.away && self.lost > LOST_MAX {
+            self.not_before = now + SAMPLE_MIN;
+            self.go_home();
+        }
+    }
+
+    pub fn go_home(&mut self) {
+        if std::mem::take(&mut self.away) {
+            // If the core has been taken from the process, the lane sleeps where it is.
+            let _ = sched_setaffinity(None, &set_of([self.home]));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::thread::sched_getaffinity;
+
+    #[test]
+    fn a_core_is_idle_if_it_was_for_most_of_a_recent_sample() {
+        let stat = |[a, b, c]: [u32; 3]| {
+            format!("cpu  1 2 3 900 5\ncpu0 9 9 9 {a} 9\ncpu1 9 9 9 {b} 9\ncpu7 9 9 9 {c} 9\nintr 1 2 3 4 5\n")
+        };
+        let first = Sample::after(None, Time(1), &stat([100, 200, 300]));
+        let idle = |span, ticks| Sample::after(Some(&first), Time(1) + span, &stat(ticks)).idle_cores;
+        assert!(first.idle_cores.is_empty());
+        assert_eq!(idle(10 * TICK, [110, 205, 308]), [0, 7]);
+        assert!(idle(100 * TICK, [200, 300, 400]).is_empty());
+    }
+
+    #[test]
+    fn a_lane_is_away_only_while_it_is_busy_and_nobody_wants_the_core() {
+        let allowed = sched_getaffinity(None).unwrap();
+        let home = (0..CpuSet::MAX_CPU).find(|core| allowed.is_set(*core)).unwrap();
+        // The kernel drops cores that do not exist from a set, so this works on any number of them.
+        let (cores, idle) = ([home, 1000, 1001], vec![home, 1000]);
+        let (mut lane, mut now) = (SpareCore::among(home, cores.into()), Time(1));
+        let mut period = |lane: &mut SpareCore, turns, idle: &[usize]| {
+            (now, lane.turns) = (now + PERIOD, turns);
+            lane.review(now, |_| idle.to_vec());
+            (lane.is_away(), now)
+        };
+        assert!(!period(&mut lane, TURNS_TO_LEAVE - 1, &idle).0);
+        assert!(!period(&mut lane, TURNS_TO_LEAVE, &[home, 1002]).0, "it took the last idle core");
+        assert!(period(&mut lane, TURNS_TO_LEAVE, &idle).0 && period(&mut lane, TURNS_TO_LEAVE / 2, &[]).0);
+        assert!(!period(&mut lane, TURNS_TO_LEAVE / 2 - 1, &idle).0);
+        assert!(sched_getaffinity(None).unwrap() == set_of([home]));
+
+        let (_, left) = period(&mut lane, TURNS_TO_LEAVE, &idle);
+        lane.lost(left, LOST_MAX);
+        assert!(lane.is_away());
+        lane.lost(left, LOST_MAX);
+        assert!(!lane.is_away() && !period(&mut lane, TURNS_TO_LEAVE, &idle).0);
+        assert!((0..5).any(|_| period(&mut lane, TURNS_TO_LEAVE, &idle).0));
+    }
+}
