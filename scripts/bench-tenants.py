@@ -278,7 +278,7 @@ def bgsave(args: argparse.Namespace, scratch: Path) -> None:
         return f"{ratio}x {figures('before', 'during')(cell)}"
 
     # The requests race with the fork, so the values that it saved differ from run to run.
-    job = Job(server.command, client, lambda folder: read_dump(folder, "dbsize"))
+    job = Job(server.command, client, lambda folder: read_dump(folder, "dbsize"), home="/dev/shm")
     legend = f"the save's slowdown, and the p99 in us before it and during it, at {args.rate} requests a second"
     native = "native {seconds:.2f}s {before:.0f} {during:.0f}"
     show(compare(args, {"bgsave": job}, how), legend, how, lambda run: native.format(**run.figures))

@@ -41,6 +41,8 @@ class Job:
     """Drives a server that listens on `socket`, which then gets a SIGTERM. It is timed, and is not confined."""
     afterwards: Callable[[Path], str] = lambda _: ""
     """Reads what the command left. It is not timed."""
+    home: str | None = None
+    """Where its folders are made, if the speed of the disk is to be left out."""
 
 
 REDIS = "redis-server --port 0 --unixsocket socket --save '' --logfile log --enable-debug-command yes"

@@ -78,7 +78,7 @@ def measure(
         for pid in family(child.pid) if child.returncode is None else []:
             send(pid, signal.SIGKILL)
 
-    with tempfile.TemporaryDirectory() as name:
+    with tempfile.TemporaryDirectory(dir=job.home) as name:
         folder, began, said, complaint = Path(name), time.monotonic(), "", ""
         command = [*prefix, "sh", "-c", SERVER if job.client else BATCH, "sh", *job.command]
         with (folder / "err").open("w") as err:
