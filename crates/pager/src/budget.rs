@@ -88,9 +88,9 @@ impl Budget {
         self.overhead.load(Relaxed)
     }
 
-    /// Takes a new measurement of the overhead.
+    /// Takes a new measurement of the overhead. A cap that has no room for any covers paged memory alone.
     pub fn set_overhead(&self, pages: i64) {
-        self.overhead.store((pages - OVERHEAD_FREE).max(0), Relaxed);
+        self.overhead.store(if self.cap > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
         self.measure_at.store(self.filled() + (self.cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
         self.awaits_measurement.store(false, Relaxed);
     }
