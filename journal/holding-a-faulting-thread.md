@@ -1,0 +1,42 @@
+# Holding a faulting thread awake
+
+## The problem
+
+A miss in a busy threaded program took 76 to 180 µs, against a floor of 22. About a quarter of that was the hand-off: the
+thread goes to sleep on the userfaultfd, a server hears of it, and later an interrupt wakes the thread's halted core. In a
+virtual machine that costs 27 µs with a polling server and 72 with a sleeping one. Escorts, which were servers pinned to
+the thread's own core, brought it to 10 µs for one thread and 17 for four, and gained nothing for eight.
+
+## Options
+
+The figures are from a C prototype with no rack, in µs a fault.
+
+| Option | 1 thread | 4 threads | Verdict |
+| --- | --- | --- | --- |
+| The thread spins in a BPF program while a server on another core fills the page | 5.8 | 5.6 | Chosen |
+| A userfaultfd for each handler, on the thread's core | 8.5 | 9.7 | A userfaultfd belongs to a mapping and not to a thread, so this works only if each thread keeps to its own mappings. The prototype's did, and real heaps do not. |
+| Escorts with mailboxes | 9.6 | 17.1 | Deleted, with their pins and the tracing of the affinity calls. The last commit that has them is `4429a65`. |
+| A SIGBUS handler in the thread | 6.2 | 11.5 | System calls would fail with `EFAULT`, and the tracer stops every signal. |
+| Servers that poll the userfaultfd | 27 | 33 | The fallback without the privilege |
+| Servers that sleep | 72 | 77 | The fallback without spare cores. No core is halted then, so it costs less than this. |
+
+## How it differs from the prototype
+
+- **No table of remote pages.** The prototype kept a byte for each page in the BPF map, 16 MiB in all. That would count
+  against the cap and need keeping in step. Now every fault is posted, and a server releases at once one that is not its own.
+- **The offer expires.** A polling server renews a time in the shared table every 20 µs, and no thread is held after it.
+  So a server that sleeps, loses its core or is stopped costs each thread at most one wait of 25 µs.
+- **A fill releases whoever is held in its range,** as `UFFDIO_COPY` wakes sleepers. A thread that catches up with its read-ahead needs no second mechanism.
+- **It is attached late,** at a space's 64th fault and in the background, so small processes pay nothing.
+
+## What we got wrong
+
+- **The hold by itself made things worse.** Redis at 25% went from 13.6 to 18.7 s, and Go only from 13.8 to 11.3. The program
+  spins with interrupts off, so each of `UFFDIO_MOVE`'s flushes waited for it, and a sleeping thread had needed no flush at all.
+  With batch eviction Redis took 12.1 s. These were single runs on a noisy machine.
+- **Threads that waited for room were held too,** for the whole 250 µs, and so delayed the eviction that they waited for. Now a fault
+  that cannot start at once is released, and sleeps.
+- **Write marks are dearer than they were.** A write to a marked page flushes every core's TLB if any flush is pending in that
+  address space, which took 14% of Go's time.
+- **We first judged a crowd by how long a yield took.** With `sched_autogroup`, a yield gives nothing to another session, and time that
+  the hypervisor takes looks the same. A server now reads how long it has waited on a run queue.
