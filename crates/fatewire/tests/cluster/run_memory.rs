@@ -37,7 +37,7 @@ fn random_memory_calls_agree_with_a_model() {
     let file = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let file = file.path().to_str().unwrap();
     assert_eq!(output(cluster.program(&model).args(["1", "4", "400", file])).ok(), "right\n", "the model is wrong");
-    // The cache needs a cap above 4 MiB, and a second escort one of 32 MiB.
+    // A cap of 32 MiB allows more servers and reclaimers.
     for (seed, threads, local) in [("1", "1", "1MiB"), ("2", "4", "4MiB"), ("3", "8", "8MiB"), ("4", "16", "32MiB")] {
         assert_eq!(cluster.ok(&["run", "--local", local, "--", &model, seed, threads, "400", file]), "right\n");
     }

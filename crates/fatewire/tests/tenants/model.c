@@ -242,7 +242,7 @@ static void step(Model *model) {
     }
 }
 
-/* Faults with no call between them, from every thread at once, which earn each an escort. */
+/* Faults with no call between them, from every thread at once, so that the threads are held awake. */
 static void storm(Model *model) {
     pthread_barrier_wait(&together);
     for (long i = 0; i < 8 * steps; i++) {
