@@ -8,11 +8,11 @@ use fatewire_wire::Time;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
-use fatewire_wire::{Malformed, RackId};
+use fatewire_wire::{Identity, Malformed, RackId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// The first byte of a call and of its answer.
 pub const CALL_TAG: u8 = 1;
@@ -24,6 +24,13 @@ pub enum Call {
     Peer(RackId, PeerCall),
     /// Answered with an outcome, by the leader.
     Propose(RackId, RequestId, Command),
+    /// From a follower, for a sender that cannot reach the leader.
+    Relay(RackId, Identity, RequestId, Command),
+    /// Answered with what the replica has found of who reaches whom.
+    Reach,
+    /// Answered with a [`crate::Reading`] by any replica that has caught up. It waits no longer than `within` for the
+    /// leader and the switch together.
+    Status { rack: RackId, tasks: bool, within: Duration },
     /// If `fresh`, answered by a leader whose majority has just confirmed it. Otherwise, by any that has caught up.
     Read { rack: RackId, query: Query, fresh: bool },
     /// Answered by the leader, which asks the switch, with the caller's share of the domain.
@@ -61,6 +68,8 @@ pub struct Report {
     pub pid: u32,
     /// Its folder.
     pub data_dir: String,
+    /// The other replicas that did not answer it when it last asked.
+    pub unheard: Vec<String>,
     /// Its share in each rack's group.
     pub racks: Vec<RackReport>,
 }
@@ -72,8 +81,10 @@ pub struct RackReport {
     pub rack: RackId,
     /// It has yet to settle on a log, and takes no part in Raft.
     pub recovering: bool,
-    /// It has caught up since it started.
+    /// It has caught up since it started, and has its vote.
     pub caught_up: bool,
+    /// The replica that was dropped from the voters, as far as this one knows.
+    pub without_vote: Option<String>,
     /// It leads, and hears from a majority.
     pub leads: bool,
     /// The Raft term in which it is.
@@ -97,6 +108,7 @@ impl fmt::Display for RackReport {
             _ => "joining",
         };
         write!(f, "rack {rack}  {role:8}  term {term}  applied {applied}  compacted {compacted}")?;
+        self.without_vote.iter().try_for_each(|name| write!(f, "  ({name} has no vote)"))?;
         self.trouble.iter().try_for_each(|trouble| write!(f, "  ({trouble})"))
     }
 }

@@ -2,17 +2,19 @@
 //!
 //! It asks every replica at once and takes the first good answer, so a dead or paused replica costs no time.
 
+mod status;
+
 use crate::calls::{self, Call, Clocks};
-use crate::roster::{self, Reports};
+use crate::roster::Reports;
 use fatewire_config::Config;
 use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_rack::query::{Answer, Description, Event as RackEvent, Query};
-use fatewire_rack::status::Status;
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
@@ -21,6 +23,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// How long a replica may take to answer what needs no majority.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(1500);
 const DOUBTFUL_PATIENCE: Duration = Duration::from_millis(100);
+/// The longest single wait. Time by which this process oversleeps it is not held against a replica.
+const WAIT_STEP: Duration = Duration::from_millis(25);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a replica gave no answer.
@@ -38,7 +42,7 @@ pub enum Unreached {
 }
 
 /// An answer, and how far it can be trusted.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
     /// What the rack said.
     pub answer: Answer,
@@ -51,6 +55,7 @@ type Heard<T> = Vec<Result<T, Unreached>>;
 /// Links to every controller replica.
 pub struct Client {
     config: Config,
+    credentials: Credentials,
     driver: Driver,
     replicas: Vec<(Endpoint, Option<LinkId>)>,
     last: RequestId,
@@ -63,7 +68,8 @@ impl Client {
     pub fn new(config: &Config, credentials: &Credentials) -> io::Result<Self> {
         let replicas = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
         let last = RequestId { client: rand::random(), serial: 0 };
-        Ok(Self { config: config.clone(), driver: Driver::new(credentials)?, replicas, last, doubt_until: Time(0) })
+        let (config, driver) = (config.clone(), Driver::new(credentials)?);
+        Ok(Self { config, credentials: credentials.clone(), driver, replicas, last, doubt_until: Time(0) })
     }
 
     /// Commits a command, at most once. [`Refusal::Busy`] has already been retried until the deadline.
@@ -102,26 +108,6 @@ impl Client {
         let refusal = Refusal::NoMajority(why);
         let stale = Some(refusal.to_string());
         heard.into_iter().flatten().next().map(|answer| Reading { answer, stale }).ok_or(refusal)
-    }
-
-    /// These racks' status, with their switches' health and each controller replica's own word on itself.
-    ///
-    /// A rack that no replica can speak for is listed empty and stale. It is an error only if no replica answers.
-    pub fn status(&mut self, racks: &[RackId], tasks: bool) -> Result<Status, Refusal> {
-        let read = |rack: &RackId| match self.query(*rack, Query::Status { tasks }) {
-            Ok(Reading { answer: Answer::Status(status), stale }) => (*rack, Some(status), stale),
-            other => (*rack, None, other.err().map(|refusal| refusal.to_string())),
-        };
-        let racks: Vec<_> = racks.iter().map(read).collect();
-        let reports = self.reports();
-        if reports.values().all(Result::is_err) {
-            return Err(Refusal::NoMajority(why_not(&reports.into_values().collect())));
-        }
-        let mut all = Status::default();
-        for (rack, status, stale) in racks {
-            all.append(roster::complete(&self.config, &reports, rack, status, stale));
-        }
-        Ok(all)
     }
 
     /// The caller's share of the domain that these deaths would have now.
@@ -181,20 +167,33 @@ impl Client {
         retry: bool,
         enough: impl Fn(&Heard<T>) -> bool,
     ) -> Heard<T> {
+        self.gather_from(None, call, retry, |heard| if enough(heard) { Duration::ZERO } else { patience })
+    }
+
+    /// The same from one replica, or from all. After each answer, `patience` may shorten the time that is left.
+    fn gather_from<T: DeserializeOwned>(
+        &mut self,
+        only: Option<usize>,
+        call: &Call,
+        retry: bool,
+        patience: impl Fn(&Heard<T>) -> Duration,
+    ) -> Heard<T> {
         self.last.serial += 1;
-        let (serial, deadline) = (self.last.serial, now() + patience);
+        let serial = self.last.serial;
         let frame = calls::frame(serial, call);
         let Self { driver, replicas, .. } = self;
         let mut heard: Heard<T> = replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
-        let mut ask_at = vec![Time(0); replicas.len()];
-        let mut answered = vec![false; replicas.len()];
-        while now() < deadline && !enough(&heard) && (retry || answered.contains(&false)) {
+        let mut answered: Vec<_> = (0..replicas.len()).map(|index| only.is_some_and(|only| only != index)).collect();
+        let mut ask_at: Vec<_> = answered.iter().map(|skipped| if *skipped { Time::NEVER } else { Time(0) }).collect();
+        let mut left = patience(&heard);
+        while !left.is_zero() && (retry || answered.contains(&false)) {
+            let (start, step) = (now(), left.min(WAIT_STEP));
             for ((endpoint, link), at) in replicas.iter_mut().zip(&mut ask_at).filter(|(_, at)| **at <= now()) {
                 let link = *link.get_or_insert_with(|| driver.dial(endpoint));
                 driver.send(link, &frame, &[]);
                 *at = Time::NEVER;
             }
-            driver.poll(ask_at.iter().copied().fold(deadline, Time::min), |now, event, driver| {
+            driver.poll(ask_at.iter().copied().fold(start + step, Time::min), |now, event, driver| {
                 let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
                 let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
                 let (Endpoint { name, .. }, open) = &mut replicas[index];
@@ -217,6 +216,7 @@ impl Client {
                 answered[index] = true;
                 ask_at[index] = if retry { now + RETRY_DELAY } else { Time::NEVER };
             });
+            left = left.saturating_sub(now().since(start).min(step)).min(patience(&heard));
         }
         heard
     }
@@ -231,5 +231,14 @@ fn why_not<T>(heard: &Heard<T>) -> String {
         Unreached::Silent(_) => (1, 0),
         Unreached::Down(_) => (2, 0),
     };
-    heard.iter().filter_map(|it| it.as_ref().err()).min_by_key(rank).map(Unreached::to_string).unwrap_or_default()
+    let reasons = || heard.iter().filter_map(|it| it.as_ref().err());
+    match reasons().min_by_key(rank) {
+        Some(Unreached::Silent(_)) => {
+            let silent =
+                reasons().filter_map(|it| if let Unreached::Silent(name) = it { Some(&name[..]) } else { None });
+            let silent = silent.collect::<Vec<_>>().join(" or ");
+            format!("this host gets no answer from {silent}; whether a host or the network is at fault is not known")
+        }
+        reason => reason.map(Unreached::to_string).unwrap_or_default(),
+    }
 }

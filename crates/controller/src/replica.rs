@@ -5,9 +5,9 @@ use crate::calls::{self, Call, Clocks, Report};
 use crate::front::{Backend, Mail, Outbox, Proposal};
 use crate::raft::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
-use crate::raft::group::{Group, HEARTBEAT, NotLeader};
+use crate::raft::group::{Group, HEARTBEAT, NotLeader, Waiter};
 use crate::raft::peers::Peers;
-use crate::{Error, LOG_FILE, Reports, Unreached, switch};
+use crate::{Error, LOG_FILE, Reading, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
 use fatewire_net::Credentials;
 use fatewire_rack::query::{Answer, Description, Query};
@@ -23,12 +23,16 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// Even a refused command takes room in the log, which every replica keeps in memory.
 const TENANT_COMMAND_BYTES_MAX: usize = 4096;
 const SWITCH_REST: Duration = Duration::from_millis(20);
 const JOIN_RETRY: Duration = Duration::from_millis(20);
+const CONFIRM_RETRY: Duration = Duration::from_millis(15);
+/// The time that a status keeps for the switch, however long the leader takes.
+const SWITCH_SHARE: Duration = Duration::from_millis(200);
 
 /// One controller process.
 pub struct Replica {
@@ -67,6 +71,7 @@ impl Replica {
         });
         replica.start_groups(config).map_err(unusable)?;
         tokio::spawn(replica.clone().beat());
+        tokio::spawn(replica.clone().survey());
         Ok(replica)
     }
 
@@ -112,6 +117,16 @@ impl Replica {
         }
     }
 
+    /// Finds out who reaches whom, at every tick.
+    async fn survey(self: Arc<Self>) {
+        loop {
+            let (next, (reply, parts)) = (Instant::now() + fatewire_rack::TICK, oneshot::channel());
+            (self.outbox)(Mail::CountParts(reply));
+            self.peers.survey.round(&self.peers, parts.await.unwrap_or_default()).await;
+            sleep_until(next).await;
+        }
+    }
+
     /// Joins the rack, so that this life has an epoch, and then does what the rack asks of a leader.
     async fn tend(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
         let me = self.credentials.identity();
@@ -134,7 +149,8 @@ impl Replica {
         for serial in 2.. {
             sleep(fatewire_rack::TICK).await;
             group.compact().await;
-            group.step_aside().await;
+            group.review_leadership().await;
+            group.forget_redirected();
             if group.wants_tick() {
                 drop(group.propose(Identity::Operator, id(serial), Command::Tick, None).await);
             }
@@ -148,12 +164,49 @@ impl Replica {
 
     /// Answers from what this replica has applied, and for a status adds what the switch knows.
     pub async fn query(&self, rack: RackId, caller: Identity, query: Query) -> Result<Answer, String> {
+        self.query_within(rack, caller, query, switch::PATIENCE).await
+    }
+
+    async fn query_within(
+        &self,
+        rack: RackId,
+        caller: Identity,
+        query: Query,
+        patience: Duration,
+    ) -> Result<Answer, String> {
         let look = move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()));
         let (mut answer, active) = self.running(rack)?.read(look).await?;
         if let Answer::Status(status) = &mut answer {
-            status.merge_health(switch::health(&self.credentials, self.config.timing, active).await.as_ref());
+            let health = switch::health(&self.credentials, self.config.timing, active, patience).await;
+            status.merge_health(health.as_ref());
         }
         Ok(answer)
+    }
+
+    /// A status that is current if a majority confirms it in time, and otherwise says why none did.
+    async fn status(
+        self: &Arc<Self>,
+        rack: RackId,
+        caller: Identity,
+        tasks: bool,
+        within: Duration,
+    ) -> Result<Reading, String> {
+        let (_permit, group) = (self.admit_query(&caller).await?, self.group(rack)?);
+        group.has_caught_up()?;
+        let deadline = Instant::now() + within.min(self.config.timing.command_deadline());
+        let confirmation = async {
+            while group.catch_up().await.is_err() {
+                if self.peers.is_outnumbered() {
+                    return false;
+                }
+                sleep(CONFIRM_RETRY).await;
+            }
+            true
+        };
+        let confirmed = timeout_at(deadline - SWITCH_SHARE, confirmation).await == Ok(true);
+        let stale = (!confirmed).then(|| Refusal::NoMajority(group.why_unconfirmed()).to_string());
+        let patience = (deadline - Instant::now()).clamp(SWITCH_SHARE, switch::PATIENCE);
+        Ok(Reading { answer: self.query_within(rack, caller, Query::Status { tasks }, patience).await?, stale })
     }
 
     /// The answer of a rack's active switch to a question that costs it a walk over its tables.
@@ -165,7 +218,7 @@ impl Replica {
         let _turn = timeout(self.config.timing.command_deadline(), turns.lock()).await.ok()?;
         sleep(SWITCH_REST).await;
         let active = group.read(|rack| switch::active(rack.view())).await.ok()?;
-        switch::ask(&self.credentials, self.config.timing, active, question).await
+        switch::ask(&self.credentials, self.config.timing, active, question, switch::PATIENCE).await
     }
 
     /// What `caller` may see of the domain that these deaths would have now.
@@ -193,11 +246,15 @@ impl Replica {
         join_all((0..peers.count()).map(ask)).await.into_iter().collect()
     }
 
-    /// Commits a command, if this replica leads the rack.
+    /// Commits a command if this replica leads the rack, or through the leader if its sender cannot reach that.
     async fn commit(self: &Arc<Self>, proposal: Proposal) -> Result<Outcome, NotLeader> {
         let Proposal { rack, sender, id, command, refusal, .. } = proposal;
-        let start = Instant::now();
-        let outcome = self.group(rack).map_err(Err)?.propose(sender, id, command, refusal).await?;
+        let (start, group) = (Instant::now(), self.group(rack).map_err(Err)?);
+        group.probe_leader(if matches!(command, Command::Promote { .. }) { Waiter::Rack } else { Waiter::Command });
+        if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
+            return group.relay(leader, sender, id, command).await;
+        }
+        let outcome = group.propose(sender, id, command, refusal).await?;
         self.commit_seconds.observe(start.elapsed().as_secs_f64());
         Ok(outcome)
     }
@@ -205,7 +262,9 @@ impl Replica {
     /// How this replica stands in each rack.
     pub fn report(&self) -> Report {
         let racks = self.groups().values().map(|group| group.report()).collect();
-        Report { pid: self.join.pid, data_dir: self.join.data_dir.clone(), racks }
+        let unheard = self.peers.survey.of(self.peers.me).unwrap_or_default().unheard;
+        let unheard = unheard.into_iter().map(|id| self.peers.name(id).to_owned()).collect();
+        Report { pid: self.join.pid, data_dir: self.join.data_dir.clone(), unheard, racks }
     }
 
     fn excuse(&self, name: &str) -> Result<(), String> {
@@ -220,7 +279,23 @@ impl Replica {
         let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
         let words = |hint: NotLeader| hint.map_or_else(|why| why, |_| String::new());
         Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
-            Call::Peer(..) if !from_peer => return Err(Malformed),
+            Call::Peer(..) | Call::Relay(..) | Call::Reach if !from_peer => return Err(Malformed),
+            Call::Reach => {
+                calls::frame(serial, &Ok::<_, String>(self.peers.survey.of(self.peers.me).unwrap_or_default()))
+            }
+            Call::Relay(rack, sender, id, command) => {
+                let answer = async {
+                    let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
+                    (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
+                    let refusal = refusal.await.map_err(|error| error.to_string())?;
+                    let outcome = group.propose(sender, id, command, refusal).await.map_err(words)?;
+                    Ok::<_, String>(group.for_follower(outcome))
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::Status { rack, tasks, within } => {
+                calls::frame(serial, &self.status(rack, caller, tasks, within).await)
+            }
             Call::Peer(rack, call) => match self.group(rack) {
                 Ok(group) => group.answer(serial, call).await,
                 Err(why) => calls::frame(serial, &Err::<(), _>(why)),
@@ -293,10 +368,10 @@ impl Backend for Arc<Replica> {
     }
 
     fn lost(&self, peer: ReplicaId, crashed: bool) {
-        self.peers.lost(peer);
+        self.peers.lost(peer, crashed);
         if crashed {
             let replica = self.clone();
-            let tell = move |group: Arc<Group>| async move { group.crashed(peer).await };
+            let tell = move |group: Arc<Group>| async move { group.replace_leader(peer).await };
             tokio::spawn(async move { join_all(replica.groups().into_values().map(tell)).await });
         }
     }

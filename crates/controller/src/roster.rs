@@ -23,6 +23,11 @@ pub fn complete(
     let unknown = || Status { racks: vec![RackStatus { rack, ..RackStatus::default() }], ..Status::default() };
     let mut status = said.map_or_else(unknown, |status| with_unjoined(config, rack, status));
     stale.inspect(|why| status.mark_stale(why));
+    let leaders = reports.iter().filter_map(|(name, report)| {
+        let report = report.as_ref().ok()?;
+        Some((name, report, report.racks.iter().find(|it| it.rack == rack && it.leads)?))
+    });
+    let leader = leaders.max_by_key(|(_, _, it)| it.term);
     for part in config.of_kind(PartKind::Controller) {
         let listed = status.parts.extract_if(.., |row| row.name == part.name).next();
         let mut row = listed.unwrap_or_else(|| unjoined(config, part, rack));
@@ -30,20 +35,49 @@ pub fn complete(
             Some(Ok(report)) => {
                 let joined = std::mem::replace(&mut row.pid, report.pid) == report.pid;
                 row.data_dir.clone_from(&report.data_dir);
-                match report.racks.iter().find(|it| it.rack == rack && it.caught_up && (joined || status.stale)) {
+                let dropped = leader.is_some_and(|(_, _, it)| it.without_vote.as_ref() == Some(&part.name));
+                let mine = report.racks.iter().find(|it| it.rack == rack);
+                let unheard = leader.filter(|(_, report, _)| report.unheard.contains(&part.name));
+                row.cause = unheard.map(|(leader, ..)| {
+                    format!("it answers this host but not the leader, {leader}, so the network is at fault")
+                });
+                if dropped {
+                    row.cause.get_or_insert_with(|| "it was away, and has no vote until it has caught up".to_owned());
+                }
+                match mine.filter(|it| it.caught_up && !dropped && (joined || status.stale)) {
                     Some(it) => (PartHealth::Live, Some(if it.leads { Role::Leader } else { Role::Follower })),
                     None => (PartHealth::Joining, None),
                 }
             }
             Some(Err(Unreached::Down(_))) => {
-                row.pid = 0;
+                (row.pid, row.cause) =
+                    (0, Some(format!("it is not running; `fatewire start {}` starts it", part.name)));
                 (PartHealth::Dead, None)
             }
-            _ => (PartHealth::Suspect, None),
+            Some(Err(Unreached::Said(why))) => {
+                row.cause = Some(why.clone());
+                (PartHealth::Suspect, None)
+            }
+            _ => {
+                row.cause = Some(why_silent(reports, part));
+                (PartHealth::Suspect, None)
+            }
         };
         status.parts.push(row);
     }
     status
+}
+
+/// What the replicas that answer know of one that does not.
+fn why_silent(reports: &Reports, silent: &Part) -> String {
+    let answering = || reports.iter().filter_map(|(name, report)| Some((name, report.as_ref().ok()?)));
+    if let Some((other, _)) = answering().find(|(_, report)| !report.unheard.contains(&silent.name)) {
+        format!("it does not answer this host, though {other} heard it within the last second")
+    } else if answering().count() > reports.len() / 2 {
+        format!("it answers neither this host nor any other replica, so it or host {} is at fault", silent.host)
+    } else {
+        "it does not answer this host; whether it or the network is at fault is not known".to_owned()
+    }
 }
 
 /// Lists the parts that the cluster's description has, and the rack has yet to hear from.
@@ -76,5 +110,6 @@ fn unjoined(config: &Config, part: &Part, rack: RackId) -> PartStatus {
         groups: 0,
         tasks: 0,
         operations: 0,
+        cause: None,
     }
 }

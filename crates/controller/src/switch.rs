@@ -6,7 +6,8 @@ use fatewire_wire::view::View;
 use fatewire_wire::{Endpoint, Lane, Timing};
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_millis(700);
+/// How long the switch has to answer, unless the caller is in a hurry.
+pub const PATIENCE: Duration = Duration::from_millis(700);
 
 /// Where the active switch listens, if one is alive.
 pub fn active(view: &View) -> Option<Endpoint> {
@@ -19,15 +20,21 @@ pub async fn ask(
     timing: Timing,
     to: Option<Endpoint>,
     question: Question,
+    patience: Duration,
 ) -> Option<Answer> {
-    let (credentials, to, patience) = (credentials.clone(), to?, PATIENCE + timing.slack() * 2);
+    let (credentials, to, patience) = (credentials.clone(), to?, patience + timing.slack() * 2);
     let call = move || Connection::open(&credentials, &to)?.call(&ToSwitch::Ask(question), patience);
     tokio::task::spawn_blocking(call).await.ok()?.ok()
 }
 
 /// What the switch knows of its rack's health.
-pub async fn health(credentials: &Credentials, timing: Timing, to: Option<Endpoint>) -> Option<Health> {
-    match ask(credentials, timing, to, Question::Health).await? {
+pub async fn health(
+    credentials: &Credentials,
+    timing: Timing,
+    to: Option<Endpoint>,
+    patience: Duration,
+) -> Option<Health> {
+    match ask(credentials, timing, to, Question::Health, patience).await? {
         Answer::Health(health) => Some(health),
         _ => None,
     }

@@ -63,6 +63,11 @@ impl Rack {
         }
     }
 
+    /// Whether two of the rack's parts run on the same host.
+    pub fn share_a_host(&self, one: PartId, other: PartId) -> bool {
+        self.state.parts[&one].host == self.state.parts[&other].host
+    }
+
     fn part_status(&self, id: PartId, row: &PartRow) -> PartStatus {
         let info = &self.state.parts[&id];
         let active = self.view().reigning().is_some_and(|(active, _)| active.switch.part == id);
@@ -90,6 +95,7 @@ impl Rack {
             groups: self.index.groups_on.of(id).count() as u64,
             tasks: self.index.tasks_on.of(id).count() as u64,
             operations: 0,
+            cause: None,
         }
     }
 

@@ -114,6 +114,8 @@ pub struct PartStatus {
     pub tasks: u64,
     /// Page operations that the active switch has sent it.
     pub operations: u64,
+    /// Who does not hear it, and what that shows of where the fault lies.
+    pub cause: Option<String>,
 }
 
 /// Where a task stands.
@@ -277,9 +279,15 @@ impl Status {
         let operations: BTreeMap<_, _> = health.blade_operations.iter().copied().collect();
         for part in &mut self.parts {
             part.operations = operations.get(&part.id).copied().unwrap_or(0);
-            let quiet = health.suspects.contains(&part.id) || (!answered && part.role == Some(Role::Active));
-            if quiet && part.state == PartHealth::Live {
-                part.state = PartHealth::Suspect;
+            let cause = if health.suspects.contains(&part.id) {
+                "the active switch does not hear it; whether it or the network is at fault is not known yet"
+            } else if !answered && part.role == Some(Role::Active) {
+                "it does not answer the controller; whether it or the network is at fault is not known"
+            } else {
+                continue;
+            };
+            if part.state == PartHealth::Live {
+                (part.state, part.cause) = (PartHealth::Suspect, Some(cause.to_owned()));
             }
         }
 
@@ -290,12 +298,16 @@ impl Status {
 
         let suspects = self.parts.iter().filter(|part| part.state == PartHealth::Suspect);
         let suspects: BTreeSet<_> = suspects.map(|part| &part.name).collect();
+        let not_serving = match self.parts.iter().find(|part| part.role == Some(Role::Active)) {
+            Some(switch) if !answered => format!("{} does not answer, so whether it serves is not known", switch.name),
+            _ => "no switch is serving".to_owned(),
+        };
         let stalled: BTreeMap<_, _> = health.stalled.iter().map(|(group, why)| (*group, why)).collect();
         let rebuilt: BTreeMap<_, _> = health.rebuilding.iter().copied().collect();
         let private = self.tasks.iter_mut().filter_map(|task| task.private.as_mut());
         for region in self.regions.iter_mut().chain(&mut self.volumes).chain(private) {
             if !health.serving {
-                region.worsen(RegionHealth::Unavailable, || "no switch is serving".to_owned());
+                region.worsen(RegionHealth::Unavailable, || not_serving.clone());
             }
             let mut extents = std::mem::take(&mut region.extents);
             for extent in &mut extents {

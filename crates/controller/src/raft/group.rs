@@ -1,11 +1,17 @@
 //! One replica's share in one rack's Raft group, from recovery to serving.
 
+mod elections;
+mod membership;
+mod relay;
+
+pub use elections::Waiter;
+
 use super::disk::{Disk, DiskError};
 use super::log::Log;
 use super::machine::{Reader, StateMachine};
 use super::peers::{Network, PeerCall, Peers, Rejection};
 use super::recovery::{Recovery, Standing};
-use super::{Raft, Record, ReplicaId, Snapshot, Types};
+use super::{LogId, Raft, Record, ReplicaId, Snapshot, Types, voters};
 use crate::admission::{self, Admission};
 use crate::calls::{self, RackReport};
 use crate::front::{Mail, Outbox};
@@ -14,9 +20,9 @@ use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::{Identity, RackId};
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::TransferLeaderRequest;
 use openraft::{Instant, LogIdOptionExt, RaftMetrics, ReadPolicy, SnapshotPolicy};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -25,18 +31,19 @@ use tokio::time::{sleep, timeout};
 
 /// How often [`Group::beat`] must be called.
 pub const HEARTBEAT: Duration = Duration::from_millis(150);
-/// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link.
+/// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link,
+/// and so is a silence that holds a command up, by a probe.
 pub const ELECTION_MIN: Duration = Duration::from_millis(400);
 const ELECTION_MAX: Duration = Duration::from_millis(650);
-/// The head start that each replica has over the next, when a leader is known to be gone.
-const TURN: Duration = Duration::from_millis(20);
-const HURRIED_CAMPAIGNS_MAX: usize = 20;
 
 /// Entries between snapshots on the first replica. Each next one waits a tenth longer, so that they seldom write
 /// snapshots at once and a majority is always free to commit.
 const SNAPSHOT_ENTRIES: u64 = 4000;
 /// Entries kept behind a snapshot, for a follower that lags a little.
 const KEPT_ENTRIES: u64 = 1000;
+
+/// A follower that lacks more entries than this is neither made the leader nor given its vote back.
+const LAG_ENTRIES_MAX: u64 = 512;
 
 /// Bytes of entries after which the log is compacted, however few they are.
 const COMPACTION_BYTES: usize = 16 << 20;
@@ -54,6 +61,9 @@ pub struct Group {
     /// Set once recovery is over.
     raft: OnceLock<Raft>,
     proposals: Admission,
+    elections: elections::Elections,
+    changing_voters: Arc<tokio::sync::Mutex<()>>,
+    redirected: relay::Redirected,
 }
 
 impl Group {
@@ -73,6 +83,9 @@ impl Group {
             recovery: Recovery::default(),
             raft: OnceLock::new(),
             proposals: Admission::new(admission::COMMANDS),
+            elections: Default::default(),
+            changing_voters: Arc::default(),
+            redirected: Default::default(),
         });
         let running = group.clone();
         tokio::spawn(async move {
@@ -90,7 +103,7 @@ impl Group {
         let config = Arc::new(self.settings().validate()?);
         let raft = Raft::new(self.peers.me, config, network, self.log.clone(), machine).await?;
         let mut changes = self.raft.get_or_init(|| raft).server_metrics();
-        self.hurry().await;
+        self.hurry(None).await;
         let mut leader = None;
         while changes.changed().await.is_ok() {
             let now = changes.borrow_watched().current_leader;
@@ -126,46 +139,16 @@ impl Group {
         self.raft.get().ok_or_else(|| self.recovery.reason(&self.peers))
     }
 
-    /// Campaigns without waiting for a timeout, in a turn that spreads the racks' leaders over the replicas.
-    ///
-    /// This is safe whether or not the leader is gone: no read relies on its lease, and a pre-vote fails while
-    /// a majority still hears it.
-    async fn hurry(&self) {
-        let Ok(raft) = self.raft() else { return };
-        let state = || {
-            let metrics = raft.metrics();
-            let metrics = metrics.borrow_watched();
-            (metrics.vote, metrics.last_leader_contact)
-        };
-        let (count, before) = (self.peers.count(), state());
-        let nobody = TransferLeaderRequest::new(before.0, ReplicaId::MAX, None);
-        drop(raft.handle_transfer_leader(nobody).await);
-        let down = self.peers.down();
-        let turns = (0..count).map(|step| (u64::from(self.rack.0) + step) % count).filter(|id| !down.contains(id));
-        let turn = TURN + self.peers.timing.slack();
-        for _ in turns.take_while(|id| *id != self.peers.me) {
-            sleep(turn).await;
-        }
-        for _ in 0..HURRIED_CAMPAIGNS_MAX {
-            sleep(turn / 10).await;
-            if state() != before || raft.trigger().elect(true).await.is_err() {
-                return;
-            }
-            sleep(turn).await;
-        }
+    /// The leader, if it is another replica.
+    fn follows(&self) -> Option<ReplicaId> {
+        self.raft.get()?.metrics().borrow_watched().current_leader.filter(|leader| *leader != self.peers.me)
     }
 
-    /// Sends heartbeats, if this replica leads.
-    pub async fn beat(&self) {
+    /// Sends heartbeats and looks after the voters, if this replica leads.
+    pub async fn beat(self: &Arc<Self>) {
         if let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) {
             drop(raft.trigger().heartbeat().await);
-        }
-    }
-
-    /// Nothing listens at `peer`'s address any more.
-    pub async fn crashed(&self, peer: ReplicaId) {
-        if self.raft().is_ok_and(|raft| raft.metrics().borrow_watched().current_leader == Some(peer)) {
-            self.hurry().await;
+            self.review_voters(raft);
         }
     }
 
@@ -184,6 +167,13 @@ impl Group {
         answered.is_some_and(|at| self.lately(*at)) && !self.peers.down().contains(&follower)
     }
 
+    /// Whether a follower answers this leader and lacks few of its entries.
+    fn keeps_up(&self, metrics: &RaftMetrics<Types>, follower: ReplicaId) -> bool {
+        let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&follower)?);
+        let near = |matched: LogId| matched.index + LAG_ENTRIES_MAX >= metrics.last_log_index.unwrap_or(0);
+        self.hears(metrics, follower) && matched.is_some_and(near)
+    }
+
     /// The group, if this replica leads it and has no reason to doubt its majority.
     fn leading(&self) -> Result<&Raft, NotLeader> {
         let (raft, peers) = (self.raft().map_err(Err)?, &self.peers);
@@ -193,19 +183,34 @@ impl Group {
         let leads = metrics.state.is_leader();
         let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
         let lately = heard.map_or(leads, |at| self.lately(*at)) || peers.count() == 1;
-        let outnumbered = peers.count() - down.len() as u64 <= peers.count() / 2;
-        match metrics.current_leader {
-            _ if leads && lately && !outnumbered => Ok(raft),
+        let outnumbered = peers.is_outnumbered();
+        let trouble = match metrics.current_leader {
+            _ if leads && lately && !outnumbered => return Ok(raft),
             Some(leader) if !leads && lately && !outnumbered && !down.contains(&leader) => {
-                Err(Ok(peers.name(leader).to_owned()))
+                return Err(Ok(peers.name(leader).to_owned()));
             }
-            _ if outnumbered => Err(Err(format!("{me} cannot reach {}; see `fatewire status`", peers.list(down)))),
+            _ if outnumbered => format!("{me} cannot reach {}; {}", peers.list(down.clone()), peers.fault(&down)),
             _ if leads => {
-                let silent = peers.list(peers.others().filter(|id| !self.hears(&metrics, *id)));
-                Err(Err(format!("{me} hears nothing from {silent}; a command that it had taken may yet take effect")))
+                let silent: BTreeSet<_> = peers.others().filter(|id| !self.hears(&metrics, *id)).collect();
+                let (fault, silent) = (peers.fault(&silent), peers.list(silent));
+                format!("{me} hears nothing from {silent}; {fault}; a command that it had taken may yet take effect")
             }
-            _ => Err(Err(format!("{me} hears no leader; see `fatewire status`"))),
-        }
+            leader => {
+                let mut silent = peers.survey.of(peers.me).unwrap_or_default().unheard;
+                silent.extend(leader.filter(|leader| *leader != peers.me));
+                if silent.is_empty() {
+                    format!("{me} hears the other replicas, but none of them has been elected yet")
+                } else {
+                    let (fault, silent) = (peers.fault(&silent), peers.list(silent));
+                    format!("{me} hears no leader, and nothing from {silent}; {fault}")
+                }
+            }
+        };
+        let voters = metrics.membership_config.membership().get_joint_config();
+        Err(Err(match voters::left_out(voters, peers.count()).next() {
+            Some(id) => format!("{trouble}; {} was away, and has no vote until both others run", peers.name(id)),
+            None => trouble,
+        }))
     }
 
     fn deposed(&self) -> NotLeader {
@@ -258,10 +263,24 @@ impl Group {
 
     /// Looks at the rack as this replica has applied it, once it has caught up.
     pub async fn read<T: Send + 'static>(&self, look: impl FnOnce(&Rack) -> T + Send + 'static) -> Result<T, String> {
-        if !self.reader.caught_up() {
-            return Err(self.recovery.reason(&self.peers));
-        }
+        self.has_caught_up()?;
         Ok(self.reader.read(look).await)
+    }
+
+    /// Fails with what this replica waits for, until it has applied all that it could have applied in an earlier life.
+    pub fn has_caught_up(&self) -> Result<(), String> {
+        if self.reader.caught_up() { Ok(()) } else { Err(self.recovery.reason(&self.peers)) }
+    }
+
+    /// Why no majority has confirmed a read in time.
+    pub fn why_unconfirmed(&self) -> String {
+        let me = self.peers.name(self.peers.me);
+        let late = match self.leading() {
+            Err(Err(why)) => return why,
+            Err(Ok(leader)) => format!("{me} got no confirmation from the leader, {leader}, in time"),
+            Ok(_) => format!("no majority answered the leader, {me}, in time"),
+        };
+        format!("{late}; which replica or link is at fault is not known yet")
     }
 
     /// Drops every applied entry in favour of a snapshot, if the log has grown by many bytes.
@@ -281,31 +300,19 @@ impl Group {
         self.reader.wishes().tick
     }
 
-    /// If this replica leads and is drained, hands over to the follower that is furthest ahead and not drained.
-    pub async fn step_aside(&self) {
-        let drained = self.reader.wishes().drained;
-        let is_drained = |id: ReplicaId| drained.iter().any(|name| name == self.peers.name(id));
-        let Some(raft) = self.leading().ok().filter(|_| is_drained(self.peers.me)) else { return };
-        let heir = {
-            let metrics = raft.metrics();
-            let metrics = metrics.borrow_watched();
-            let fit = self.peers.others().filter(|id| !is_drained(*id) && self.hears(&metrics, *id));
-            fit.max_by_key(|id| metrics.replication.as_ref().and_then(|matched| *matched.get(id)?))
-        };
-        if let Some(heir) = heir {
-            drop(raft.trigger().transfer_leader(heir).await);
-        }
-    }
-
     /// How this replica stands.
     pub fn report(&self) -> RackReport {
         let leading = self.leading();
         let applied = self.raft().map_or(0, |raft| raft.metrics().borrow_watched().last_applied.next_index());
+        let voters = self.raft().map(|raft| raft.metrics().borrow_watched().membership_config.clone());
+        let voters = voters.map(|it| it.membership().get_joint_config().clone()).unwrap_or_default();
+        let left_out = voters::left_out(&voters, self.peers.count()).next();
         let image = self.log.image();
         RackReport {
             rack: self.rack,
             recovering: self.raft.get().is_none(),
-            caught_up: self.reader.caught_up(),
+            caught_up: self.reader.caught_up() && left_out != Some(self.peers.me),
+            without_vote: left_out.map(|id| self.peers.name(id).to_owned()),
             leads: leading.is_ok(),
             term: image.vote.map_or(0, |vote| vote.leader_id().term),
             applied,
@@ -322,11 +329,12 @@ impl Group {
             metrics.state.is_leader().then_some(metrics.vote)
         });
         let (member, image) = (self.raft.get().is_some(), self.log.image());
-        Standing { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last() }
+        let partner = voters::partner(&image.voters(), self.peers.me);
+        Standing { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last(), partner }
     }
 
     /// The frame that answers another replica. One that has not recovered neither votes nor acknowledges.
-    pub async fn answer(&self, serial: u64, call: PeerCall) -> Vec<u8> {
+    pub async fn answer(self: &Arc<Self>, serial: u64, call: PeerCall) -> Vec<u8> {
         fn frame(serial: u64, answer: Result<impl Serialize, impl ToString>) -> Vec<u8> {
             calls::frame(serial, &answer.map_err(|error| error.to_string()))
         }
@@ -345,7 +353,13 @@ impl Group {
                 frame(serial, raft.append_entries(rpc).await.map(|answer| answer.map_err(Rejection::from)))
             }
             (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
-            (PeerCall::PreVote(rpc), Ok(raft)) => frame(serial, raft.pre_vote(rpc).await),
+            (PeerCall::PreVote(rpc), Ok(raft)) => {
+                self.probe_leader(Waiter::Rack);
+                frame(serial, raft.pre_vote(rpc).await)
+            }
+            (PeerCall::Confirm, Ok(_)) => {
+                frame(serial, self.confirm().await.map(|()| self.for_follower(())).map_err(|_| "it does not lead"))
+            }
             (PeerCall::HandOver(rpc), Ok(raft)) => frame(serial, raft.handle_transfer_leader(rpc).await),
             (PeerCall::Install(vote, meta, snapshot), Ok(raft)) => {
                 frame(serial, raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)

@@ -1,11 +1,12 @@
 //! One rack's log: all of it in memory for reading, and written through to the disk.
 
 use super::disk::{Disk, DiskError, Slot, Step};
+use super::voters::Voters;
 use super::{Entry, LogId, Rows, Snapshot, Types, Vote};
 use fatewire_wire::RackId;
 use openraft::alias::SnapshotMetaOf;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -31,6 +32,18 @@ impl Image {
     /// How far it reaches. A snapshot from the leader is ahead of the entries until they are purged.
     pub fn last(&self) -> Option<LogId> {
         self.last_entry().max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
+    }
+
+    /// The last configuration that it holds, committed or not.
+    pub fn voters(&self) -> Voters {
+        let meta = self.snapshot.as_ref().map(|(meta, _)| meta);
+        let mut later = self.entries.range(meta.and_then(|meta| meta.last_log_id).next_index()..).rev();
+        let logged = later.find_map(|(_, entry)| match &entry.payload {
+            EntryPayload::Membership(members) => Some(members),
+            _ => None,
+        });
+        let last = logged.or(meta.map(|meta| meta.last_membership.membership()));
+        last.map(|members| members.get_joint_config().clone()).unwrap_or_default()
     }
 
     fn last_entry(&self) -> Option<LogId> {

@@ -55,17 +55,41 @@ impl State {
 pub struct Wishes {
     /// Something waits for time to pass.
     pub tick: bool,
-    /// Replicas that should not lead.
-    pub drained: Vec<String>,
+    /// The replicas that the rack would rather not be led by.
+    seats: Vec<(String, Seat)>,
     /// See [`Rack::rules_in_force`].
     pub rules: u64,
 }
 
+/// What a rack has against a replica as its leader, with the weightiest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat {
+    pub drained: bool,
+    /// The loss of its host would need an election before the takeover.
+    pub beside_active_switch: bool,
+    /// A takeover would put it beside the active switch.
+    pub beside_standby: bool,
+}
+
 impl Wishes {
     fn of(rack: &Rack) -> Self {
-        let drained = rack.view().parts.values().filter(|row| row.drained && row.kind == PartKind::Controller);
-        let drained = drained.map(|row| row.name.clone()).collect();
-        Self { tick: rack.wants_tick(), drained, rules: rack.rules_in_force() }
+        let view = rack.view();
+        let of_kind = |kind| view.parts.iter().filter(move |(_, row)| row.kind == kind);
+        let active = view.reigning().map(|(active, _)| active.switch.part);
+        let seats = of_kind(PartKind::Controller).filter_map(|(replica, row)| {
+            let mut seat = Seat { drained: row.drained, ..Seat::default() };
+            for (switch, _) in of_kind(PartKind::Switch).filter(|(switch, _)| rack.share_a_host(*replica, **switch)) {
+                seat.beside_active_switch |= Some(*switch) == active;
+                seat.beside_standby |= Some(*switch) != active;
+            }
+            (seat != Seat::default()).then(|| (row.name.clone(), seat))
+        });
+        Self { tick: rack.wants_tick(), seats: seats.collect(), rules: rack.rules_in_force() }
+    }
+
+    /// What the rack has against the replica with this name.
+    pub fn seat(&self, replica: &str) -> Seat {
+        self.seats.iter().find(|(name, _)| name == replica).map(|(_, seat)| *seat).unwrap_or_default()
     }
 }
 
@@ -229,6 +253,7 @@ impl RaftStateMachine<Types> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<Rows>) -> io::Result<()> {
         self.state = State { rack: postcard::from_bytes(&rows).map_err(io::Error::other)?, meta: meta.clone() };
         let copy = self.state.clone();
+        *self.snapshots.reader.wishes.lock() = Wishes::of(&copy.rack);
         self.snapshots.reader.tenants.lock().clear();
         self.snapshots.reader.note_tenants(&copy.rack, copy.rack.view().tasks.keys().copied());
         self.snapshots.reader.with(|state| *state = copy).await;

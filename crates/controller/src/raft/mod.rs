@@ -5,9 +5,11 @@ pub mod group;
 mod log;
 mod machine;
 pub mod peers;
+mod reach;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod voters;
 
 use fatewire_wire::Identity;
 use fatewire_wire::command::{Command, Outcome};

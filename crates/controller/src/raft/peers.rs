@@ -1,10 +1,12 @@
 //! Calls to the other replicas, and Raft's network on top of them.
 
 use super::group::ELECTION_MIN;
+use super::reach::Survey;
 use super::{LogId, ReplicaId, Rows, Snapshot, Types, Vote};
 use crate::calls::{self, Call};
 use crate::front::{Mail, Outbox};
-use fatewire_wire::{RackId, Timing};
+use fatewire_wire::controller::ToController;
+use fatewire_wire::{RackId, Timing, encode};
 use openraft::alias::SnapshotMetaOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -20,10 +22,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long a call may take, a whole log or snapshot included.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
+
+/// A probe waits in steps, so that a pause of this process uses up one of them at most.
+const PROBE_STEPS: u32 = 4;
 
 /// What one replica asks of another about one rack.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +44,8 @@ pub enum PeerCall {
     Image,
     /// The next piece of entries, if it has this one.
     EntriesAfter(LogId),
+    /// Whether a majority still follows it, and how long its log is then.
+    Confirm,
 }
 
 /// Why a follower turned entries down. The library's own type cannot be sent.
@@ -64,6 +71,10 @@ struct Waiting {
     calls: BTreeMap<(ReplicaId, u64), oneshot::Sender<Vec<u8>>>,
     /// Replicas whose link has closed since they last answered.
     down: BTreeSet<ReplicaId>,
+    /// Those of them whose process was found to have gone.
+    crashed: BTreeSet<ReplicaId>,
+    /// The frames that have come from each replica.
+    frames: BTreeMap<ReplicaId, u64>,
 }
 
 /// The cluster's replicas, as one of them sees them.
@@ -72,6 +83,8 @@ pub struct Peers {
     pub me: ReplicaId,
     /// The cluster's timeouts.
     pub timing: Timing,
+    /// Who reaches whom.
+    pub survey: Survey,
     names: Vec<String>,
     outbox: Outbox,
     waiting: Mutex<Waiting>,
@@ -82,7 +95,7 @@ impl Peers {
     /// Replica `me` among `names`, which calls the others through `outbox`.
     pub fn new(me: ReplicaId, names: Vec<String>, timing: Timing, outbox: Outbox) -> Self {
         let turns = (0..names.len() as u64).map(|id| (id, Default::default())).collect();
-        Self { me, timing, names, outbox, waiting: Mutex::default(), turns }
+        Self { me, timing, survey: Survey::default(), names, outbox, waiting: Mutex::default(), turns }
     }
 
     /// The number of replicas, this one included.
@@ -113,6 +126,46 @@ impl Peers {
     /// The replicas that are known to be out of reach.
     pub fn down(&self) -> BTreeSet<ReplicaId> {
         self.waiting.lock().down.clone()
+    }
+
+    /// Whether too many are out of reach for a majority.
+    pub fn is_outnumbered(&self) -> bool {
+        self.count() - self.down().len() as u64 <= self.count() / 2
+    }
+
+    /// Whether a replica's process was found to have gone, and it has not answered since.
+    pub fn has_crashed(&self, replica: ReplicaId) -> bool {
+        self.waiting.lock().crashed.contains(&replica)
+    }
+
+    /// What is known of why this replica does not hear the `silent` ones, for a sentence.
+    pub fn fault(&self, silent: &BTreeSet<ReplicaId>) -> String {
+        let heard_by = |id: &ReplicaId| {
+            let hears = |other: &ReplicaId| self.survey.of(*other).is_some_and(|reach| !reach.unheard.contains(id));
+            Some((*id, self.others().filter(|other| !silent.contains(other)).find(hears)?))
+        };
+        let crashed: Vec<_> = silent.iter().copied().filter(|id| self.has_crashed(*id)).collect();
+        if let Some(first) = crashed.first().map(|id| self.name(*id)) {
+            format!("{first} is not running, and `fatewire start {first}` starts it")
+        } else if let Some((id, other)) = silent.iter().find_map(heard_by) {
+            format!("{} hears {}, so the network is at fault", self.name(other), self.name(id))
+        } else {
+            "whether a host or the network is at fault is not known".to_owned()
+        }
+    }
+
+    /// Pings a replica, and says whether anything came from it in time. The thread that answers waits for no disk.
+    pub async fn answers_within(&self, peer: ReplicaId, patience: Duration) -> bool {
+        let frames = || self.waiting.lock().frames.get(&peer).copied();
+        let before = frames();
+        (self.outbox)(Mail::Call(peer, encode(&ToController::Ping)));
+        for _ in 0..PROBE_STEPS {
+            sleep(patience / PROBE_STEPS).await;
+            if frames() != before {
+                return true;
+            }
+        }
+        false
     }
 
     /// How long after a campaign began its votes may still be counted.
@@ -173,6 +226,8 @@ impl Peers {
     pub fn answered(&self, from: ReplicaId, frame: &[u8]) {
         let mut waiting = self.waiting.lock();
         waiting.down.remove(&from);
+        waiting.crashed.remove(&from);
+        *waiting.frames.entry(from).or_default() += 1;
         if let Ok((serial, body)) = calls::split(frame)
             && let Some(caller) = waiting.calls.remove(&(from, serial))
         {
@@ -181,9 +236,10 @@ impl Peers {
     }
 
     /// Fails the calls that were on a link that has closed.
-    pub fn lost(&self, peer: ReplicaId) {
+    pub fn lost(&self, peer: ReplicaId, crashed: bool) {
         let mut waiting = self.waiting.lock();
         waiting.down.insert(peer);
+        waiting.crashed.extend(crashed.then_some(peer));
         waiting.calls.retain(|(to, _), _| *to != peer);
     }
 }

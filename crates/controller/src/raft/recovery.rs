@@ -4,6 +4,9 @@
 //! start the replica asks the others how they stand, and adopts a vote and a log that cover whatever it may have
 //! promised in an earlier life. From then on it is an ordinary member.
 
+#[cfg(test)]
+mod search;
+
 use super::log::{Image, Log};
 use super::peers::{PeerCall, Peers};
 use super::{Entry, LogId, Record, ReplicaId, Vote};
@@ -36,6 +39,8 @@ pub struct Standing {
     pub leads: bool,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
+    /// See [`super::voters::partner`].
+    pub partner: Option<ReplicaId>,
 }
 
 impl Standing {
@@ -74,8 +79,10 @@ impl Round<'_> {
     /// 1. If a majority of the others are members and the latest leader is one of them, its log holds all that this
     ///    replica ever acknowledged and that can still be committed. Without the leader that does not follow, since
     ///    it may yet count an acknowledgement that only it remembers.
-    /// 2. If every replica has answered, the best log wins.
-    /// 3. If all that are silent are excused, the best of the rest wins.
+    /// 2. If a member has this replica as its only fellow voter, it has had a part in every election and commit.
+    ///    One of the two must lead or campaign, since a third could count what this replica has forgotten.
+    /// 3. If every replica has answered, the best log wins.
+    /// 4. If all that are silent are excused, the best of the rest wins.
     ///
     /// A majority has lost its logs if it is blank and recovering after the group has had a leader. Blank members are
     /// only waiting for their first entries, and blank answers may be older than the entries that another one shows.
@@ -86,7 +93,11 @@ impl Round<'_> {
         let vouched = led && count(|standing| standing.member) > (self.count - 1) / 2;
         let best = self.heard.iter().max_by_key(|(id, standing)| (standing.last, **id == self.me));
         let (&from, best) = best.expect("a replica hears itself");
-        if vouched && (silent.is_empty() || self.campaigns_over) {
+        let witnessed = self.heard.iter().any(|(id, standing)| {
+            let between_us = standing.vote.is_some_and(|vote| [*id, self.me].contains(&vote.leader_id().node_id));
+            standing.member && standing.partner == Some(self.me) && between_us
+        });
+        if witnessed || (vouched && (silent.is_empty() || self.campaigns_over)) {
             Plan::Adopt { from, leap: false }
         } else if silent.is_empty() {
             let most_are_blank = count(|it| it.blank() && !it.member) > self.count / 2 && !best.blank();
@@ -186,12 +197,17 @@ fn complete(image: &mut Image, peers: &Peers, leap: bool) {
         image.entries.insert(log_id.index, Entry { log_id, payload });
     };
     image.trim();
+    let all = vec![(0..peers.count()).collect()];
+    let all_vote = || EntryPayload::Membership(openraft::Membership::new_with_defaults(all.clone(), []));
     if image.last().is_none() {
-        let voters = openraft::Membership::new_with_defaults(vec![(0..peers.count()).collect()], []);
-        push(image, 0, 0, EntryPayload::Membership(voters));
+        push(image, 0, 0, all_vote());
     }
     if leap {
         let term = image.vote.map_or(0, |vote| vote.leader_id().term) + LEAP_TERMS;
+        // The replica that is given up may be one of only two voters.
+        if image.voters() != all {
+            push(image, term, peers.me, all_vote());
+        }
         push(image, term, peers.me, EntryPayload::Normal(Arc::new(Record::Leap)));
         image.vote = Some(Vote::new_committed(term, peers.me));
     }
@@ -204,7 +220,7 @@ mod tests {
     /// A replica that voted for replica 1 in `term`, with `entries` from that term.
     fn restarted(term: u64, entries: u64) -> Standing {
         let last = entries.checked_sub(1).map(|index| LogId::new(RaftLeaderId::new(term, 1), index));
-        Standing { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last }
+        Standing { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last, partner: None }
     }
 
     fn follower(term: u64, entries: u64) -> Standing {

@@ -50,7 +50,7 @@ async fn scrape(replica: &Replica) -> String {
             (ask(Query::Status { tasks: false }), ask(Query::Rules), switch::active(rack.view()))
         });
         let Ok((Answer::Status(mut status), Answer::Rules(rules), active)) = look.await else { return None };
-        let health = switch::health(&replica.credentials, replica.config.timing, active).await;
+        let health = switch::health(&replica.credentials, replica.config.timing, active, switch::PATIENCE).await;
         status.merge_health(health.as_ref());
         Some((status, rules, health))
     }));

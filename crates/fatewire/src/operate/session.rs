@@ -66,17 +66,9 @@ impl Session {
         self.racks.clone().into_iter().map(|rack| self.ask(rack, query.clone())).collect()
     }
 
-    /// Every rack's status. They are asked at once, so that a silent switch or a lost majority is waited for only once.
+    /// Every rack's status.
     pub fn status(&self, tasks: bool) -> anyhow::Result<Status> {
-        let (config, credentials) = (&self.config, &self.credentials);
-        let ask = |rack| anyhow::Ok(Client::new(config, credentials)?.status(&[rack], tasks)?);
-        std::thread::scope(|scope| {
-            let threads: Vec<_> = self.racks.iter().map(|rack| scope.spawn(move || ask(*rack))).collect();
-            threads.into_iter().try_fold(Status::default(), |mut all, thread| {
-                all.append(thread.join().expect("a panic ends the process")?);
-                Ok(all)
-            })
-        })
+        Ok(Client::new(&self.config, &self.credentials)?.status(&self.racks, tasks)?)
     }
 
     /// One rack's status, as a majority has it.

@@ -7,14 +7,16 @@ use super::table::{cell, sections, some_of, table, word};
 use crate::cli::Global;
 use crate::units::show_size;
 use fatewire_net::{Driver, now};
-use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus};
+use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status, TaskHealth, TaskStatus};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::{Event, Io, RackId, TaskId, decode};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How long processor blades have to tell of their tasks.
-const PATIENCE: Duration = Duration::from_millis(700);
+/// How long the controller and the switches have to answer. With the processor blades' share, it stays under a second.
+const CONTROLLER_PATIENCE: Duration = Duration::from_millis(630);
+/// How long processor blades have to tell of their tasks. They also get the time that the controller did not need.
+const PROCESSOR_PATIENCE: Duration = Duration::from_millis(170);
 /// Rows of one table without `--all`.
 const ROWS_MAX: usize = 64;
 /// Tasks that have ended, without `--all`.
@@ -33,34 +35,46 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let session = Session::open(global)?;
-    let mut status = session.status(true)?;
-    add_usage(&session, &mut status)?;
+    let mut session = Session::open(global)?;
+    let (start, slack) = (now(), session.config.timing.slack());
+    let mut status = session.client.status_within(&session.racks, true, CONTROLLER_PATIENCE + slack * 4)?;
+    let spare = CONTROLLER_PATIENCE.saturating_sub(now().since(start));
+    add_usage(&session, &mut status, PROCESSOR_PATIENCE + spare + slack * 2)?;
     global.print(&status, || show(&status, args.all))
 }
 
 /// Asks every processor blade that runs tasks, all at once.
-fn add_usage(session: &Session, status: &mut Status) -> anyhow::Result<()> {
+fn add_usage(session: &Session, status: &mut Status, patience: Duration) -> anyhow::Result<()> {
     fatewire_net::raise_descriptor_limit();
     let mut driver = Driver::<()>::new(&session.credentials)?;
     let mut awaited = BTreeMap::new();
-    for part in status.parts.iter().filter(|part| part.tasks > 0 && part.state != PartHealth::Dead) {
+    let busy = status.parts.iter().enumerate().filter(|(_, part)| part.tasks > 0 && part.state != PartHealth::Dead);
+    for (index, part) in busy {
         let link = driver.dial(&control_lane(part));
         driver.say(link, &Question::Tasks);
-        awaited.insert(link, part.rack);
+        awaited.insert(link, index);
     }
     let mut usages = BTreeMap::<(RackId, TaskId), Usage>::new();
-    let deadline = now() + (PATIENCE + session.config.timing.slack() * 2);
+    let deadline = now() + patience;
     while !awaited.is_empty() && now() < deadline {
         driver.poll(deadline, |_, event, _| match event {
             Event::Frame(link, frame) => {
-                if let (Some(rack), Ok(Answer::Tasks(tasks))) = (awaited.remove(&link), decode(frame)) {
-                    usages.extend(tasks.into_iter().map(|usage| ((rack, usage.task), usage)));
+                if let (Some(index), Ok(Answer::Tasks(tasks))) = (awaited.remove(&link), decode(frame)) {
+                    let part = &mut status.parts[index];
+                    usages.extend(tasks.into_iter().map(|usage| ((part.rack, usage.task), usage)));
+                    if part.state == PartHealth::Suspect && part.cause.is_some() {
+                        let cause = "it answers this host but not the active switch, so the network is at fault";
+                        part.cause = Some(cause.to_owned());
+                    }
                 }
             }
             Event::Closed { link, .. } => drop(awaited.remove(&link)),
             Event::Accepted(..) | Event::Mail(()) => {}
         });
+    }
+    for index in awaited.into_values() {
+        let cause = "it did not answer this host in time, so the memory of its tasks is not known";
+        status.parts[index].cause.get_or_insert_with(|| cause.to_owned());
     }
     for task in &mut status.tasks {
         if let Some(usage) = usages.remove(&(task.rack, task.id)) {
@@ -97,8 +111,11 @@ fn show(status: &Status, all: bool) -> String {
         let healthy = |region: &fatewire_rack::status::RegionStatus| region.state == RegionHealth::Healthy;
         brief(regions, all, healthy, |rows| region_table(noun, rows))
     };
+    let troubled: Vec<_> = status.parts.iter().filter_map(|part| Some((part, part.cause.as_ref()?))).collect();
+    let cause_line = |(part, cause): &(&PartStatus, &String)| format!("{} on host {}: {cause}\n", part.name, part.host);
     sections([
         status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
+        brief(&troubled, all, |_| false, |parts| parts.into_iter().map(cause_line).collect()),
         brief(&status.parts, all, |part| part.state == PartHealth::Live && !part.drained, part_table),
         brief(&running, all, |task| task_note(task).is_none(), running_table),
         ended_table(ended) + &older,
@@ -121,7 +138,11 @@ fn headline(status: &Status, rack: &RackStatus) -> String {
     let mut notes: Vec<_> = troubles.iter().filter(|(_, n)| *n > 0).map(|(what, n)| format!("{what}: {n}")).collect();
     match &rack.stale {
         Some(why) => notes.insert(0, format!("STALE ({why})")),
-        None if !rack.serving => notes.insert(0, "no switch is serving".to_owned()),
+        None if !rack.serving => {
+            let silent = parts().find(|part| part.role == Some(Role::Active) && part.state == PartHealth::Suspect);
+            let silent = silent.map(|switch| format!("the active switch, {}, does not answer", switch.name));
+            notes.insert(0, silent.unwrap_or_else(|| "no switch is serving".to_owned()));
+        }
         None if notes.is_empty() => notes.push("healthy".to_owned()),
         None => {}
     }
