@@ -1,4 +1,7 @@
-"""One rack on several hosts, each of which is a network namespace of this machine. Needs root, iproute2 and nftables."""
+"""One rack on several hosts, each of which is a network namespace of this machine.
+
+Needs root, iproute2 and nftables, and for slow links vde-switch and vde-wirefilter.
+"""
 
 import contextlib
 import json
@@ -61,6 +64,7 @@ class Rack:
 
     def __init__(self, binary: str, folder: Path, hosts: dict[str, Host], client: str, pipelines: int) -> None:
         self.binary, self.folder, self.client = binary, folder, client
+        self.hub = f"hub-{client}"
         self.address = {name: f"192.0.2.{number}" for number, name in enumerate(hosts, 1)}
         self.topology = folder / "topology.toml"
         lines = [f"pipelines = {pipelines}"]
@@ -113,6 +117,40 @@ class Rack:
             run(inside(to, "nft", "delete", "table", "ip", "cut"))
 
     @contextlib.contextmanager
+    def delaying(self, host: str, sent_ms: int, received_ms: int = 0) -> Iterator[None]:
+        """Delays what the host sends and receives. Its link takes a detour, since not every kernel has netem."""
+        near, far, detour = f"near-{host}", f"far-{host}", f"via-{host}"
+
+        def configure(*lines: str) -> None:
+            run(inside(self.hub, "ip", "-batch", "-"), "\n".join(lines))
+
+        with contextlib.ExitStack() as stack:
+
+            def start(*argv: str) -> None:
+                command = inside(self.hub, *argv)
+                process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL))
+                stack.callback(process.kill)
+
+            def await_carrier(tap: str) -> None:
+                deadline = time.monotonic() + PATIENCE_SECONDS
+                while "state forwarding" not in run(inside(self.hub, "bridge", "link", "show", "dev", tap)):
+                    if time.monotonic() > deadline:
+                        sys.exit(f"nothing has opened {tap}")
+                    time.sleep(0.02)
+
+            configure(f"link add {detour} up type bridge", *(f"tuntap add {tap} mode tap" for tap in (near, far)))
+            stack.callback(configure, *(f"link delete {device}" for device in (near, far, detour)))
+            configure(f"link set {near} up master {detour}", f"link set {far} up master hub")
+            plug = stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")) + "/plug"
+            start("vde_switch", "--hub", "--tap", near, "--sock", plug)
+            await_carrier(near)
+            start("wirefilter", "-v", f"{plug}:tap://{far}", "-d", f"LR{sent_ms}", "-d", f"RL{received_ms}")
+            await_carrier(far)
+            configure(f"link set to-{host} master {detour}")
+            stack.callback(configure, f"link set to-{host} master hub")
+            yield
+
+    @contextlib.contextmanager
     def without_power(self, host: str, disk_too: bool = False) -> Iterator[None]:
         """The host goes silent and closes nothing. Afterwards it starts again, with an empty disk if that was lost."""
         with self.dropping(both_ways([host], self.others(host))):
@@ -130,15 +168,15 @@ def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None,
     with contextlib.ExitStack() as stack:
         folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")))
         folder.mkdir(exist_ok=True)
-        rack, hub = Rack(binary, folder, hosts, client, pipelines), f"hub-{client}"
-        for host in [hub, *hosts]:
+        rack = Rack(binary, folder, hosts, client, pipelines)
+        for host in [rack.hub, *hosts]:
             run(["ip", "netns", "add", namespace(host)])
             stack.callback(run, ["ip", "netns", "delete", namespace(host)])
             stack.callback(signal_host, host, signal.SIGKILL)
-        run(inside(hub, "ip", "link", "add", "hub", "up", "type", "bridge"))
+        run(inside(rack.hub, "ip", "link", "add", "hub", "up", "type", "bridge"))
         for host, address in rack.address.items():
             wire = f"link add to-{host} up master hub type veth peer name wire netns {namespace(host)}"
-            run(inside(hub, "ip", "-batch", "-"), wire)
+            run(inside(rack.hub, "ip", "-batch", "-"), wire)
             run(inside(host, "ip", "-batch", "-"), f"link set lo up\naddr add {address}/24 dev wire\nlink set wire up")
         rack.up(*hosts)
         rack.await_health()

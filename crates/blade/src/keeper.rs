@@ -97,7 +97,7 @@ impl<S: Store> Machine for Keeper<S> {
                 Heard::Fenced if self.blade.is_claimed() => self.leave_at = now,
                 Heard::Fenced => self.leave_at = self.leave_at.min(now + UNREACHED_DELAY),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
-                Heard::Update(_) | Heard::Outcome(..) | Heard::Lease(..) | Heard::Notices(_) => {}
+                Heard::Update(_) | Heard::Outcome(..) | Heard::Lease(..) | Heard::Notices(_) | Heard::Relayed(..) => {}
             }
         }
         if self.leave_at <= now {

@@ -163,6 +163,14 @@ impl<B: Backend> Front<B> {
                     io.say(link, &FromController::Granted(reign, asked));
                 }
             }
+            (ToController::Probe(asked), Some(rack)) => {
+                if self.feeds.get(&rack).and_then(Feed::reign).is_some() {
+                    io.say(link, &FromController::Probed(asked));
+                }
+            }
+            (ToController::Relay(message), Some(rack)) if let Identity::Part(name) = &client.identity => {
+                self.feeds.entry(rack).or_default().relay(link, &FromController::Relayed(name.clone(), message), io);
+            }
             (ToController::Propose(id, command), Some(rack)) => {
                 let (sender, refusal) = (client.identity.clone(), self.screen(now, rack, &command));
                 self.backend.propose(Proposal { link, rack, sender, id, command, refusal });

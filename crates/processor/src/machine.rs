@@ -163,7 +163,7 @@ impl<H: Host> Processor<H> {
                 Heard::Notices(notices) => self.notify_all(now, notices),
                 Heard::Fenced => self.fence(now),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
-                Heard::Lease(..) => {}
+                Heard::Lease(..) | Heard::Relayed(..) => {}
             }
         }
     }
@@ -218,7 +218,7 @@ impl<H: Host> Processor<H> {
     }
 
     fn hear_switch(&mut self, now: Time, message: ToProcessor) {
-        self.link.heard();
+        self.link.heard(&message);
         match message {
             ToProcessor::Lease { asked, length } => self.on_lease(now, asked, length),
             ToProcessor::Hold { serial, tasks } => self.on_hold(now, serial, tasks),

@@ -30,6 +30,7 @@ impl<H: Host> Processor<H> {
                 let visible = self.tasks.iter().filter(|(_, task)| acts_for(asker, &task.tenant) || is_part(asker));
                 Answer::Tasks(visible.filter_map(|(id, task)| self.usage(now, *id, task)).collect())
             }
+            Question::Ping => Answer::Pong(self.boot),
             Question::Progress(service) => Answer::Progress(self.progress(service, asker)),
             Question::Log(range) if acts_for(asker, &range.tenant) => {
                 return self.chores.push(Chore::ReadLog(link, range));

@@ -4,7 +4,7 @@
 
 use fatewire_port::gate::Switch;
 use fatewire_wire::domain::Touch;
-use fatewire_wire::switch::ToSwitch;
+use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::{Endpoint, Incarnation, Io, Lane, LinkId, Time};
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub(crate) struct SwitchLink {
     redial: Duration,
     /// The switch has not spoken since the last beat.
     unanswered: bool,
+    /// The last beat that a lease has answered.
+    leased: Time,
     /// The hold that has yet to be confirmed on this link.
     owed: Option<u64>,
 }
@@ -42,7 +44,10 @@ impl SwitchLink {
     }
 
     /// The switch has spoken, so it accepted the report.
-    pub fn heard(&mut self) {
+    pub fn heard(&mut self, message: &ToProcessor) {
+        if let ToProcessor::Lease { asked, .. } = message {
+            self.leased = *asked;
+        }
         (self.redial, self.unanswered) = (Duration::ZERO, false);
     }
 
@@ -84,7 +89,7 @@ impl SwitchLink {
                 io.say(link, &ToSwitch::Report { processor, switch: switch.reign, touches: touches() });
                 link
             });
-            io.say(link, &ToSwitch::Beat(now));
+            io.say(link, &ToSwitch::Beat(now, self.leased));
             (self.due, self.unanswered) = (now + heartbeat, true);
         }
         if self.link.is_some() {

@@ -75,6 +75,7 @@ impl Rack {
             | Command::Resume { switch, .. }
             | Command::Flushed { switch, .. }
             | Command::Survey { switch, .. }
+            | Command::ChangeLeaseLength { switch, .. }
             | Command::Balance { switch, .. } => {
                 if view.reigning().is_none_or(|(active, _)| active.epoch != *switch) {
                     return Err(Refusal::Fenced(format!("reign {switch} of the switch is over")));

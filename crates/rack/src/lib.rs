@@ -177,7 +177,8 @@ impl Rack {
             Command::AddService { processor, caller, service } => {
                 return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
             }
-            Command::Promote { switch, replacing, urgent: _ } => self.promote(switch, replacing)?,
+            Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
+            Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {

@@ -131,7 +131,7 @@ impl Rack {
         }
     }
 
-    pub(crate) fn promote(&mut self, switch: Incarnation, replacing: SwitchEpoch) -> Step {
+    pub(crate) fn promote(&mut self, switch: Incarnation, replacing: SwitchEpoch, urgent: bool) -> Step {
         let view = self.view();
         let Some(row) = view.alive(switch).filter(|row| row.kind == PartKind::Switch) else {
             return Err(Refusal::Fenced("this life of the switch was declared dead; it must start afresh".to_owned()));
@@ -152,14 +152,33 @@ impl Rack {
             )));
         }
         if let Some((life, drained)) = replaced {
-            let why = if drained { "it was drained" } else { "the standby lost contact with it" };
+            let why = if drained {
+                "it was drained"
+            } else if urgent && self.follows(crate::migrate::RULES_OF_PROTOCOL_2) {
+                "it was slow, or cut off from parts that the standby hears"
+            } else {
+                "the standby lost contact with it"
+            };
             self.condemn_part(life, Verdict::Failed(why.to_owned()));
         }
         let epoch = SwitchEpoch(self.state.after(replacing.0));
-        self.record(Change::Active(Active { switch, epoch }));
+        let lease_changes = self.view().active.map_or(0, |active| active.lease_changes);
+        self.record(Change::Active(Active { switch, epoch, lease_changes }));
         self.end_contest();
         self.log_part(EventKind::Promoted, switch.part, &format!("became active for reign {epoch}"));
         Ok(())
+    }
+
+    pub(crate) fn change_lease_length(&mut self, changes: u32) {
+        let Some(before) = self.view().active.filter(|active| active.lease_changes == changes) else { return };
+        let active = Active { lease_changes: changes.wrapping_add(1), ..before };
+        self.record(Change::Active(active));
+        let text = if active.has_long_leases() {
+            "uses long leases because its renewals come late, so a takeover would take a second"
+        } else {
+            "uses short leases again"
+        };
+        self.log_part(EventKind::Changed, active.switch.part, text);
     }
 
     pub(crate) fn declare_dead(&mut self, name: &str, epoch: Epoch) -> Step {

@@ -2,7 +2,7 @@
 
 use crate::parts::PartIndex;
 use crate::{MILLISECOND, Rig};
-use fatewire_check::record::{NEVER, Outage, Span, TaskIndex};
+use fatewire_check::record::{NEVER, Nanos, Outage, Span, TaskIndex};
 use fatewire_wire::Lane;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
@@ -40,6 +40,8 @@ pub enum Fault {
     Cut(Vec<PartIndex>, Vec<PartIndex>),
     /// The same in both directions.
     Split(Vec<PartIndex>, Vec<PartIndex>),
+    /// What the first parts send to the second takes this much longer.
+    Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// Some links between two parts break, and lose what is in flight.
     Reset(PartIndex, PartIndex),
     /// The same for all of their links that carry pages, and no other.
@@ -52,6 +54,11 @@ pub enum Fault {
     DeclareDead(PartIndex),
 }
 
+/// The directed pairs of different parts from the first list to the second.
+fn pairs(a: &[PartIndex], b: &[PartIndex]) -> Vec<(PartIndex, PartIndex)> {
+    a.iter().flat_map(|a| b.iter().map(|b| (*a, *b))).filter(|(a, b)| a != b).collect()
+}
+
 impl Fault {
     fn parts(&self) -> Vec<PartIndex> {
         use Fault::*;
@@ -60,7 +67,7 @@ impl Fault {
                 vec![*it]
             }
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
-            Cut(a, b) | Split(a, b) => [&a[..], b].concat(),
+            Cut(a, b) | Split(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
             Rot(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
@@ -68,9 +75,6 @@ impl Fault {
 
     /// The directed pairs of parts that cannot talk.
     fn cuts(&self) -> Vec<(PartIndex, PartIndex)> {
-        let pairs = |a: &[PartIndex], b: &[PartIndex]| -> Vec<_> {
-            a.iter().flat_map(|a| b.iter().map(|b| (*a, *b))).filter(|(a, b)| a != b).collect()
-        };
         match self {
             Self::Cut(a, b) => pairs(a, b),
             Self::Split(a, b) => [pairs(a, b), pairs(b, a)].concat(),
@@ -140,6 +144,11 @@ impl Rig {
                 let epoch = self.view().part_named(&part).map(|(_, row)| row.epoch).unwrap_or_default();
                 self.consensus.order(Command::DeclareDead { part, epoch });
             }
+            Fault::Slow(ref from, ref to, delay) => {
+                for (from, to) in pairs(from, to) {
+                    self.world.slow_down(self.parts[from].site, self.parts[to].site, delay);
+                }
+            }
             Fault::Cut(..) | Fault::Split(..) => {}
         }
     }
@@ -164,6 +173,11 @@ impl Rig {
             }
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
+            Fault::Slow(ref from, ref to, delay) => {
+                for (from, to) in pairs(from, to) {
+                    self.world.speed_up(self.parts[from].site, self.parts[to].site, delay);
+                }
+            }
             _ => {}
         }
     }

@@ -4,8 +4,12 @@
 //! until they are answered or overdue, and gathers switch leases. Offer it every event through
 //! [`Uplink::handle`], drain [`Uplink::poll`] afterwards, and end each turn with [`Uplink::tick`].
 
+mod broadcast;
+
+use broadcast::Broadcast;
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
+use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::view::{Change, PartKind, PartState, Update, View};
 use fatewire_wire::{Endpoint, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode};
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +37,8 @@ pub enum Heard {
     Outcome(RequestId, Outcome),
     /// A majority granted the lease of this reign that was asked for at this time, or a later one.
     Lease(SwitchEpoch, Time),
+    /// A replica has passed on this message from the part of this name.
+    Relayed(String, ToSwitch),
     /// This life has been declared dead. It follows the update that says so.
     Fenced,
     /// The controller will never let this process join, for this reason.
@@ -48,6 +54,8 @@ struct Replica {
     /// The latest reign that this replica is known to have applied.
     reign: SwitchEpoch,
     granted: (SwitchEpoch, Time),
+    /// The latest probe that it has answered.
+    probed: Time,
 }
 
 struct Pending {
@@ -73,6 +81,9 @@ pub struct Uplink {
     pending: BTreeMap<RequestId, Pending>,
     /// No pending command needs attention before this.
     pending_due: Time,
+    broadcast: Option<Broadcast>,
+    /// When a majority last answered a probe quickly.
+    quick_at: Option<Time>,
     inbox: VecDeque<FromController>,
     heard: VecDeque<Heard>,
     view: View,
@@ -90,6 +101,7 @@ impl Uplink {
             heard_at: Time(0),
             reign: SwitchEpoch(0),
             granted: Default::default(),
+            probed: Time(0),
         };
         Self {
             rack,
@@ -102,6 +114,8 @@ impl Uplink {
             serial: 0,
             pending: BTreeMap::new(),
             pending_due: Time::NEVER,
+            broadcast: None,
+            quick_at: None,
             inbox: VecDeque::new(),
             heard: VecDeque::new(),
             view: View::default(),
@@ -125,8 +139,7 @@ impl Uplink {
 
     /// Sends a command at the end of this turn. Commands in flight together may commit in any order.
     pub fn propose(&mut self, now: Time, command: Command) -> RequestId {
-        self.serial += 1;
-        let id = RequestId { client: self.join.boot.0, serial: self.serial };
+        let id = self.next_id();
         let refusal = Refusal::NoMajority("no leader answered; see `fatewire status`".into());
         let deadline = now + self.timing.command_deadline();
         self.pending.insert(id, Pending { command, deadline, send_at: now, sent_to: None, refusal });
@@ -134,11 +147,47 @@ impl Uplink {
         id
     }
 
+    fn next_id(&mut self) -> RequestId {
+        self.serial += 1;
+        RequestId { client: self.join.boot.0, serial: self.serial }
+    }
+
+    /// Sends a command to every replica, until it has an outcome or is withdrawn. It replaces any earlier such command.
+    pub fn broadcast(&mut self, command: Command) -> RequestId {
+        let id = self.next_id();
+        self.broadcast = Some(Broadcast::new(id, command, self.replicas.len()));
+        id
+    }
+
+    /// Stops sending that command. A leader that has taken it may still commit it.
+    pub fn withdraw_broadcast(&mut self) {
+        self.broadcast = None;
+    }
+
+    fn tell_all<M>(&self, message: &ToController, io: &mut impl Io<M>) {
+        for link in self.replicas.iter().filter_map(|replica| replica.link) {
+            io.say(link, message);
+        }
+    }
+
+    /// Has every replica pass a message to the rack's other switch.
+    pub fn relay<M>(&self, message: ToSwitch, io: &mut impl Io<M>) {
+        self.tell_all(&ToController::Relay(message), io);
+    }
+
+    /// Times every replica, for [`Uplink::majority_is_quick`].
+    pub fn probe<M>(&self, now: Time, io: &mut impl Io<M>) {
+        self.tell_all(&ToController::Probe(now), io);
+    }
+
+    /// Whether a majority has just answered a probe within a third of a switch's lease.
+    pub fn majority_is_quick(&self, now: Time) -> bool {
+        self.quick_at.is_some_and(|at| now.since(at) < self.timing.switch_lease() * 2)
+    }
+
     /// Asks every replica for a lease that counts from `now`.
     pub fn ask_lease<M>(&mut self, now: Time, reign: SwitchEpoch, io: &mut impl Io<M>) {
-        for link in self.replicas.iter().filter_map(|replica| replica.link) {
-            io.say(link, &ToController::Lease(reign, now));
-        }
+        self.tell_all(&ToController::Lease(reign, now), io);
     }
 
     /// Tries every link at the next tick, for a part that needs news. An idle link to a host that lost power stays
@@ -204,6 +253,18 @@ impl Uplink {
                     self.heard.push_back(Heard::Lease(reign, since));
                 }
             }
+            FromController::Probed(asked) => {
+                replica.probed = replica.probed.max(asked);
+                if now.since(self.majority(|replica| replica.probed)) <= self.timing.switch_lease() / 3 {
+                    self.quick_at = Some(now);
+                }
+            }
+            FromController::Relayed(name, message) => self.heard.push_back(Heard::Relayed(name, message)),
+            FromController::NotLeader(id, _) | FromController::Outcome(id, Err(Refusal::Busy(_)))
+                if let Some(broadcast) = self.broadcast.as_mut().filter(|broadcast| broadcast.id == id) =>
+            {
+                broadcast.retry(now, index);
+            }
             FromController::NotLeader(id, hint) => {
                 let named = |name: &String| self.replicas.iter().position(|other| other.endpoint.name == *name);
                 let leader = hint.as_ref().ok().and_then(named).filter(|named| self.replicas[*named].link.is_some());
@@ -213,7 +274,7 @@ impl Uplink {
             }
             FromController::Outcome(id, Err(busy @ Refusal::Busy(_))) => self.retry(id, now + RETRY_DELAY, Some(busy)),
             FromController::Outcome(id, outcome) => {
-                if self.pending.remove(&id).is_some() {
+                if self.pending.remove(&id).is_some() || self.broadcast.take_if(|it| it.id == id).is_some() {
                     self.finish(id, outcome, io);
                 }
             }
@@ -301,6 +362,10 @@ impl Uplink {
         }
         if self.pending_due <= now {
             self.send_pending(now, io);
+        }
+        if let Some(broadcast) = &mut self.broadcast {
+            let links = self.replicas.iter().map(|replica| replica.link);
+            due = due.min(broadcast.tick(now, links, ANSWER_WAIT + self.timing.slack(), io));
         }
         if self.heard.is_empty() && self.joining.is_some() { due.min(self.pending_due) } else { now }
     }

@@ -209,8 +209,19 @@ pub struct Shift {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields explain themselves")]
 pub enum Way {
-    Pipeline { from: PipelineId, to: Vec<PipelineId> },
-    Blade { from: PartId, to: Vec<PartId> },
+    Pipeline {
+        from: PipelineId,
+        to: Vec<PipelineId>,
+    },
+    Blade {
+        from: PartId,
+        to: Vec<PartId>,
+    },
+    /// A volume's copies leave a disk that stays much slower than their mirrors.
+    SlowDisk {
+        from: PartId,
+        to: Vec<PartId>,
+    },
 }
 
 /// What a processor blade reports of a task that it has finished with.
@@ -332,6 +343,9 @@ pub enum Command {
     Flushed { switch: SwitchEpoch, volumes: Vec<(RegionId, Version)> },
     /// Completes pending steps, and makes and ends links as the edges say.
     Survey { switch: SwitchEpoch, survey: Survey },
+    /// Makes the switches' leases long if they are short, or short if they are long. It does nothing unless they have
+    /// changed exactly `changes` times so far.
+    ChangeLeaseLength { switch: SwitchEpoch, changes: u32 },
 }
 
 /// What a command yields.

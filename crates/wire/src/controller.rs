@@ -3,6 +3,7 @@
 //! A client keeps a link to every replica, so that it hears of a commit from whichever applies it first.
 
 use crate::command::{Command, Outcome};
+use crate::switch::ToSwitch;
 use crate::view::{Change, Update, View};
 use crate::{PartId, RackId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,10 @@ pub enum ToController {
     Lease(SwitchEpoch, Time),
     /// Answered by [`FromController::Pong`].
     Ping,
+    /// The standby times this replica. One that has caught up answers with [`FromController::Probed`].
+    Probe(Time),
+    /// A switch asks this replica to pass a message to the other switch, in case their own link is cut.
+    Relay(ToSwitch),
 }
 
 /// From a replica to a client.
@@ -91,4 +96,8 @@ pub enum FromController {
     /// To a processor blade: these of its tasks have been declared dead, each for the reason given. The update that
     /// says so follows, a few milliseconds later if the domain is large.
     Notices(Vec<(TaskId, String)>),
+    /// Echoes a probe.
+    Probed(Time),
+    /// To a switch: a message from the part of this name.
+    Relayed(String, ToSwitch),
 }

@@ -35,6 +35,8 @@ pub enum Question {
     /// From the switch of this reign: how far did earlier ones say that these groups had come? Answered by `Told`, or
     /// refused until no task can get another answer from them. Later writes to them carry the reign as their generation.
     Told(SwitchEpoch, Vec<GroupId>),
+    /// From the standby, which wants to know whether it hears this processor. Answered by `Pong`.
+    Ping,
 }
 
 /// What a task has been told of one extent of a volume.
@@ -82,6 +84,8 @@ pub enum Answer {
     Joining(Boot),
     /// For each mapping, present or lately ended, that it can speak for.
     Told(Vec<Told>),
+    /// This process lives.
+    Pong(Boot),
 }
 
 /// What a processor knows about a task, and the controller does not.

@@ -13,18 +13,56 @@ pub enum ToSwitch {
     /// it makes its tasks' ports refuse answers from any other reign. A switch that has yet to hear of that
     /// reign or that life closes the link, and the processor dials again within milliseconds.
     Report { processor: Incarnation, switch: SwitchEpoch, touches: Vec<Touch> },
-    /// A processor's heartbeat, with its own clock.
-    Beat(Time),
+    /// A processor's heartbeat: the time on its own clock, and that of the last heartbeat that a lease has answered.
+    Beat(Time, Time),
     /// The tasks of the [`ToProcessor::Hold`] with this serial are gated and frozen.
     Held(u64),
-    /// The active switch asks the standby for a lease, and says whether it can hear most of the blades.
-    Renew { switch: SwitchEpoch, asked: Time, hears_blades: bool },
+    /// The active switch asks the standby for a lease. While the standby is slow to grant, the replicas relay this too.
+    Renew(Renewal),
     /// The standby echoes a request that it grants.
     Grant { switch: SwitchEpoch, asked: Time },
+    /// The standby answers a [`Renewal`] of this reign that was relayed or reports trouble, by the way that it came.
+    /// It has no opinion until it has had time to ask every part.
+    Opinion(SwitchEpoch, Option<Opinion>),
     /// From the standby. It is echoed, after which the link only shows when the active switch dies.
     Lifeline,
     /// From a controller replica or an operator. Answered with an [`Answer`].
     Ask(Question),
+}
+
+/// The active switch's request for a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// Its reign.
+    pub switch: SwitchEpoch,
+    /// The time on its clock.
+    pub asked: Time,
+    /// How it is doing.
+    pub condition: Condition,
+}
+
+/// How the active switch is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// It hears every part, and its renewals come in time.
+    Well,
+    /// Some part has gone quiet, and it wants the standby's opinion.
+    InDoubt,
+    /// Its renewals come late or not at all, so a standby whose own would come in time should take over.
+    Slow,
+    /// The standby hears more than it does, and should take over.
+    CutOff,
+}
+
+/// What the standby hears.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opinion {
+    /// The time of the [`Renewal`] that this answers.
+    pub asked: Time,
+    /// The blades and processors that answer its heartbeats.
+    pub heard: Vec<Incarnation>,
+    /// A controller majority answers it quickly enough for a lease.
+    pub can_serve: bool,
 }
 
 /// From the active switch to a processor blade.
@@ -79,6 +117,8 @@ pub struct Health {
     pub version: Version,
     /// It is active and holds a lease.
     pub serving: bool,
+    /// What is wrong with its lease or its links, and which part is at fault, if that is known.
+    pub trouble: Option<String>,
     /// Parts that have gone quiet or are held.
     pub suspects: Vec<PartId>,
     /// Tasks that are held.

@@ -42,6 +42,16 @@ impl Timing {
         Duration::from_millis(30) + self.round_trip * 8
     }
 
+    /// The same for a switch whose renewals come too late for that, and that has no better standby.
+    pub fn long_switch_lease(self) -> Duration {
+        Duration::from_secs(1) + self.round_trip * 8
+    }
+
+    /// The silence after which the standby takes over. It is shorter than any part's, since a takeover kills no task.
+    pub fn switch_silence(self) -> Duration {
+        Duration::from_millis(100) + self.round_trip * 8
+    }
+
     /// Added to every silence timeout of the specification.
     pub fn slack(self) -> Duration {
         self.round_trip * 4

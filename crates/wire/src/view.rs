@@ -88,6 +88,16 @@ pub struct Active {
     pub switch: Incarnation,
     /// Its reign.
     pub epoch: SwitchEpoch,
+    /// How often the switches' leases have changed between short and long. A promotion keeps the count.
+    #[serde(deserialize_with = "crate::stored::since_5")]
+    pub lease_changes: u32,
+}
+
+impl Active {
+    /// Whether this switch or an earlier one may hold a [long lease](crate::Timing::long_switch_lease).
+    pub fn has_long_leases(self) -> bool {
+        self.lease_changes % 2 == 1
+    }
 }
 
 /// Where a task stands.

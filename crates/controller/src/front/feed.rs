@@ -108,6 +108,13 @@ impl Feed {
         self.lull_since.map_or(Time::NEVER, |since| self.put_off_until.clamp(since + LULL, since + longest))
     }
 
+    /// Passes a message from the switch on `from` to the other one.
+    pub fn relay(&self, from: LinkId, message: &FromController, io: &mut impl Io<Mail>) {
+        if self.switches.contains(&from) {
+            self.switches.iter().filter(|link| **link != from).for_each(|link| io.say(*link, message));
+        }
+    }
+
     fn tell_switches(&self, message: &FromController, io: &mut impl Io<Mail>) {
         let frame = encode(message);
         self.switches.iter().for_each(|link| io.send(*link, &frame, &[]));

@@ -80,7 +80,7 @@ impl Scene {
     fn reigning() -> Self {
         let mut scene = Self::new(Identity::Part("switch".into()));
         assert!(!scene.grants(1), "it has not caught up");
-        let active = Some(Active { switch: LIFE, epoch: SwitchEpoch(1) });
+        let active = Some(Active { switch: LIFE, epoch: SwitchEpoch(1), lease_changes: 0 });
         let view = View { active, parts: [(LIFE.part, switch_row(PartState::Live))].into(), ..View::default() };
         let said = scene.event(Event::Mail(Mail::Rows(RACK, Box::new(view.clone()))));
         assert_eq!(said, [FromController::Snapshot(view)]);
@@ -149,7 +149,7 @@ impl Scene {
 
 #[test]
 fn a_reign_gets_no_lease_once_the_update_that_ends_it_has_left() {
-    let promotion = Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2) });
+    let promotion = Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2), lease_changes: 0 });
     for end in [promotion, Change::Part(LIFE.part, Some(switch_row(PartState::Dead)))] {
         let mut scene = Scene::reigning();
         assert!(scene.grants(1) && !scene.grants(2));
@@ -195,7 +195,7 @@ fn a_lull_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
 
 #[test]
 fn a_promotion_or_an_answer_ends_the_lull_and_follows_what_waited() {
-    let changes = vec![Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2) })];
+    let changes = vec![Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2), lease_changes: 0 })];
     let promotion = Update { version: Version(2), last_id: 0, changes };
     let answer = FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))));
     for (mail, last) in [

@@ -98,7 +98,7 @@ pub fn task_row(id: u64, state: TaskState) -> Change {
 }
 
 pub fn promotion(reign: u32) -> Change {
-    Change::Active(Active { switch: SWITCH, epoch: SwitchEpoch(reign) })
+    Change::Active(Active { switch: SWITCH, epoch: SwitchEpoch(reign), lease_changes: 0 })
 }
 
 /// Task `id` has mapping `id + 1`.
@@ -133,7 +133,7 @@ impl Bench {
             Change::Part(SWITCH.part, part("switch", PartKind::Switch, PartState::Live)),
             promotion(1),
         ]);
-        assert!(matches!(bench.reported()[..], [ToSwitch::Report { .. }, ToSwitch::Beat(_)]));
+        assert!(matches!(bench.reported()[..], [ToSwitch::Report { .. }, ToSwitch::Beat(_, _)]));
         bench
     }
 

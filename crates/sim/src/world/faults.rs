@@ -95,6 +95,18 @@ impl World {
         }
     }
 
+    /// Delays whatever `from` sends to `to`.
+    pub fn slow_down(&mut self, from: SiteId, to: SiteId, delay: Nanos) {
+        self.net.delays.push((from, to, delay));
+    }
+
+    /// Undoes one [`World::slow_down`].
+    pub fn speed_up(&mut self, from: SiteId, to: SiteId, delay: Nanos) {
+        if let Some(at) = self.net.delays.iter().position(|slow| *slow == (from, to, delay)) {
+            self.net.delays.swap_remove(at);
+        }
+    }
+
     /// Resets links between two sites, each with the given chance. Frames in flight are lost from some point on.
     pub fn reset_links(&mut self, a: SiteId, b: SiteId, lanes: impl Fn(Lane) -> bool, chance: f64) {
         for index in (0..self.net.pipes.len()).step_by(2) {

@@ -168,6 +168,7 @@ impl World {
         let process =
             Process { name, site, identity, address, lanes, runners: Vec::new(), paused: false, gagged: false };
         self.processes.push(process);
+        self.net.sites.push(site);
         self.sites[site].powered = true;
         self.net.retry_stuck(faults::RETRANSMIT);
         let thread = Thread { process: self.processes.len() - 1, lane: Lane::Control };

@@ -60,6 +60,10 @@ pub(super) struct Net {
     pub stuck: Vec<usize>,
     /// Directed pairs of sites, once for each fault that cuts them.
     pub cuts: Vec<(SiteId, SiteId)>,
+    /// Directed pairs of sites, each with the time that a fault adds to every frame between them.
+    pub delays: Vec<(SiteId, SiteId, Nanos)>,
+    /// The site of each process.
+    pub sites: Vec<SiteId>,
     /// How much longer a link that was stuck waits than a dial does.
     pub back_off: Nanos,
     /// Filled only while somebody watches.
@@ -77,6 +81,8 @@ impl Net {
             pipes: Vec::new(),
             stuck: Vec::new(),
             cuts: Vec::new(),
+            delays: Vec::new(),
+            sites: Vec::new(),
             back_off: 0,
             sent: None,
             mailboxes: BTreeMap::new(),
@@ -102,15 +108,24 @@ impl Net {
         self.pipes.len() - 2
     }
 
+    /// What slow links add to a frame in this pipe. A dial that has yet to be answered is not slowed.
+    fn added_delay(&self, index: usize) -> Nanos {
+        let pipe = &self.pipes[index];
+        let Some(to) = pipe.to.filter(|_| !pipe.local && !self.delays.is_empty()) else { return 0 };
+        let ends = (self.sites[pipe.from.process], self.sites[to.process]);
+        self.delays.iter().filter(|(from, to, _)| (*from, *to) == ends).map(|(.., delay)| delay).sum()
+    }
+
     pub fn push(&mut self, index: usize, arrival: Arrival) {
         if self.pipes[index].severed {
             return;
         }
         let last = self.pipes[index].queue.back().map(|(at, _)| *at);
+        let added = self.added_delay(index);
         // Frames that leave together mostly arrive together.
         let at = match last {
-            Some(last) if self.random.random_ratio(3, 4) => last,
-            _ => (self.now + self.delay()).max(last.unwrap_or(0)),
+            Some(last) if added == 0 && self.random.random_ratio(3, 4) => last,
+            _ => (self.now + added + self.delay()).max(last.unwrap_or(0)),
         };
         self.pipes[index].queue.push_back((at, arrival));
         if last.is_none() {

@@ -15,4 +15,5 @@ mod path;
 mod rebuild;
 mod scene;
 mod storms;
+mod takeovers;
 mod volumes;

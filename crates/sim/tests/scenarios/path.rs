@@ -37,6 +37,7 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
 #[test]
 fn a_dead_task_s_write_absorbs_no_later_one() {
     play(|it| {
+        it.delay(it.s1, it.b);
         let slow = it.delay(it.s0, it.b);
         it.stuck(it.t0, Write, 0);
         it.fault(Fault::Crash(it.p0));
@@ -52,6 +53,7 @@ fn a_dead_task_s_write_absorbs_no_later_one() {
 fn a_dead_task_s_discard_undoes_no_later_write() {
     play(|it| {
         let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Read, 0);
+        it.delay(it.s1, it.b);
         let slow = it.delay(it.s0, it.b);
         it.stuck(it.t1, Write, 0);
         it.stuck(it.t0, Discard(1), 0);
@@ -139,8 +141,10 @@ fn a_dead_processor_s_queued_write_never_takes_effect() {
             it.fault(Fault::Cut(it.controllers(), vec![it.p0]));
             it.delay(it.s0, it.p0);
             let queued = it.delay(it.p0, it.s0);
+            let unheard = it.delay(it.p0, it.s1);
             it.stuck(it.t0, Write, 0);
             it.await_death(it.p0);
+            it.lift(&unheard);
             it.complete(it.t1, Read, 0);
             if fail_over {
                 it.fail_over();

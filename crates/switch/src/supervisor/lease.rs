@@ -4,8 +4,11 @@
 //! this switch stopped granting when it heard of its promotion, and no majority grants once a majority has heard.
 
 use super::Base;
+use super::lease_length::{self, LeaseLength};
+use super::second_opinion::SecondOpinion;
 use crate::Mail;
-use fatewire_wire::switch::ToSwitch;
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
 use fatewire_wire::time::outlast;
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
@@ -16,7 +19,15 @@ const RENEWALS: u32 = 4;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 
+/// A switch calls itself slow once no grant has come within half a lease for this many leases.
+const LEASES_UNTIL_SLOW: u32 = 5;
+
 pub struct Lease {
+    length: LeaseLength,
+    /// When a grant last came within half a lease, on the detector's clock.
+    timely_at: Time,
+    /// When the replicas may next be asked to relay a renewal.
+    relay_at: Time,
     reign: SwitchEpoch,
     /// When earlier leases are over, once that is known.
     starts_at: Option<Time>,
@@ -34,8 +45,11 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(now: Time, reign: SwitchEpoch) -> Self {
+    pub fn new(now: Time, base: &Base, reign: SwitchEpoch) -> Self {
         Self {
+            length: LeaseLength::default(),
+            timely_at: base.watch.clock(),
+            relay_at: now,
             reign,
             starts_at: None,
             granted: None,
@@ -59,25 +73,52 @@ impl Lease {
         self.controller_granted_at.is_some_and(|at| now.since(at) < base.timing.switch_lease() * 4)
     }
 
-    pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
-        if reign == self.reign {
-            (self.granted, self.controller_granted_at) = (self.granted.max(Some(asked)), Some(now));
+    /// Whether its renewals have been coming late, or not at all.
+    pub fn is_slow(&self, base: &Base) -> bool {
+        base.watch.clock().since(self.timely_at) >= base.timing.switch_lease() * LEASES_UNTIL_SLOW
+    }
+
+    fn take_grant(&mut self, now: Time, base: &Base, asked: Time) {
+        let timely = now.since(asked) <= base.timing.switch_lease() / 2;
+        if timely {
+            self.timely_at = base.watch.clock();
+        }
+        if self.granted < Some(asked) {
+            self.granted = Some(asked);
+            self.length.granted(now, timely);
         }
     }
 
+    pub fn granted_by_controller(&mut self, now: Time, base: &Base, reign: SwitchEpoch, asked: Time) {
+        if reign == self.reign {
+            self.controller_granted_at = Some(now);
+            self.take_grant(now, base, asked);
+        }
+    }
+
+    pub fn answered(&mut self, id: RequestId) {
+        self.length.answered(id);
+    }
+
     /// Takes the event if it is on the link to the standby, and says whether it was.
-    pub fn handle(&mut self, now: Time, base: &mut Base, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
+    pub fn handle(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        event: &Event<'_, Mail>,
+        second_opinion: &mut SecondOpinion,
+        io: &mut impl Io<Mail>,
+    ) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
         let Some((standby, _)) = self.standby.filter(|(_, open)| *open == link) else { return false };
-        match event {
-            Event::Frame(_, frame)
-                if let Ok(ToSwitch::Grant { switch, asked }) = decode(frame)
-                    && switch == self.reign =>
-            {
+        let message = if let Event::Frame(_, frame) = event { decode(frame).ok() } else { None };
+        match message {
+            Some(ToSwitch::Grant { switch, asked }) if switch == self.reign => {
                 base.watch.heard(standby.part);
-                self.granted = self.granted.max(Some(asked));
+                self.take_grant(now, base, asked);
                 self.owed.take_if(|owed| *owed <= asked);
             }
+            Some(ToSwitch::Opinion(switch, opinion)) if switch == self.reign => second_opinion.received(base, opinion),
             _ => {
                 io.close(link);
                 base.watch.closed(standby.part, matches!(event, Event::Closed { refused: true, .. }));
@@ -100,27 +141,46 @@ impl Lease {
 
     /// Renews and publishes the lease. The controller is asked only if the standby is slow, or if `probe` wants to
     /// know that it is there; so a leader that is granting knows that the standby alone has lost touch.
-    pub fn tick(&mut self, now: Time, base: &mut Base, probe: bool, io: &mut impl Io<Mail>) -> Time {
+    pub fn tick(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        probe: bool,
+        condition: Condition,
+        io: &mut impl Io<Mail>,
+    ) -> Time {
+        let active = base.uplink.view().active.expect("this switch is the active one");
         let length = base.timing.switch_lease();
         if self.starts_at.is_none() && base.uplink.majority_knows(self.reign) {
+            let length = lease_length::longest(active, base.timing);
             self.starts_at = Some(now + outlast(length));
         }
         let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
         if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
             self.find_standby(now, base, io);
-            if probe || self.standby.is_none() || self.owed.is_some() {
+            let condition = if self.is_slow(base) { Condition::Slow } else { condition };
+            let renewal = ToSwitch::Renew(Renewal { switch: self.reign, asked: now, condition });
+            let standby_is_late = self.standby.is_none() || self.owed.is_some();
+            if probe || standby_is_late {
                 base.uplink.ask_lease(now, self.reign, io);
             }
+            let mut peers = base.watch.peers(base.uplink.view());
+            if standby_is_late && self.relay_at <= now && peers.any(|(_, row, _)| row.kind == PartKind::Switch) {
+                self.relay_at = now + length / 2;
+                base.uplink.relay(renewal.clone(), io);
+            }
             if let Some((_, link)) = self.standby {
-                let hears_blades = base.watch.hears_blades(base.uplink.view());
-                io.say(link, &ToSwitch::Renew { switch: self.reign, asked: now, hears_blades });
+                io.say(link, &renewal);
                 self.owed = Some(now);
             }
         }
-        if let Some(until) =
-            self.started(now).and(self.granted).map(|asked| asked + length).filter(|it| *it > self.published)
-        {
+        if self.started(now).is_some() {
+            self.length.tick(now, base, active);
+        }
+        let usable = self.started(now).and(self.granted);
+        let until = usable.map(|asked| self.length.end_of_lease(asked, active, base.timing));
+        if let Some(until) = until.filter(|until| *until > self.published) {
             base.tables.set_lease(until);
             // A pipeline may have found the last lease over at any moment before the line above.
             base.tables.changed();

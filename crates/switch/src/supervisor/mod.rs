@@ -8,14 +8,17 @@ mod groups;
 mod herald;
 mod inquest;
 mod lease;
+mod lease_length;
 mod lifeline;
 mod loader;
 mod processors;
 mod reign;
 mod scrub;
+mod second_opinion;
 mod standby;
 mod surveys;
 mod suspects;
+mod trouble;
 mod watch;
 
 use crate::{Mail, Tables};
@@ -88,8 +91,16 @@ impl Supervisor {
                 (Heard::Outcome(id, outcome), Role::Active(reign)) => {
                     reign.answered(now, self.base.uplink.view(), id, &outcome, io);
                 }
-                (Heard::Lease(epoch, asked), Role::Active(reign)) => reign.granted_by_controller(now, epoch, asked),
-                (Heard::Lease(..), Role::Standby(_)) | (Heard::Notices(_), _) => {}
+                (Heard::Lease(epoch, asked), Role::Active(reign)) => {
+                    reign.granted_by_controller(now, &self.base, epoch, asked);
+                }
+                (Heard::Relayed(name, ToSwitch::Renew(renewal)), Role::Standby(standby)) => {
+                    standby.renew(now, &mut self.base, None, &name, renewal, io);
+                }
+                (Heard::Relayed(name, ToSwitch::Opinion(epoch, opinion)), Role::Active(reign)) => {
+                    reign.opinion_relayed(&mut self.base, &name, epoch, opinion);
+                }
+                (Heard::Lease(..), Role::Standby(_)) | (Heard::Notices(_) | Heard::Relayed(..), _) => {}
             }
         }
     }
@@ -117,7 +128,8 @@ impl Supervisor {
         match (&mut self.role, mine) {
             (Role::Active(reign), _) => reign.update(now, base, update, io),
             (Role::Standby(_), Some(active)) => {
-                self.role = Role::Active(Box::new(Reign::begin(now, base, active.epoch, io)))
+                base.uplink.withdraw_broadcast();
+                self.role = Role::Active(Box::new(Reign::begin(now, base, active.epoch, io)));
             }
             (Role::Standby(standby), None) => standby.rouse(update, io),
         }
@@ -140,10 +152,8 @@ impl Supervisor {
             (ToSwitch::Ask(question), _, Role::Active(reign)) => reign.ask(now, base, link, question, io),
             (ToSwitch::Ask(Question::Health), _, Role::Standby(_)) => io.say(link, &Answer::Health(base.health())),
             (ToSwitch::Ask(_), _, Role::Standby(_)) => io.say(link, &Answer::NotActive),
-            (ToSwitch::Renew { switch, asked, hears_blades }, Identity::Part(name), Role::Standby(standby)) => {
-                if standby.renew(base, link, name, switch, hears_blades) {
-                    io.say(link, &ToSwitch::Grant { switch, asked });
-                }
+            (ToSwitch::Renew(renewal), Identity::Part(name), Role::Standby(standby)) => {
+                standby.renew(now, base, Some(link), name, renewal, io);
             }
             (message, Identity::Part(name), Role::Active(reign)) => {
                 reign.processor_said(base, link, name, message, io)?
@@ -216,7 +226,7 @@ impl Machine for Supervisor {
         }
         let base = &mut self.base;
         let role = match &mut self.role {
-            Role::Standby(standby) => standby.tick(now, base),
+            Role::Standby(standby) => standby.tick(now, base, io),
             Role::Active(reign) => reign.tick(now, base, io),
         };
         let due = role.min(base.loader.tick(now, base.uplink.view())).min(base.uplink.tick(now, io));

@@ -29,6 +29,10 @@ struct Processor {
     leased_until: Time,
     /// A heartbeat that has yet to be answered, by its own clock.
     beat: Option<Time>,
+    /// The first and the last of an unbroken run of heartbeats that have been answered, by the same clock.
+    answered: Option<(Time, Time)>,
+    /// How far the answers that it had received lagged behind those that had been sent, at its last heartbeat.
+    lag: Duration,
     held: Vec<TaskId>,
     /// The hold that it has yet to confirm, and the end of the last lease that was sent before it.
     unconfirmed: Option<(u64, Time)>,
@@ -82,8 +86,17 @@ impl Processors {
         self.processors.values_mut().for_each(|processor| _ = processor.link.take_if(|open| *open == link));
     }
 
-    pub fn beat(&mut self, life: Incarnation, asked: Time) {
-        self.processors.entry(life).or_default().beat = Some(asked);
+    pub fn beat(&mut self, life: Incarnation, asked: Time, leased: Time) {
+        let processor = self.processors.entry(life).or_default();
+        if processor.beat.replace(asked).is_some() {
+            processor.answered = None;
+        }
+        processor.lag = processor.answered.map_or(Duration::ZERO, |(first, last)| last.since(first.max(leased)));
+    }
+
+    /// For how long a processor that this switch hears has not heard this switch.
+    pub fn lag(&self, life: Incarnation) -> Duration {
+        self.processors.get(&life).map_or(Duration::ZERO, |processor| processor.lag)
     }
 
     /// Answers the heartbeats that have come. Only a switch that holds its own lease may.
@@ -95,6 +108,7 @@ impl Processors {
             let (Some(asked), Some(link)) = (processor.beat.take(), processor.link) else { continue };
             let length = lease_length(view.parts[&life.part].detect, slack);
             processor.leased_until = processor.leased_until.max(now + outlast(length));
+            processor.answered.get_or_insert((asked, asked)).1 = asked;
             io.say(link, &ToProcessor::Lease { asked, length });
         }
     }
@@ -114,6 +128,11 @@ impl Processors {
     pub fn has_left(&self, now: Time, life: Incarnation) -> bool {
         let gone = self.processors.get(&life).filter(|processor| processor.reported && processor.link.is_none());
         gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
+    }
+
+    /// Whether this switch or an earlier one may have served its tasks.
+    pub fn has_been_served(&self, life: Incarnation) -> bool {
+        self.processors.get(&life).is_some_and(|processor| processor.inherited || processor.reported)
     }
 
     /// Living processors that have yet to report, whether or not they have anything to tell.

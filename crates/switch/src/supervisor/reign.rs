@@ -14,13 +14,15 @@ use super::inquest::Inquest;
 use super::lease::Lease;
 use super::processors::Processors;
 use super::scrub::Scrubs;
+use super::second_opinion::SecondOpinion;
 use super::surveys::Surveys;
 use super::suspects::Suspects;
+use super::trouble;
 use crate::mail::{Letter, Mail, Report};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch};
-use fatewire_wire::switch::{Answer, Health, Question, ToProcessor, ToSwitch};
+use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
+use fatewire_wire::switch::{Answer, Health, Opinion, Question, ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, TaskRow, TaskState, Update, View};
 use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +32,7 @@ pub struct Reign {
     epoch: SwitchEpoch,
     began: Time,
     lease: Lease,
+    second_opinion: SecondOpinion,
     processors: Processors,
     groups: Groups,
     case: Case,
@@ -65,7 +68,8 @@ impl Reign {
         Self {
             epoch,
             began: now,
-            lease: Lease::new(now, epoch),
+            lease: Lease::new(now, base, epoch),
+            second_opinion: SecondOpinion::default(),
             processors: Processors::inherit(view, base.timing.slack()),
             groups: Groups::inherit(view, epoch, io),
             case: Case::default(),
@@ -116,12 +120,22 @@ impl Reign {
             self.groups.go_on_without(view, &self.case.proposed_parts().collect(), io);
         }
         self.groups.answered(id, outcome, io);
+        self.lease.answered(id);
         self.departures.answered(id, outcome);
         self.surveys.answered(now, id, outcome);
     }
 
-    pub fn granted_by_controller(&mut self, now: Time, reign: SwitchEpoch, asked: Time) {
-        self.lease.granted_by_controller(now, reign, asked);
+    pub fn granted_by_controller(&mut self, now: Time, base: &Base, reign: SwitchEpoch, asked: Time) {
+        self.lease.granted_by_controller(now, base, reign, asked);
+    }
+
+    /// Takes an opinion that the part called `name` has sent through a replica.
+    pub fn opinion_relayed(&mut self, base: &mut Base, name: &str, reign: SwitchEpoch, opinion: Option<Opinion>) {
+        let sender = base.uplink.view().part_named(name);
+        if let Some((standby, _)) = sender.filter(|(_, row)| row.kind == PartKind::Switch && reign == self.epoch) {
+            base.watch.heard_of(standby);
+            self.second_opinion.received(base, opinion);
+        }
     }
 
     /// Takes the event if it is on a link that the reign has dialled, and says whether it was.
@@ -132,7 +146,7 @@ impl Reign {
         event: &Event<'_, Mail>,
         io: &mut impl Io<Mail>,
     ) -> bool {
-        self.lease.handle(now, base, event, io)
+        self.lease.handle(now, base, event, &mut self.second_opinion, io)
             || self.herald.handle(base, event, io)
             || self.inquest.handle(now, event, io)
     }
@@ -167,7 +181,7 @@ impl Reign {
                 self.case.invalidate();
                 self.processors.report(view, life, link, io).into_iter().for_each(|old| io.close(old));
             }
-            ToSwitch::Beat(asked) => self.processors.beat(life, asked),
+            ToSwitch::Beat(asked, leased) => self.processors.beat(life, asked, leased),
             ToSwitch::Held(serial) => self.processors.confirmed(life, serial),
             _ => return Err(Malformed),
         }
@@ -216,6 +230,7 @@ impl Reign {
     fn health(&self, now: Time, base: &Base) -> Health {
         let mut health = Health {
             serving: base.tables.leased(now),
+            trouble: trouble::describe(base, self.lease.is_slow(base), self.second_opinion.findings(base)),
             suspects: self.doubted.iter().map(|life| life.part).collect(),
             held: self.case.held_tasks().collect(),
             ..base.health()
@@ -245,6 +260,8 @@ impl Reign {
         let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
+        self.second_opinion.weigh(base, &self.processors);
+        seeds.parts.retain(|life, verdict| *verdict != Verdict::Silent || !self.second_opinion.defers(base, *life));
         // Each crash may bring a program that has a whole lease in which to freeze, so a stream of them could put a
         // declaration off for ever. They wait for the next.
         if self.processors.are_awaited() && self.case.is_unproposed() {
@@ -293,7 +310,7 @@ impl Reign {
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
-        let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), io);
+        let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), self.second_opinion.condition(), io);
         if let Some(at) = self.lease.started(now) {
             self.processors.reign_started(at);
             self.groups.propose(now, base);

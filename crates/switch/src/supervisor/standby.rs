@@ -1,4 +1,5 @@
-//! The standby: it grants the active switch its lease, and asks to be promoted when that switch is gone or deaf.
+//! The standby: it grants the active switch its lease, says what it hears when that switch is in doubt, and asks to be
+//! promoted when that switch is gone, slow or cut off.
 //!
 //! It grants for as long as its rows name that reign as the active one. A takeover waits out a full lease from after
 //! the rows have changed, so asking for promotion, and being refused, costs the active switch nothing.
@@ -7,7 +8,8 @@ use super::Base;
 use crate::mail::{Letter, Mail};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Active, Change, PartKind, PartRow, PartState, Update};
+use fatewire_wire::switch::{Condition, Opinion, Renewal, ToSwitch};
+use fatewire_wire::view::{Change, PartKind, PartState, Update};
 use fatewire_wire::{Io, Lane, LinkId, PipelineId, SwitchEpoch, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,32 +19,110 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// After this many silence timeouts, a standby that hears few blades still beats no switch at all.
 const SILENCES_UNTIL_DESPERATE: u32 = 3;
 
+/// The active switch must call itself slow for this long, so that word which has lain in a queue decides nothing.
+const SLOW_FOR: Duration = Duration::from_millis(100);
+
+/// While the active switch is in trouble, the standby times the replicas this often.
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// It goes on probing for this long after the trouble.
+const PROBING_LASTS: Duration = Duration::from_millis(500);
+
+/// It gives no opinion until it has probed for this long, so that the processors have had time to answer.
+const OPINION_DELAY: Duration = Duration::from_millis(50);
+const OPINION_INTERVAL: Duration = Duration::from_millis(20);
+
 /// What the active switch of one reign has shown.
 #[derive(Clone, Copy)]
 struct Contact {
-    reign: SwitchEpoch,
-    /// `None` once it has closed.
+    /// Its latest request, by whichever way that came.
+    renewal: Renewal,
+    /// When it first reported that condition, on the detector's clock.
+    since: Time,
+    /// Its direct link, and whether the last one has closed.
     link: Option<LinkId>,
-    hears_blades: bool,
+    hung_up: bool,
+}
+
+/// Why the standby wants to take over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reason {
+    NoSwitch,
+    Gone,
+    Drained,
+    Slow,
+    CutOff,
 }
 
 #[derive(Default)]
 pub struct Standby {
     contact: Option<Contact>,
-    asking: Option<RequestId>,
+    asking: Option<(RequestId, Command)>,
     ask_at: Time,
+    /// When the present probing began, on the detector's clock, and when it ends.
+    probing: Option<(Time, Time)>,
+    probe_at: Time,
+    /// When the next opinion may go straight to the active switch, and when through the replicas.
+    opinion_at: [Time; 2],
     /// Pipelines whose threads have been started.
     roused: BTreeSet<PipelineId>,
 }
 
 impl Standby {
-    /// Takes a request for a lease from the switch called `name`, and says whether it is granted.
-    pub fn renew(&mut self, base: &mut Base, link: LinkId, name: &str, reign: SwitchEpoch, hears_blades: bool) -> bool {
-        let active = base.uplink.view().reigning().filter(|(active, row)| active.epoch == reign && row.name == name);
-        let Some((active, _)) = active else { return false };
-        base.watch.heard(active.switch.part);
-        self.contact = Some(Contact { reign, link: Some(link), hears_blades });
-        true
+    /// Takes a request for a lease from the switch called `name`. One that a replica has relayed has no link.
+    pub fn renew(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        link: Option<LinkId>,
+        name: &str,
+        renewal: Renewal,
+        io: &mut impl Io<Mail>,
+    ) {
+        let Renewal { switch, asked, condition } = renewal;
+        let active = base.uplink.view().reigning().filter(|(active, row)| active.epoch == switch && row.name == name);
+        let Some((active, _)) = active else { return };
+        let clock = base.watch.clock();
+        self.contact.take_if(|contact| contact.renewal.switch != switch);
+        let contact = self.contact.get_or_insert(Contact { renewal, since: clock, link, hung_up: false });
+        if contact.renewal.asked <= asked {
+            if contact.renewal.condition != condition {
+                contact.since = clock;
+            }
+            contact.renewal = renewal;
+            base.watch.heard_of(active.switch.part);
+        }
+        if let Some(link) = link {
+            (contact.link, contact.hung_up) = (Some(link), false);
+            base.watch.heard(active.switch.part);
+            io.say(link, &ToSwitch::Grant { switch, asked });
+        }
+        if condition != Condition::Well {
+            self.keep_probing(now, clock);
+        }
+        // An answer through the replicas also shows that this switch lives.
+        let opinion_at = &mut self.opinion_at[usize::from(link.is_none())];
+        if (condition != Condition::Well || link.is_none()) && *opinion_at <= now {
+            *opinion_at = now + OPINION_INTERVAL;
+            let message = ToSwitch::Opinion(switch, self.opinion(now, base, asked));
+            match link {
+                Some(link) => io.say(link, &message),
+                None => base.uplink.relay(message, io),
+            }
+        }
+    }
+
+    fn keep_probing(&mut self, now: Time, clock: Time) {
+        self.probing.get_or_insert((clock, now)).1 = now + PROBING_LASTS;
+    }
+
+    fn opinion(&self, now: Time, base: &Base, asked: Time) -> Option<Opinion> {
+        let (began, _) = self.probing?;
+        (base.watch.clock().since(began) >= OPINION_DELAY + base.timing.slack()).then(|| Opinion {
+            asked,
+            heard: base.watch.answering(base.uplink.view()).collect(),
+            can_serve: base.uplink.majority_is_quick(now),
+        })
     }
 
     /// Starts the pipelines that a takeover would need. Starting them then would put off the wait for the old lease.
@@ -57,56 +137,88 @@ impl Standby {
     }
 
     pub fn closed(&mut self, link: LinkId) {
-        if let Some(contact) = &mut self.contact {
-            contact.link.take_if(|open| *open == link);
+        if let Some(contact) = self.contact.as_mut().filter(|contact| contact.link == Some(link)) {
+            (contact.link, contact.hung_up) = (None, true);
         }
     }
 
     pub fn answered(&mut self, now: Time, id: RequestId) {
-        if self.asking.take_if(|asking| *asking == id).is_some() {
+        if self.asking.take_if(|(asking, _)| *asking == id).is_some() {
             self.ask_at = now + RETRY_DELAY;
         }
     }
 
-    /// Whether to ask for promotion, and if so whether even a switch that the controller can hear must give way.
-    fn wants_promotion(&self, base: &Base) -> Option<bool> {
+    fn reason_to_take_over(&self, now: Time, base: &Base) -> Option<Reason> {
         let (view, me) = (base.uplink.view(), base.uplink.me()?);
         let drained = view.alive(me)?.drained;
         let Some((active, row)) = view.reigning() else {
             let mut others = view.parts.values().filter(|row| row.kind == PartKind::Switch);
-            return (!drained || !others.any(|other| other.state == PartState::Live && !other.drained)).then_some(true);
+            let is_needed = !drained || !others.any(|other| other.state == PartState::Live && !other.drained);
+            return is_needed.then_some(Reason::NoSwitch);
         };
-        let contact = self.contact.filter(|contact| contact.reign == active.epoch);
-        let hears_blades = base.watch.hears_blades(view);
         let (quiet, silence) = (base.watch.quiet(active.switch.part), row.detect.silence + base.timing.slack());
-        let deaf = contact.is_some_and(|contact| !contact.hears_blades);
-        let hung_up = contact.is_some_and(|contact| contact.link.is_none()) || base.watch.hung_up(active.switch.part);
-        let gone = hung_up || quiet >= silence;
-        if hears_blades && !drained && (row.drained || deaf) {
-            Some(true)
-        } else {
-            ((gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_DESPERATE).then_some(false)
+        let contact = self.contact.filter(|contact| contact.renewal.switch == active.epoch);
+        let hears_blades = base.watch.hears_blades(view);
+        // Quick answers from the replicas show that the silence or the slowness is not this switch's own.
+        let is_quick = base.uplink.majority_is_quick(now);
+        let reported = contact.map(|contact| (contact.renewal.condition, base.watch.clock().since(contact.since)));
+        match reported {
+            _ if drained => {}
+            _ if row.drained && hears_blades => return Some(Reason::Drained),
+            Some((Condition::CutOff, _)) if is_quick => return Some(Reason::CutOff),
+            Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_blades => return Some(Reason::Slow),
+            _ => {}
         }
+        let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.hung_up(active.switch.part);
+        let has_stopped = contact.is_some() && is_quick && quiet >= base.timing.switch_silence();
+        let is_gone = hung_up || has_stopped || quiet >= silence;
+        ((is_gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_DESPERATE).then_some(Reason::Gone)
     }
 
-    pub fn tick(&mut self, now: Time, base: &mut Base) -> Time {
-        if let (None, Some(urgent), Some(switch)) = (self.asking, self.wants_promotion(base), base.uplink.me()) {
-            if now < self.ask_at {
-                return self.ask_at;
-            }
-            let replacing = base.uplink.view().active.map_or(SwitchEpoch(0), |active| active.epoch);
-            tracing::info!(%replacing, urgent, "asking to be promoted");
-            self.asking = Some(base.uplink.propose(now, Command::Promote { switch, replacing, urgent }));
+    /// Asks for promotion while there is a reason, and stops asking when there is none.
+    fn ask(&mut self, now: Time, base: &mut Base) -> Time {
+        let reason = self.reason_to_take_over(now, base);
+        let replacing = base.uplink.view().active.map_or(SwitchEpoch(0), |active| active.epoch);
+        let promote = |(reason, switch)| Command::Promote { switch, replacing, urgent: reason != Reason::Gone };
+        let wanted = reason.zip(base.uplink.me()).map(promote);
+        if self.asking.take_if(|(_, asked)| wanted.as_ref() != Some(asked)).is_some() {
+            base.uplink.withdraw_broadcast();
         }
-        // No event marks the end of a silence.
-        let left = |(active, row): (Active, &PartRow)| {
-            (row.detect.silence + base.timing.slack()).checked_sub(base.watch.quiet(active.switch.part))
-        };
-        base.uplink
-            .view()
-            .reigning()
-            .and_then(left)
-            .filter(|left| !left.is_zero())
-            .map_or(Time::NEVER, |left| now + left)
+        let Some((command, reason)) = wanted.zip(reason).filter(|_| self.asking.is_none()) else { return Time::NEVER };
+        if now < self.ask_at {
+            return self.ask_at;
+        }
+        tracing::info!(%replacing, ?reason, "asking to be promoted");
+        self.asking = Some((base.uplink.broadcast(command.clone()), command));
+        Time::NEVER
+    }
+
+    /// Times the replicas, and has the processors pinged, while the active switch is in trouble.
+    fn probe(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
+        self.probing.take_if(|(_, until)| *until <= now);
+        base.watch.ping_processors(self.probing.is_some(), base.uplink.view(), io);
+        if self.probing.is_none() {
+            return Time::NEVER;
+        }
+        if self.probe_at <= now {
+            self.probe_at = now + PROBE_INTERVAL;
+            base.uplink.probe(now, io);
+        }
+        self.probe_at
+    }
+
+    pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
+        let mut due = Time::NEVER;
+        if let Some((active, _)) = base.uplink.view().reigning() {
+            let doubt = base.timing.switch_silence() / 2;
+            let left = doubt.saturating_sub(base.watch.quiet(active.switch.part));
+            if left.is_zero() {
+                base.watch.confirm_silence(active.switch.part, doubt);
+                self.keep_probing(now, base.watch.clock());
+            } else {
+                due = now + left;
+            }
+        }
+        due.min(self.probe(now, base, io)).min(self.ask(now, base))
     }
 }

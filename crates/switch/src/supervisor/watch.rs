@@ -1,10 +1,11 @@
-//! Evidence about the rack's parts: how long each has been quiet, and heartbeats on blades' control lanes.
+//! Evidence about the rack's parts: how long each has been quiet, and heartbeats on their control lanes.
 
 use super::attention::Attention;
 use super::lifeline::Lifeline;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::machine::RollCall;
+use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
 use std::collections::BTreeMap;
@@ -24,6 +25,9 @@ const STALE_AFTER: Duration = Duration::from_secs(3);
 /// A blade is asked for its groups when one may have left it, and this often besides, for a copy that opened late.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
+/// A part that has been quiet for this many heartbeats is overdue.
+const HEARTBEATS_UNTIL_OVERDUE: u32 = 2;
+
 /// What is known of one life of one part.
 pub struct Peer {
     pub life: Incarnation,
@@ -38,7 +42,7 @@ pub struct Peer {
     pub failed: Option<String>,
     /// It has spoken on the present link.
     greeted: bool,
-    /// A blade's control link, when next to use or dial it, and the dials since it last spoke.
+    /// The link for its heartbeats, when next to use or dial it, and the dials since it last spoke.
     link: Option<LinkId>,
     due: Time,
     dials: u32,
@@ -61,7 +65,10 @@ impl Peer {
 
 pub struct Watch {
     attention: Attention,
+    slack: Duration,
     stale_after: Duration,
+    /// Processors send their heartbeats to the active switch, so a standby that wants to hear them must ask.
+    pings_processors: bool,
     /// What links to blades claim. Zero on a standby.
     reign: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
@@ -88,7 +95,9 @@ impl Watch {
         let stale_after = STALE_AFTER + 2 * slack;
         Self {
             attention: Attention::new(cores),
+            slack,
             stale_after,
+            pings_processors: false,
             reign: SwitchEpoch(0),
             peers: BTreeMap::new(),
             returned: Vec::new(),
@@ -99,6 +108,39 @@ impl Watch {
     /// Moves the detector's clock on.
     pub fn advance(&mut self, now: Time) {
         self.attention.advance(now);
+    }
+
+    /// The detector's clock.
+    pub fn clock(&self) -> Time {
+        self.attention.clock()
+    }
+
+    /// Has every core answer a roll call, once this part has been quiet for so long.
+    pub fn confirm_silence(&mut self, part: PartId, span: Duration) {
+        if let Some(peer) = self.peers.get(&part) {
+            self.attention.confirm(peer.heard_at + span);
+        }
+    }
+
+    /// Starts or stops sending heartbeats to the processors.
+    pub fn ping_processors(&mut self, wanted: bool, view: &View, io: &mut impl Io<Mail>) {
+        if std::mem::replace(&mut self.pings_processors, wanted) && !wanted {
+            for peer in self.peers.values_mut().filter(|peer| view.parts[&peer.life.part].kind == PartKind::Processor) {
+                peer.link.take().into_iter().for_each(|link| io.close(link));
+                (peer.greeted, peer.asked_at) = (false, None);
+            }
+        }
+    }
+
+    /// Whether a part that has been so quiet has missed a heartbeat.
+    pub fn is_overdue(&self, row: &PartRow, quiet: Duration) -> bool {
+        quiet >= row.detect.heartbeat * HEARTBEATS_UNTIL_OVERDUE + self.slack
+    }
+
+    /// The blades and processors that answer this switch's heartbeats.
+    pub fn answering<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
+        let parts = self.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
+        parts.filter(|(peer, row, quiet)| peer.greeted && !self.is_overdue(row, *quiet)).map(|(peer, ..)| peer.life)
     }
 
     fn fresh(&self, life: Incarnation) -> Peer {
@@ -132,7 +174,7 @@ impl Watch {
 
     /// Starts every part's record afresh, and claims the blades for `reign`.
     pub fn begin_reign(&mut self, reign: SwitchEpoch, io: &mut impl Io<Mail>) {
-        self.reign = reign;
+        (self.reign, self.pings_processors) = (reign, false);
         for (part, old) in std::mem::take(&mut self.peers) {
             self.peers.insert(part, self.fresh(old.life));
             old.close(io);
@@ -161,6 +203,13 @@ impl Watch {
         self.returned.extend(std::mem::take(&mut peer.stale).then_some(peer.life));
     }
 
+    /// Notes that a part lives, which says nothing about the links to it.
+    pub fn heard_of(&mut self, part: PartId) {
+        if let Some(peer) = self.peers.get_mut(&part) {
+            peer.heard_at = self.attention.clock();
+        }
+    }
+
     /// Notes that a link which this switch dialled has ended.
     pub fn closed(&mut self, part: PartId, refused: bool) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
@@ -182,7 +231,7 @@ impl Watch {
         self.peers.values_mut().for_each(|peer| peer.sweep_at = Time(0));
     }
 
-    /// Takes the event if it is on a link to a blade, and says whether it was.
+    /// Takes the event if it is on a link for heartbeats, and says whether it was.
     pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
         if let Some(peer) = self.peers.values_mut().find(|peer| peer.lifeline.link == Some(link)) {
@@ -190,8 +239,13 @@ impl Watch {
             return true;
         }
         let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)) else { return false };
+        let row = &view.parts[&part];
         match event {
-            Event::Frame(_, frame) if let Ok(message) = decode(frame) => {
+            Event::Frame(_, frame) if !is_blade(row) && decode(frame) == Ok(Answer::Pong(row.boot)) => self.heard(part),
+            Event::Frame(_, frame)
+                if is_blade(row)
+                    && let Ok(message) = decode(frame) =>
+            {
                 match message {
                     FromBlade::Failed(reason) => peer.failed = Some(reason),
                     FromBlade::Groups(mut groups) => {
@@ -206,7 +260,7 @@ impl Watch {
             }
             _ => {
                 io.close(link);
-                let delay = if peer.dials < QUICK_REDIALS { REDIAL_SOON } else { view.parts[&part].detect.heartbeat };
+                let delay = if peer.dials < QUICK_REDIALS { REDIAL_SOON } else { row.detect.heartbeat };
                 (peer.link, peer.asked_at, peer.due) = (None, None, now + delay);
                 self.closed(part, matches!(event, Event::Closed { refused: true, .. }));
             }
@@ -227,7 +281,7 @@ impl Watch {
             if urgent && peer.greeted {
                 peer.lifeline.keep(now, row, self.reign, io);
             }
-            if !is_blade(row) {
+            if !(is_blade(row) || self.pings_processors && row.kind == PartKind::Processor) {
                 continue;
             }
             if peer.due <= now {
@@ -240,11 +294,15 @@ impl Watch {
                 peer.asked_at.get_or_insert(clock);
                 let link = *peer.link.get_or_insert_with(|| {
                     let link = io.dial(&row.endpoint(Lane::Control));
-                    io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });
+                    if is_blade(row) {
+                        io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });
+                    }
                     peer.dials += 1;
                     link
                 });
-                if self.reign.0 != 0 && peer.sweep_at <= now {
+                if !is_blade(row) {
+                    io.say(link, &Question::Ping);
+                } else if self.reign.0 != 0 && peer.sweep_at <= now {
                     peer.sweep_at = now + SWEEP_INTERVAL;
                     io.say(link, &ToBlade::List);
                 } else {

@@ -1,0 +1,241 @@
+//! A switch's host is slow, silent, or cut off from only some others. Each switch shares its host with a replica.
+
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{NEVER, Nanos, RegionIndex, TaskIndex};
+use fatewire_sim::{Fault, Layout, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskWish, Verb};
+use fatewire_wire::switch::{Answer, Question};
+use fatewire_wire::view::PartKind;
+
+/// A program on each of two processors, and one more on the first.
+struct Story {
+    rig: Rig,
+    region: RegionIndex,
+    tasks: [TaskIndex; 3],
+    /// The hosts of the switch that is active at first, and of the standby.
+    active: Vec<PartIndex>,
+    standby: Vec<PartIndex>,
+    faults: Vec<Fault>,
+}
+
+fn play(script: impl Fn(&mut Story)) {
+    let _printing =
+        std::env::var("FATEWIRE_TRACE").ok().map(|level| fatewire_sim::trace::print(level.parse().unwrap()));
+    for seed in 0..6 {
+        let mut story = Story::new(seed);
+        script(&mut story);
+        story.heal();
+        let tally = story.rig.finish().tally;
+        assert_eq!(tally.broken(), [], "with seed {seed}:\n{tally}");
+    }
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), ..Shape::default() }, seed);
+        let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
+        let tasks = ["proc0", "proc1", "proc0"]
+            .map(|name| rig.start_task(TaskWish { program: true, ..TaskWish::on(rig.part(name), &[region]) }));
+        let standby = rig.parts(PartKind::Switch).into_iter().find(|it| *it != rig.active_switch()).unwrap();
+        let (active, standby) = (rig.host_of(rig.active_switch()), rig.host_of(standby));
+        let mut story = Self { rig, region, tasks, active, standby, faults: Vec::new() };
+        story.all_write_within(SECOND);
+        story.rig.run_for((200 + 17 * seed) * MILLISECOND);
+        story
+    }
+
+    fn fault(&mut self, fault: Fault) {
+        self.rig.inject(&fault);
+        self.faults.push(fault);
+    }
+
+    fn heal(&mut self) {
+        std::mem::take(&mut self.faults).iter().for_each(|fault| self.rig.lift(fault));
+    }
+
+    fn all_but(&self, host: &[PartIndex]) -> Vec<PartIndex> {
+        let kinds = [PartKind::Controller, PartKind::Switch, PartKind::Processor, PartKind::Memory];
+        kinds.into_iter().flat_map(|kind| self.rig.parts(kind)).filter(|part| !host.contains(part)).collect()
+    }
+
+    fn slow_down(&mut self, host: Vec<PartIndex>, milliseconds: Nanos) {
+        self.fault(Fault::Slow(host.clone(), self.all_but(&host), milliseconds * MILLISECOND));
+    }
+
+    fn split(&mut self, host: Vec<PartIndex>, other: &str) {
+        self.fault(Fault::Split(host, self.rig.host(other)));
+    }
+
+    fn takeovers(&self) -> u32 {
+        self.rig.view().active.unwrap().epoch.0 - 1
+    }
+
+    #[track_caller]
+    fn write_within(&mut self, tasks: &[TaskIndex], limit: Nanos) {
+        tasks.iter().for_each(|task| self.rig.request(*task, Verb::Write, self.region, 0));
+        assert!(self.rig.run_until(limit, |rig| tasks.iter().all(|task| rig.task_idle(*task))), "a write still waits");
+        for task in tasks {
+            assert!(self.rig.task_was_served(*task) && self.rig.task(*task).noticed == NEVER, "t{task} has failed");
+        }
+    }
+
+    #[track_caller]
+    fn all_write_within(&mut self, limit: Nanos) {
+        self.write_within(&self.tasks.clone(), limit);
+    }
+
+    /// Lets the faults last, and checks that nobody has died and how often the switch has changed.
+    #[track_caller]
+    fn settles_after(&mut self, takeovers: u32) {
+        self.rig.run_for(12 * SECOND);
+        self.all_write_within(SECOND);
+        assert_eq!(self.takeovers(), takeovers);
+    }
+
+    fn trouble(&mut self) -> String {
+        let Some(Answer::Health(health)) = self.rig.ask(Question::Health) else { panic!("the switch does not answer") };
+        health.trouble.unwrap_or_default()
+    }
+}
+
+#[test]
+fn a_switch_whose_renewals_come_late_gives_way() {
+    for delay in [20, 50, 100, 400] {
+        play(|it| {
+            it.slow_down(it.active.clone(), delay);
+            it.rig.run_for(1400 * MILLISECOND);
+            it.all_write_within(100 * MILLISECOND);
+            it.settles_after(1);
+        });
+    }
+}
+
+#[test]
+fn a_slow_standby_deposes_nobody() {
+    for delay in [50, 400] {
+        play(|it| {
+            it.slow_down(it.standby.clone(), delay);
+            it.fault(Fault::Slow(it.all_but(&it.standby), it.standby.clone(), delay * MILLISECOND));
+            it.settles_after(0);
+        });
+    }
+}
+
+#[test]
+fn a_slow_switch_with_no_better_standby_serves_under_long_leases_for_as_long_as_it_is_slow() {
+    for standby_is_down in [true, false] {
+        play(|it| {
+            if standby_is_down {
+                it.fault(Fault::PowerLoss(it.standby.clone()));
+            } else {
+                it.slow_down(it.standby.clone(), 80);
+            }
+            it.slow_down(it.active.clone(), 80);
+            it.rig.run_for(100 * MILLISECOND);
+            it.all_write_within(3 * SECOND);
+            it.settles_after(0);
+            it.heal();
+            it.rig.require("short leases", |rig| !rig.view().active.unwrap().has_long_leases());
+        });
+    }
+}
+
+#[test]
+fn a_successor_waits_out_a_long_lease() {
+    play(|it| {
+        it.slow_down(it.standby.clone(), 80);
+        it.slow_down(it.active.clone(), 80);
+        it.rig.require("long leases", |rig| rig.view().active.unwrap().has_long_leases());
+        it.rig.run_for(300 * MILLISECOND);
+        it.heal();
+        it.fault(Fault::Split(vec![it.rig.active_switch()], it.all_but(&[])));
+        it.rig.require("a takeover", |rig| rig.view().active.unwrap().epoch.0 > 1);
+        it.rig.request(it.tasks[0], Verb::Write, it.region, 0);
+        it.rig.run_for(SECOND);
+        assert!(!it.rig.task_idle(it.tasks[0]));
+        it.all_write_within(SECOND);
+    });
+}
+
+#[test]
+fn a_switch_that_is_cut_off_from_one_host_gives_way_and_nobody_dies() {
+    let cuts: [fn(_, _) -> _; 3] = [Fault::Split, Fault::Cut, |a, b| Fault::Cut(b, a)];
+    for (host, cut) in ["proc0", "blades1"].into_iter().flat_map(|host| cuts.map(|cut| (host, cut))) {
+        play(|it| {
+            it.fault(cut(it.active.clone(), it.rig.host(host)));
+            it.all_write_within(1500 * MILLISECOND);
+            it.settles_after(1);
+            assert!(it.rig.host(host).into_iter().all(|part| !it.rig.has_died(part)));
+        });
+    }
+}
+
+#[test]
+fn switches_that_cannot_hear_each_other_compare_through_the_replicas() {
+    play(|it| {
+        it.fault(Fault::Split(vec![it.rig.active_switch()], it.standby.clone()));
+        it.settles_after(0);
+        it.fault(Fault::Split(vec![it.rig.active_switch()], it.rig.host("proc0")));
+        it.all_write_within(1500 * MILLISECOND);
+        it.settles_after(1);
+    });
+}
+
+#[test]
+fn where_each_switch_misses_another_host_the_one_that_saves_more_tasks_stays() {
+    for (missed_by_active, missed_by_standby, takeovers) in [("proc0", "proc1", 1), ("proc1", "proc0", 0)] {
+        play(|it| {
+            it.split(it.active.clone(), missed_by_active);
+            it.split(it.standby.clone(), missed_by_standby);
+            it.rig.run_for(20 * SECOND);
+            it.write_within(&[it.tasks[0], it.tasks[2]], SECOND);
+            assert!(it.rig.has_died(it.rig.part("proc1")));
+            assert_eq!(it.takeovers(), takeovers);
+        });
+    }
+}
+
+#[test]
+fn a_part_that_is_paused_for_a_while_causes_no_takeover() {
+    play(|it| {
+        for (name, span) in ["proc0", "mem0"].into_iter().flat_map(|name| [250, 500, 850].map(|span| (name, span))) {
+            it.fault(Fault::Pause(it.rig.part(name)));
+            it.rig.run_for(span * MILLISECOND);
+            it.heal();
+            it.rig.run_for(330 * MILLISECOND);
+        }
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_silent_switch_is_replaced_in_a_fraction_of_its_silence_timeout() {
+    play(|it| {
+        it.fault(Fault::PowerLoss(vec![it.rig.active_switch()]));
+        it.all_write_within(170 * MILLISECOND);
+    });
+}
+
+#[test]
+fn a_standby_that_is_deaf_for_a_while_deposes_nobody() {
+    play(|it| {
+        for span in [150, 600, 1200] {
+            it.fault(Fault::Cut(it.all_but(&it.standby), it.standby.clone()));
+            it.rig.run_for(span * MILLISECOND);
+            it.heal();
+            it.rig.run_for(SECOND);
+        }
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn the_switch_says_whose_fault_a_silence_is() {
+    play(|it| {
+        it.fault(Fault::Pause(it.rig.part("mem0")));
+        it.rig.run_for(400 * MILLISECOND);
+        assert_eq!(it.trouble(), "neither switch hears mem0");
+        it.fault(Fault::PowerLoss(it.standby.clone()));
+        it.rig.run_for(300 * MILLISECOND);
+        assert!(it.trouble().ends_with("does not hear mem0, and it is not known which end is at fault"));
+    });
+}

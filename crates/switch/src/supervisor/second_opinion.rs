@@ -1,0 +1,125 @@
+//! Before the active switch blames a silent part, it compares what it hears with what the standby hears.
+//!
+//! If the standby would lose less, the fault is this switch's own, so it gives way and proposes no death. Both switches
+//! are ranked by one measure, and only a strictly better one takes over. So they cannot depose each other in turn.
+
+use super::Base;
+use super::processors::Processors;
+use fatewire_wire::domain::{Domain, Seeds, Verdict};
+use fatewire_wire::switch::{Condition, Opinion};
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Incarnation, PartId, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// An opinion counts for this long, and a standby that has been quiet for this long is not waited for.
+const FRESH_FOR: Duration = Duration::from_millis(200);
+
+/// The two switches hear of a part up to a heartbeat apart, so a difference must last for this many.
+const HEARTBEATS_TO_CONFIRM: u32 = 2;
+
+/// A standby that has not taken over after this many silence timeouts probably cannot, so the death goes ahead.
+const SILENCES_TO_WAIT: u32 = 4;
+
+type Parts = BTreeSet<Incarnation>;
+
+/// What a switch would lose by declaring all that it does not hear. The earlier fields weigh more.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Loss {
+    tasks: usize,
+    groups: usize,
+    parts: usize,
+}
+
+impl Loss {
+    fn of(unheard: &Parts, base: &Base, processors: &Processors) -> Self {
+        let view = base.uplink.view();
+        let seeds = Seeds { parts: unheard.iter().map(|life| (*life, Verdict::Silent)).collect(), ..Seeds::default() };
+        let domain = Domain::of(view, &seeds, |id, _| base.loader.edge(id));
+        // Tasks that no switch has ever served must not outweigh tasks that are at work.
+        let was_served = |part| view.life(part).is_some_and(|life| processors.has_been_served(life));
+        let is_lost = |life: &Incarnation| unheard.contains(life) || view.alive(*life).is_none();
+        Self {
+            tasks: domain.failed.keys().filter(|task| was_served(view.tasks[task].processor)).count(),
+            groups: view.groups.values().filter(|row| row.members.iter().all(is_lost)).count(),
+            parts: unheard.len(),
+        }
+    }
+}
+
+/// All times are on the detector's clock.
+#[derive(Default)]
+pub struct SecondOpinion {
+    /// The blades and processors whose heartbeats are overdue here, or that get no answers from here.
+    unheard: Parts,
+    latest: Option<(Time, Opinion)>,
+    /// What each switch did not hear when they were last compared, and whether the standby would lose less.
+    compared: (Parts, Parts, bool),
+    better_since: Option<Time>,
+    /// A standby is there, and has yet to give its opinion.
+    awaited: bool,
+    gives_way: bool,
+}
+
+impl SecondOpinion {
+    pub fn received(&mut self, base: &Base, opinion: Option<Opinion>) {
+        if let Some(opinion) = opinion
+            && self.latest.as_ref().is_none_or(|(_, latest)| latest.asked < opinion.asked)
+        {
+            self.latest = Some((base.watch.clock(), opinion));
+        }
+    }
+
+    /// Compares the two switches as they stand now.
+    pub fn weigh(&mut self, base: &Base, processors: &Processors) {
+        let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
+        let parts = || base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
+        let overdue =
+            || parts().filter(|(peer, row, quiet)| base.watch.is_overdue(row, processors.lag(peer.life).max(*quiet)));
+        self.unheard = overdue().map(|(peer, ..)| peer.life).collect();
+        let is_there = |standby: &(&super::watch::Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
+        let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch && !row.drained);
+        let has_standby = !self.unheard.is_empty() && standby.as_ref().is_some_and(is_there);
+        let opinion = self.latest.as_ref().filter(|(at, _)| has_standby && clock.since(*at) < fresh_for);
+        self.awaited = has_standby && opinion.is_none();
+
+        let hears_more = |it: &&Opinion| it.can_serve && it.heard.iter().any(|life| self.unheard.contains(life));
+        let Some(opinion) = opinion.map(|(_, opinion)| opinion).filter(hears_more) else {
+            (self.better_since, self.gives_way, self.compared) = Default::default();
+            return;
+        };
+        let theirs: Parts = parts().map(|(peer, ..)| peer.life).filter(|life| !opinion.heard.contains(life)).collect();
+        if (&self.compared.0, &self.compared.1) != (&self.unheard, &theirs) {
+            let is_better = Loss::of(&theirs, base, processors) < Loss::of(&self.unheard, base, processors);
+            self.compared = (self.unheard.clone(), theirs, is_better);
+        }
+        self.better_since = self.compared.2.then(|| self.better_since.unwrap_or(clock));
+        let heartbeat = overdue().map(|(_, row, _)| row.detect.heartbeat).min().unwrap_or_default();
+        let confirmed_after = heartbeat * HEARTBEATS_TO_CONFIRM + base.timing.slack();
+        self.gives_way = self.better_since.is_some_and(|since| clock.since(since) >= confirmed_after);
+    }
+
+    /// What to tell the standby, if this switch's lease is in order.
+    pub fn condition(&self) -> Condition {
+        match (self.gives_way, self.unheard.is_empty()) {
+            (true, _) => Condition::CutOff,
+            (false, false) => Condition::InDoubt,
+            (false, true) => Condition::Well,
+        }
+    }
+
+    /// Whether this part's silence must not count as its death yet.
+    pub fn defers(&self, base: &Base, life: Incarnation) -> bool {
+        let patience = base.uplink.view().parts[&life.part].detect.silence * SILENCES_TO_WAIT + base.timing.slack();
+        (self.awaited || self.better_since.is_some())
+            && self.unheard.contains(&life)
+            && base.watch.quiet(life.part) < patience
+    }
+
+    /// The parts that this switch does not hear, each with whether the standby does, if that is known.
+    pub fn findings(&self, base: &Base) -> impl Iterator<Item = (PartId, Option<bool>)> {
+        let is_fresh = |at: &Time| base.watch.clock().since(*at) < FRESH_FOR + base.timing.slack();
+        let opinion = self.latest.as_ref().filter(|(at, _)| is_fresh(at));
+        self.unheard.iter().map(move |life| (life.part, opinion.map(|(_, it)| it.heard.contains(life))))
+    }
+}
