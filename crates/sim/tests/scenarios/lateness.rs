@@ -19,6 +19,7 @@ fn reads_go_on_at_the_other_copy_while_writes_wait_for_the_declaration() {
         play_on(Class::MIRRORED, durable, |it| {
             it.complete(it.t0, Write, 1);
             it.delay(it.s0, it.b);
+            it.delay(it.s1, it.b);
             read_within(it, 60, it.t1, 1);
             // Only the first read finds out that a copy is silent.
             read_within(it, 5, it.t1, 2);
