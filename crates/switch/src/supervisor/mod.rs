@@ -47,7 +47,7 @@ struct Base {
 }
 
 enum Role {
-    Standby(Standby),
+    Standby(Box<Standby>),
     Active(Box<Reign>),
 }
 
@@ -77,7 +77,7 @@ impl Supervisor {
             tables,
             watch: Watch::new(Box::new(cores), timing.slack()),
         };
-        Self { base, role: Role::Standby(Standby::default()), visitors: BTreeMap::new(), exit: None }
+        Self { base, role: Role::Standby(Box::default()), visitors: BTreeMap::new(), exit: None }
     }
 
     fn hear(&mut self, now: Time, io: &mut impl Io<Mail>) {
