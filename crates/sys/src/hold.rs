@@ -234,3 +234,44 @@ fn assemble(map: i32, cores: usize, tag: u64) -> Vec<u64> {
     };
     (1..).zip(rows).map(encode).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::time::Instant;
+
+    use super::*;
+
+    /// Touches fresh pages on another thread until told to stop, and returns how many.
+    fn touch_pages(program: &Program, memory: &mut [u8], stop: &AtomicBool) -> usize {
+        let _event = program.attach(rustix::thread::gettid().as_raw_nonzero().get()).unwrap();
+        let pages = memory.chunks_mut(4096).take_while(|_| !stop.load(Relaxed));
+        pages.map(|page| *std::hint::black_box(&mut page[0]) = 1).count()
+    }
+
+    #[test]
+    fn a_fault_is_posted_with_its_space_and_address_and_goes_on_without_an_answer() {
+        let holds = Holds::new(CORES_MAX).unwrap();
+        let (program, deadline) = (holds.program(8191).unwrap(), Instant::now() + Duration::from_secs(60));
+        holds.open_for(Duration::from_secs(120));
+        let mut found = None;
+        while found.is_none() {
+            assert!(Instant::now() < deadline, "no fault was posted");
+            let (mut memory, stop) = (vec![0_u8; 64 << 20], AtomicBool::new(false));
+            let addresses = memory.as_ptr() as u64..memory.as_ptr_range().end as u64;
+            std::thread::scope(|scope| {
+                let toucher = scope.spawn(|| touch_pages(&program, &mut memory, &stop));
+                while found.is_none() && !toucher.is_finished() {
+                    found = holds
+                        .posted()
+                        .find_map(|core| holds.claim(core))
+                        .filter(|held| addresses.contains(&held.address));
+                }
+                stop.store(true, Relaxed);
+                assert!(toucher.join().unwrap() > 0);
+            });
+        }
+        assert_eq!(found.map(|held| held.space), Some(8191));
+        assert!(holds.slots().all(|slot| slot.load(Relaxed) == 0), "a thread left its slot taken");
+    }
+}
