@@ -2,15 +2,15 @@
 
 mod spans;
 mod take;
+mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::clock::{self, Victim};
 use crate::crew::lock;
 use crate::pager::Pager;
-use crate::remote::{Link, Request};
 use crate::space::{Space, addresses};
 use crate::table::{CHUNK_PAGES, State};
 use crate::{Failure, PAGE_BYTES, growth};
@@ -25,15 +25,13 @@ const BARREN_TURNS_MAX: u64 = 8;
 const FORK_GRACE: Duration = Duration::from_millis(20);
 /// How long to pause when nothing can be evicted.
 const PAUSE: Duration = Duration::from_micros(200);
-/// How long to poll for the answers to writes. Waking a sleeper would take time from the lane that answers.
-const SPIN: Duration = Duration::from_millis(1);
 /// Scanned pages go first once they are more than the cap divided by this. The rest may not have been read yet.
 const SCANNED_SHARE: u64 = 16;
 const DISCARDS_AT_ONCE: usize = 8;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
-    let link = pager.remote.link().map_err(Failure::Remote)?;
-    let mut reclaimer = Reclaimer { pager, link, data: vec![0; pager.budget.batch() * PAGE_BYTES] };
+    let writer = write::Writer::open(pager)?;
+    let mut reclaimer = Reclaimer { pager, writer, data: vec![0; pager.budget.batch() * PAGE_BYTES] };
     while !pager.reclaimers.is_disbanded() {
         reclaimer.step()?;
     }
@@ -42,7 +40,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
 
 struct Reclaimer<'a> {
     pager: &'a Arc<Pager>,
-    link: Box<dyn Link>,
+    writer: write::Writer,
     /// The pages of the batch in hand.
     data: Vec<u8>,
 }
@@ -135,33 +133,11 @@ impl Reclaimer<'_> {
         victims
     }
 
-    fn await_answers(&mut self, mut expected: usize, mut answered: impl FnMut(u32)) -> Result<(), Failure> {
-        let began = Instant::now();
-        while expected > 0 {
-            let mut count = |token: u64, _: &[u8]| {
-                expected -= 1;
-                answered(u32::try_from(token).expect("the token is a page of the region"));
-            };
-            self.link.poll(&mut count).map_err(Failure::Remote)?;
-            if expected > 0 && began.elapsed() > SPIN {
-                self.link.wait(None, Duration::from_secs(1));
-            } else if expected > 0 {
-                std::thread::yield_now();
-            }
-        }
-        Ok(())
-    }
-
     fn discard_stale_slots(&mut self) -> Result<(), Failure> {
         let mut slots = lock(&self.pager.slots);
         let ranges: Vec<_> =
             std::iter::from_fn(|| slots.take_stale(growth::GRAIN_PAGES)).take(DISCARDS_AT_ONCE).collect();
         drop(slots);
-        for range in &ranges {
-            self.link.submit(0, range.start, Request::Discard(range.end - range.start)).map_err(Failure::Remote)?;
-        }
-        self.await_answers(ranges.len(), drop)?;
-        ranges.into_iter().for_each(|range| lock(&self.pager.slots).discarded(range));
-        Ok(())
+        self.writer.discard(self.pager, &ranges)
     }
 }

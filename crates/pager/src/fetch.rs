@@ -27,7 +27,7 @@ pub struct Fetcher<'a> {
     next_run: u64,
     /// Reads that have not been answered, with those that have not been sent.
     reads: usize,
-    /// Reads that wait for a write to their slots.
+    /// Reads that wait for a write to their slots. If that is late, the pager's own copy answers them.
     unsent: Vec<(u64, Slot)>,
     /// The runs that have all their pages.
     pub ready: VecDeque<Run>,
@@ -99,8 +99,10 @@ impl<'a> Fetcher<'a> {
         let (pager, expected, mut wrong) = (self.pager, self.reads, None);
         let readable: Vec<_> = self.unsent.extract_if(.., |(_, slot)| lock(&pager.slots).is_readable(*slot)).collect();
         readable.into_iter().try_for_each(|(token, slot)| self.read(token, slot))?;
-        let Some(link) = self.link.as_mut().filter(|_| self.reads > 0) else { return Ok(false) };
-        let mut answer = |token: u64, data: &[u8]| {
+        if self.reads == 0 {
+            return Ok(false);
+        }
+        let mut answer = |token: u64, data: &[u8], is_miss: bool| {
             let (number, index) = (token / RUN_PAGES_MAX as u64, usize::from(token.to_le_bytes()[0]) % RUN_PAGES_MAX);
             let (run, began) = self.waiting.get_mut(&number).expect("each read is answered once");
             let Source { slot, digest, is_awaited, .. } = run.sources[index];
@@ -109,7 +111,7 @@ impl<'a> Fetcher<'a> {
                 return;
             }
             run.data[index * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(data);
-            if is_awaited {
+            if is_awaited && is_miss {
                 self.quickest = (self.quickest.0.min(began.elapsed()), self.quickest.1 + 1);
             }
             run.unanswered -= 1;
@@ -118,7 +120,12 @@ impl<'a> Fetcher<'a> {
                 self.ready.extend(self.waiting.remove(&number).map(|(run, _)| run));
             }
         };
-        link.poll(&mut answer).map_err(Failure::Remote)?;
+        self.unsent.retain(|(token, slot)| {
+            lock(&pager.slots).late_copy(*slot).map(|data| answer(*token, data, false)).is_none()
+        });
+        if let Some(link) = &mut self.link {
+            link.poll(&mut |token, data| answer(token, data, true)).map_err(Failure::Remote)?;
+        }
         if self.quickest.1 >= MISSES_COMPARED {
             let (wait, _) = std::mem::replace(&mut self.quickest, (Duration::MAX, 0));
             pager.cache.record_quickest_miss(wait, &pager.budget);

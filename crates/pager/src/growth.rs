@@ -29,6 +29,8 @@ const RETRY: Duration = Duration::from_millis(50);
 pub struct Growth {
     /// The last refusal, and when it came.
     refusal: Option<(String, Instant)>,
+    /// When it last failed to grow around a stall, which says nothing of a smaller step.
+    stall_refusal: Option<Instant>,
 }
 
 /// How much the faults of different threads have been mixed since the region last grew.
@@ -83,6 +85,23 @@ pub fn grow_ahead(pager: &Pager) {
     }
     if waited {
         pager.remote.set_waiting("");
+    }
+}
+
+/// Grows the region if the stripes that are not stalled are about to be full. New stripes may stall too, so this stops
+/// once half of the region is free. It is for a thread that no fault waits for, since the controller may be slow too.
+pub fn grow_around_stall(pager: &Pager) {
+    let Ok(mut growth) = pager.growth.try_lock() else { return };
+    let slots = lock(&pager.slots);
+    let (capacity, most) = (slots.capacity(), slots.used().saturating_add(GROWTH_PAGES_MIN).saturating_mul(2));
+    let step = (capacity / 2).max(GROWTH_PAGES_MIN).next_multiple_of(GRAIN_PAGES);
+    let is_due = capacity < most && slots.lacks_prompt_room((capacity / 32).max(GROWTH_PAGES_MIN / 2));
+    drop(slots);
+    if is_due && growth.stall_refusal.is_none_or(|when| when.elapsed() > REFUSAL_STANDS) {
+        match pager.remote.grow(capacity.saturating_add(step), LANES_MIN) {
+            Ok(()) => lock(&pager.slots).extend(pager.remote.stripes()),
+            Err(_) => growth.stall_refusal = Some(Instant::now()),
+        }
     }
 }
 

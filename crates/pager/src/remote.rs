@@ -62,7 +62,7 @@ pub enum Request<'a> {
 }
 
 /// One thread's way to a [`Remote`]. Requests in flight together may take effect in any order.
-pub trait Link {
+pub trait Link: Send {
     /// How many more requests may be in flight.
     fn room(&mut self) -> usize;
 

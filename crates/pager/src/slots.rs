@@ -1,6 +1,6 @@
 //! Which pages of the private region are in use, by how many address spaces, and with what contents.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::ops::Range;
 
@@ -69,6 +69,13 @@ pub struct Slots {
     stale_count: u32,
     /// Free slots that take up none, as parts of stripes.
     empty: VecDeque<Range<u32>>,
+    /// Where each stripe ends.
+    ends: Vec<u32>,
+    /// The contents of slots whose writes are late. A stripe that has one is *stalled*, and gets no write if that can
+    /// be helped.
+    late: BTreeMap<u32, Box<[u8]>>,
+    /// The links that have been left to wait for late answers.
+    pub late_links: usize,
     capacity: u32,
     used: u32,
 }
@@ -90,9 +97,49 @@ impl Slots {
     pub fn extend(&mut self, ends: impl IntoIterator<Item = u32>) {
         for end in ends {
             if end > self.capacity {
+                self.ends.push(end);
                 self.empty.push_back(std::mem::replace(&mut self.capacity, end)..end);
             }
         }
+    }
+
+    fn stripe(&self, index: usize) -> Range<u32> {
+        self.ends[..index].last().copied().unwrap_or(0)..self.ends[index]
+    }
+
+    fn is_stalled(&self, page: u32) -> bool {
+        !self.late.is_empty()
+            && self.late.range(self.stripe(self.ends.partition_point(|end| *end <= page))).next().is_some()
+    }
+
+    /// The stale slots of the stripes that are not stalled.
+    fn prompt_stale(&self) -> impl Iterator<Item = Range<u32>> {
+        let stripes = (0..self.ends.len()).map(|index| self.stripe(index)).filter(|it| !self.is_stalled(it.start));
+        stripes.flat_map(|stripe| {
+            let Range { start, end } = stripe;
+            self.stale.overlapping(stripe).map(move |stale| stale.start.max(start)..stale.end.min(end))
+        })
+    }
+
+    /// Whether some stripe is stalled, and the others have fewer than this many free slots.
+    pub fn lacks_prompt_room(&self, pages: u32) -> bool {
+        let empty = self.empty.iter().filter(|range| !self.is_stalled(range.start)).cloned();
+        let mut missing = pages;
+        !self.late.is_empty()
+            && empty.chain(self.prompt_stale()).all(|free| {
+                missing = missing.saturating_sub(free.end - free.start);
+                missing > 0
+            })
+    }
+
+    /// Keeps the contents of a slot whose write is late, until [`Slots::written`].
+    pub fn keep_late(&mut self, slot: Slot, data: &[u8]) {
+        self.late.insert(slot.page(), data.into());
+    }
+
+    /// The contents of a slot that is not readable because its write is late.
+    pub fn late_copy(&self, slot: Slot) -> Option<&[u8]> {
+        self.late.get(&slot.page()).map(Box::as_ref)
     }
 
     /// Takes a few adjacent slots from each stripe in turn, so that a batch of writes holds up no lane for long.
@@ -112,7 +159,7 @@ impl Slots {
         let slot = match former {
             Some(slot) if self.digest(slot) == digest => return Some(Stored::Unchanged(slot)),
             // Going back to the same slot keeps neighbouring pages in one extent.
-            Some(slot) if self.record(slot).references == 1 => slot,
+            Some(slot) if self.record(slot).references == 1 && !self.is_stalled(slot.page()) => slot,
             _ => {
                 former.inspect(|slot| _ = self.release(*slot));
                 self.take_free()?
@@ -124,7 +171,13 @@ impl Slots {
     }
 
     fn take_free(&mut self) -> Option<Slot> {
-        let stale = self.stale.first().map(|range| range.start).inspect(|page| self.stale.remove(*page..page + 1));
+        let mut stale = self.stale.first().map(|range| range.start);
+        if !self.late.is_empty() {
+            let empty = self.empty.iter().position(|range| !self.is_stalled(range.start));
+            self.empty.rotate_left(empty.unwrap_or(0));
+            stale = self.prompt_stale().next().map(|range| range.start).or(stale.filter(|_| empty.is_none()));
+        }
+        stale.inspect(|page| self.stale.remove(*page..page + 1));
         let page = stale.or_else(|| self.take_empty())?;
         self.stale_count -= u32::from(stale.is_some());
         self.used += 1;
@@ -133,6 +186,7 @@ impl Slots {
 
     pub fn written(&mut self, slot: Slot) {
         self.record_mut(slot).is_being_written = false;
+        self.late.remove(&slot.page());
         self.release(slot);
     }
 
@@ -212,6 +266,26 @@ mod tests {
         slots.share(first);
         assert_ne!(written(&mut slots, Some(first), 3), first);
         assert_eq!((slots.digest(first), slots.store(None, Digest([4; 12]))), (Digest([2; 12]), None));
+    }
+
+    #[test]
+    fn a_stripe_with_a_late_write_gets_no_other_until_nothing_else_has_room() {
+        let mut slots = Slots::default();
+        slots.extend([3, 5]);
+        let rewritten = written(&mut slots, None, 1);
+        let Some(Stored::Write(late)) = slots.store(None, Digest([2; 12])) else { panic!("no write") };
+        slots.keep_late(late, b"kept");
+        assert_eq!(slots.late_copy(late), Some(&b"kept"[..]));
+        assert!(slots.lacks_prompt_room(3) && !slots.lacks_prompt_room(2));
+
+        let moved = written(&mut slots, Some(rewritten), 3);
+        assert_eq!([moved.page(), written(&mut slots, None, 4).page()], [3, 4]);
+        slots.release(moved);
+        assert_eq!([written(&mut slots, None, 5), written(&mut slots, None, 6)], [moved, rewritten]);
+
+        slots.written(late);
+        assert!(slots.late_copy(late).is_none() && !slots.lacks_prompt_room(3));
+        assert_eq!(written(&mut slots, Some(rewritten), 7), rewritten);
     }
 
     #[test]

@@ -28,6 +28,25 @@ fn it_carries_on_through_the_death_of_a_blade_and_of_the_switch() {
 }
 
 #[test]
+fn it_goes_on_paging_while_a_blade_is_silent_and_not_yet_declared_dead() {
+    let cluster = Cluster::up_with(SMALL);
+    let patient = cluster.scratch("patient.toml");
+    std::fs::write(&patient, "[class.mirrored]\nsilence = '600s'\nlast_copy_grace = '600s'").unwrap();
+    cluster.ok(&["fate", "apply", patient.to_str().unwrap()]);
+    let mut run = start_churn(&cluster, &build(&cluster, "churn", &[]), "survivor", &[]);
+    // It has only its first extent when the first of these goes silent.
+    for blade in cluster.wait_task("survivor", |_| true).blades {
+        cluster.pause(&blade);
+        await_pass(&mut run);
+        assert_eq!(cluster.part(&blade).state, PartHealth::Live);
+        cluster.resume(&blade);
+        await_pass(&mut run);
+    }
+    signal(run.pid(), Signal::TERM);
+    assert!(run.finish().ok().ends_with("right\n"));
+}
+
+#[test]
 fn it_is_ended_when_both_copies_die() {
     let cluster = Cluster::up_with(SMALL);
     let run = start_churn(&cluster, &build(&cluster, "churn", &[]), "doomed", &[]);

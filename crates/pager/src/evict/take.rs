@@ -12,8 +12,7 @@ use crate::cache::Packed;
 use crate::clock::{self, Observation, Victim};
 use crate::crew::lock;
 use crate::pager::Pager;
-use crate::remote::Request;
-use crate::slots::{Slot, Stored};
+use crate::slots::Stored;
 use crate::space::Space;
 use crate::table::{CHUNK_PAGES, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, growth};
@@ -179,10 +178,7 @@ impl Reclaimer<'_> {
             cached.drain(..).for_each(|(slot, packed)| pager.cache.insert(slot, &packed, &pager.budget));
         }
 
-        for (slot, data) in &writes {
-            self.link.submit(slot.page().into(), slot.page(), Request::Write(data)).map_err(Failure::Remote)?;
-        }
-        self.await_answers(writes.len(), |page| lock(&pager.slots).written(Slot::at(page)))?;
+        self.writer.write(pager, &writes)?;
         Ok(left)
     }
 }
