@@ -9,7 +9,6 @@
 use super::{Group, Replica};
 use crate::mail::Mail;
 use crate::pipeline::Turn;
-use fatewire_wire::page::Op;
 use fatewire_wire::{Incarnation, Io, Time};
 use std::time::Duration;
 
@@ -110,11 +109,6 @@ impl Group {
         }
         if self.replicas.iter().any(|replica| replica.punctuality.health != Health::Prompt) {
             self.hedge_reads(turn);
-        }
-        if self.holds_writes() {
-            // The backlog starts in order, so a read must not stand behind a write that is held.
-            let is_write = |op| matches!(op, Op::Write | Op::Discard);
-            self.backlog.make_contiguous().sort_by_key(|parked| is_write(parked.request.op));
         }
         if self.stream.callers().next().is_some() || !self.backlog.is_empty() {
             self.schedule_check(turn);

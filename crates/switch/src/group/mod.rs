@@ -5,12 +5,14 @@
 //! stands, brings them level, and takes the ledger from the one furthest ahead. So the switch keeps no page data.
 //!
 //! - [`sequence`] is the page path of a group that serves.
+//! - [`backlog`] holds the requests that wait for it.
 //! - [`open`] gets it there, and [`choose`] picks the copy to trust.
 //! - [`lateness`] turns reads away from a replica that is late.
 //! - [`flush`] makes a volume's writes durable.
 //! - [`transfer`] copies pages between replicas, to [`rebuild`] one or to repair a page; [`scrub`] compares them.
 //! - [`validate`] checks what blades send.
 
+mod backlog;
 mod choose;
 mod flush;
 mod lateness;
@@ -105,7 +107,7 @@ pub struct Group {
     rebuild: Option<rebuild::Rebuild>,
     scrub: Option<scrub::Scrub>,
     /// Requests that wait for the group to serve, or for room in it.
-    pub backlog: VecDeque<Parked>,
+    pub backlog: backlog::Backlog,
     /// Rounds for which the group has had work and not got anywhere.
     stalled_rounds: u32,
     /// Requests started since the last round.
@@ -133,7 +135,7 @@ impl Group {
             transfers: transfer::Transfers::default(),
             rebuild: None,
             scrub: None,
-            backlog: VecDeque::new(),
+            backlog: backlog::Backlog::default(),
             stalled_rounds: 0,
             requests: 0,
         }
@@ -219,10 +221,10 @@ impl Group {
         self.phase = Phase::Stopped(until);
         // Opening syncs every copy.
         self.departed = self.departed.map(|(version, _)| (version, 0));
-        turn.shared.reads_in_flight -= self.stream.reads_in_flight();
         std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
         self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.life, replica.operations));
         (self.checks, self.transfers, self.rebuild) = Default::default();
+        self.settle(&mut turn.shared.scheduler);
         self.restart_scrub();
     }
 
@@ -231,7 +233,7 @@ impl Group {
         self.stop(turn, Time::NEVER);
         self.abandon_scrub(turn);
         let past = self.past.take().filter(|_| self.durable());
-        (self.backlog, past.map(|past| Box::new(Memory(past, self.ledger))))
+        (self.backlog.drain().collect(), past.map(|past| Box::new(Memory(past, self.ledger))))
     }
 
     pub fn wake(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
@@ -311,7 +313,6 @@ impl Group {
             report.requests.push((self.id, std::mem::take(&mut self.requests)));
         } else if !busy {
             self.stream.trim();
-            self.backlog.shrink_to_fit();
         }
         if let Phase::Opening(opening) = &self.phase {
             opening.awaited().for_each(|life| turn.shared.blades.used(life, 0));

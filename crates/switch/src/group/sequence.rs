@@ -13,11 +13,11 @@
 //! write and one fetch for each round trip, however many tasks use it.
 
 use super::lateness::Health;
-use super::{Group, Past};
+use super::{Group, Past, Replica};
 use crate::Map;
 use crate::mail::Mail;
 use crate::pipeline::batch::Body;
-use crate::pipeline::share::{self, Share};
+use crate::pipeline::scheduler::{Channel, Direction};
 use crate::pipeline::{Caller, Turn};
 use crate::tables::{Standing, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
@@ -116,11 +116,6 @@ impl Stream {
         self.gated.shrink_to_fit();
     }
 
-    /// The answers that blades owe, and those that wait here for a write to be confirmed.
-    pub fn reads_in_flight(&self) -> usize {
-        self.reads.len() + self.gated.len()
-    }
-
     /// Whether an answer comes from the replica that was asked and has the right length, if its read still waits.
     pub fn fits_read(&self, from: Incarnation, head: &Fetched, body: &[u8]) -> bool {
         self.reads.get(&head.ticket.get()).is_none_or(|read| {
@@ -180,17 +175,6 @@ impl Group {
         self.serving() && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.settled(turn)))
     }
 
-    /// Whether the request must wait so that the links to the blades stay within their limits.
-    pub fn over_window(&self, turn: &Turn<'_, impl Io<Mail>>, op: Op) -> bool {
-        match op {
-            Op::Read | Op::Probe => !share::may_read(self.stream.reads_in_flight(), turn.shared.reads_in_flight),
-            Op::Write | Op::Discard => {
-                !self.stream.writes.is_empty() && self.queued(turn.io) > share::QUEUED_BYTES_LIMIT
-            }
-            Op::Flush => false,
-        }
-    }
-
     /// Whether the request is a change that would add a retry record to the ledger.
     pub fn needs_record(&self, port: PortId, request: &Request) -> bool {
         matches!(request.op, Op::Write | Op::Discard) && !self.ledger.has_place(port, request.slot.get())
@@ -202,41 +186,46 @@ impl Group {
         (MapId(request.mapping.get()) <= gap.last_mapping && request.predates(gap.generation)).then_some(gap)
     }
 
-    /// Whether the request must wait so that other regions get their turn. A volume waits for its disks, not for the
-    /// pipeline, and a deep queue is what lets it commit many writes at once. What shares a fetch or is absorbed adds
-    /// no page to the blades' work, and does not count.
-    pub fn over_share(
-        &self,
-        turn: &Turn<'_, impl Io<Mail>>,
-        share: &mut Share,
-        task: TaskKey,
-        op: Op,
-        page: u32,
-    ) -> bool {
-        let stream = &self.stream;
+    /// Whether a request would add a page to the blades' work. One that shares a fetch or is absorbed does not.
+    pub fn adds_page(&self, tables: &Tables, task: TaskKey, op: Op, page: u32) -> bool {
+        match op {
+            Op::Read => !self.stream.fetching.contains_key(&page),
+            Op::Write => self.durable() || !self.stream.absorbs(tables, task, page),
+            Op::Probe | Op::Discard => true,
+            Op::Flush => false,
+        }
+    }
+
+    /// Whether the group has all the pages in flight that an extent of memory may have on a shared pipeline.
+    pub fn over_share(&self, turn: &mut Turn<'_, impl Io<Mail>>, direction: Direction) -> bool {
+        let pages = match direction {
+            Direction::Read => self.stream.reads.len(),
+            Direction::Write => self.stream.writes.len() - self.stream.absorbed,
+        };
         !self.durable()
-            && share.observe(turn.now, self.assignment.row.region)
-            && match op {
-                Op::Read if stream.fetching.contains_key(&page) => false,
-                Op::Write if stream.absorbs(&turn.shared.tables, task, page) => false,
-                Op::Read | Op::Probe => stream.reads.len() >= share::READS_MAX,
-                Op::Write | Op::Discard => match stream.writes.len() - stream.absorbed {
-                    0 => false,
-                    share::WRITES_MAX.. => true,
-                    _ => self.is_congested(turn.io),
-                },
-                Op::Flush => false,
-            }
+            && turn.shared.scheduler.observe(turn.now, self.assignment.row.region)
+            && pages >= direction.extent_share()
     }
 
-    /// Whether a link to one of its blades has more queued than that blade needs to stay busy.
-    pub fn is_congested(&self, io: &impl Io<Mail>) -> bool {
-        self.queued(io) > share::QUEUED_BYTES_MAX
+    /// The pages that the group has on each of its channels. Answers that wait here for a write count as reads.
+    pub(super) fn load(&self) -> impl Iterator<Item = (Channel, usize)> {
+        let (stream, durable) = (&self.stream, self.durable());
+        let channel = move |replica: &Replica, direction| Channel { blade: replica.life, direction, durable };
+        let writes = self.replicas.iter().map(move |replica| {
+            let behind = usize::try_from(stream.sequenced.saturating_sub(replica.applied)).unwrap_or(usize::MAX);
+            (channel(replica, Direction::Write), behind.min(stream.writes.len() - stream.absorbed))
+        });
+        let reads = stream.reads.len() + stream.gated.len();
+        writes.chain(self.reader(&[]).map(|index| (channel(&self.replicas[index], Direction::Read), reads)))
     }
 
-    /// The most bytes that are queued on a link to one of its blades.
-    fn queued(&self, io: &impl Io<Mail>) -> usize {
-        self.replicas.iter().map(|replica| io.queued(replica.link)).max().unwrap_or(0)
+    /// The index of the member to read from, of those that have not found the page corrupt. A group keeps to one
+    /// member, which makes one batch, not two.
+    fn reader(&self, corrupt: &[Incarnation]) -> Option<usize> {
+        let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let sound =
+            self.replicas.iter().enumerate().filter(|(_, replica)| replica.whole && !corrupt.contains(&replica.life));
+        sound.max_by_key(|(_, it)| (it.punctuality.health, u64::from(it.life.part.0) ^ spread)).map(|(index, _)| index)
     }
 
     /// Starts a request that has been admitted.
@@ -319,7 +308,7 @@ impl Group {
         }
     }
 
-    /// Asks a member that has not found the page corrupt. A group keeps to one member, which makes one batch, not two.
+    /// Asks a member that has not found the page corrupt.
     fn read(
         &mut self,
         turn: &mut Turn<'_, impl Io<Mail>>,
@@ -327,14 +316,12 @@ impl Group {
         mut fetch: Fetch,
         corrupt: Vec<Incarnation>,
     ) {
-        let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let sound = self.replicas.iter_mut().filter(|replica| replica.whole && !corrupt.contains(&replica.life));
-        let Some(replica) = sound.max_by_key(|it| (it.punctuality.health, u64::from(it.life.part.0) ^ spread)) else {
+        let Some(replica) = self.reader(&corrupt) else {
             let reason = format!("no copy of page {} of extent {} passes its checksum", fetch.page, self.id);
             turn.shared.counters.refused += 1;
             return audience.iter().for_each(|caller| turn.answer(caller, Status::Corrupt, reason.as_bytes()));
         };
-        let stream = &mut self.stream;
+        let (stream, replica) = (&mut self.stream, &mut self.replicas[replica]);
         let gate = stream.gate(&fetch);
         fetch.ticket = turn.serial().into();
         replica.operations += 1;
@@ -345,7 +332,6 @@ impl Group {
         let read =
             Read { audience, fetch, asked: replica.life, sequenced: stream.sequenced, is_hedged: false, gate, corrupt };
         stream.reads.insert(fetch.ticket.get(), read);
-        turn.shared.reads_in_flight += 1;
     }
 
     /// Sends each read that waits at one member to the members that are in better health too, once.
@@ -384,14 +370,12 @@ impl Group {
             audience.acknowledge(turn, self.mark(self.stream.confirmed), body);
         } else {
             self.stream.gated.push((gate, audience, body.to_vec()));
-            turn.shared.reads_in_flight += 1;
         }
     }
 
     pub fn fetched(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, head: &Fetched, body: &[u8]) {
         self.heard(from);
         let Some(mut read) = self.stream.reads.remove(&head.ticket.get()) else { return };
-        turn.shared.reads_in_flight -= 1;
         if let Entry::Occupied(latest) = self.stream.fetching.entry(read.fetch.page.get())
             && *latest.get() == head.ticket.get()
         {
@@ -429,7 +413,7 @@ impl Group {
 
     /// Answers all that every replica has now reached.
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        let reached = |mark: fn(&super::Replica) -> u64| self.replicas.iter().map(mark).min().unwrap_or(0);
+        let reached = |mark: fn(&Replica) -> u64| self.replicas.iter().map(mark).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
         let (mark, stream) = (self.mark(applied), &mut self.stream);
         if applied > stream.confirmed {
@@ -442,7 +426,6 @@ impl Group {
                 turn.acknowledge(&write.caller, mark, Body::Own(&[]));
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
-                turn.shared.reads_in_flight -= 1;
                 audience.acknowledge(turn, mark, &body);
             }
         }
@@ -452,7 +435,7 @@ impl Group {
     /// The replicas that owe an answer.
     pub(super) fn awaited(&self) -> impl Iterator<Item = Incarnation> {
         let stream = &self.stream;
-        let behind = move |replica: &&super::Replica| {
+        let behind = move |replica: &&Replica| {
             replica.applied < stream.sequenced
                 || replica.synced < stream.syncing
                 || stream.reads.values().any(|read| read.asked == replica.life)

@@ -6,7 +6,7 @@ mod budget;
 pub(crate) mod pace;
 mod parked;
 mod ports;
-pub(crate) mod share;
+pub(crate) mod scheduler;
 mod stages;
 
 pub(crate) use blades::Blades;
@@ -25,6 +25,7 @@ use fatewire_wire::{
     Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, TenantId, Time,
 };
 use parked::Lot;
+use scheduler::{Channel, Direction, Scheduler};
 use stages::{Stages, Stop};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -46,6 +47,8 @@ const UNHEARD_MAX: usize = 2048;
 enum Wait {
     Tables(&'static str),
     Group(GroupId),
+    /// Its group's turn on a channel.
+    Turn(GroupId, Channel),
 }
 
 /// All of a pipeline that its groups use.
@@ -56,8 +59,7 @@ pub(crate) struct Shared {
     pub counters: Counters,
     pub pace: pace::Pace,
     pub budget: budget::Budget,
-    /// The sum of every group's reads in flight.
-    pub reads_in_flight: usize,
+    pub scheduler: Scheduler,
     timers: BTreeSet<(Time, GroupId)>,
     serial: u64,
 }
@@ -112,7 +114,6 @@ impl<I: Io<Mail>> Turn<'_, I> {
 pub struct Pipeline {
     id: PipelineId,
     stages: Stages,
-    share: share::Share,
     groups: Map<GroupId, Group>,
     shared: Shared,
     /// Requests that wait for a lease, a rule or the end of a hold.
@@ -135,34 +136,24 @@ impl Pipeline {
             counters: Counters::default(),
             pace: pace::Pace::default(),
             budget: budget::Budget::default(),
-            reads_in_flight: 0,
+            scheduler: Scheduler::default(),
             timers: BTreeSet::new(),
             serial: 0,
         };
         let lot = Lot::new(tables.sizes);
         let (stages, groups, parked) = (Stages::new(tables), Map::default(), VecDeque::new());
-        Self {
-            id,
-            stages,
-            share: share::Share::default(),
-            groups,
-            shared,
-            parked,
-            lot,
-            unheard: 0,
-            tried_at: None,
-            next_round: Time::NEVER,
-        }
+        Self { id, stages, groups, shared, parked, lot, unheard: 0, tried_at: None, next_round: Time::NEVER }
     }
 
     /// Runs a request through the stages. Unless it has to wait, it is on its way or has been answered.
-    /// One whose body was not kept goes back to its port instead of on its way.
+    /// One whose body was not kept goes back to its port instead of on its way. One that `is_new` has not waited here.
     fn run(
         &mut self,
         now: Time,
         origin: Origin,
         request: &Request,
         body: Option<&[u8]>,
+        is_new: bool,
         io: &mut impl Io<Mail>,
     ) -> Option<Wait> {
         let (mapping, extent) = match self.stages.route(now, origin.port.task, request) {
@@ -198,11 +189,21 @@ impl Pipeline {
         };
         let page = u32::try_from(request.page.get() - extent.first).expect("the page lies in the extent");
         let turn = &mut Turn { now, io, shared: &mut self.shared };
-        if group.over_share(turn, &mut self.share, mapping.task, request.op, page)
-            || !group.has_room(turn, request, page)
-            || group.over_window(turn, request.op)
-        {
+        let (tenant, direction) = (group.tenant(), Direction::of(request.op));
+        if is_new && direction == Direction::Write {
+            turn.shared.scheduler.write_arrived(group.channels(direction), tenant);
+        }
+        if !group.has_room(turn, request, page) {
             return Some(Wait::Group(extent.group));
+        }
+        if group.adds_page(&turn.shared.tables, mapping.task, request.op, page) {
+            if group.over_share(turn, direction) {
+                return Some(Wait::Group(extent.group));
+            }
+            let is_full = |channel: &Channel| !turn.shared.scheduler.has_room(now, *channel, tenant, body.is_some());
+            if let Some(channel) = group.channels(direction).find(is_full) {
+                return Some(Wait::Turn(extent.group, channel));
+            }
         }
         if let Some(gap) = group.gap_around(request) {
             let reply =
@@ -210,10 +211,14 @@ impl Pipeline {
             self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
             return None;
         }
-        let tenant = group.tenant();
         if !self.shared.budget.has_room(tenant) && group.needs_record(origin.port, request) {
             self.over_budget(now, tenant, origin, request, io);
             return None;
+        }
+        if body.is_none() {
+            for channel in group.channels(direction) {
+                self.shared.scheduler.recall(channel, tenant);
+            }
         }
         let body = or_ask_again(body, &mut self.shared.ports, origin, request, io)?;
         let edge = match request.op {
@@ -224,6 +229,7 @@ impl Pipeline {
         let Some(generation) = self.shared.tables.touch(mapping, edge) else { return Some(Wait::Tables(stages::HELD)) };
         let caller = Caller { origin, task: mapping.task, slot: request.slot, serial: request.serial, generation };
         group.start(&mut Turn { now, io, shared: &mut self.shared }, caller, request, page, body);
+        group.settle(&mut self.shared.scheduler);
         None
     }
 
@@ -246,17 +252,25 @@ impl Pipeline {
 
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
         self.shared.pace.request_arrived();
-        if let Some(wait) = self.run(now, origin, &request, Some(body), io) {
+        if let Some(wait) = self.run(now, origin, &request, Some(body), true, io) {
             // A whole backlog is asked for again at once, so most of a long one would come back only to wait again.
-            let must_keep = matches!(wait, Wait::Group(id) if self.groups[&id].backlog.len() >= share::WRITES_MAX);
-            self.park(&wait, self.lot.park(origin, request, body, must_keep));
+            let is_deep = |group: &mut Group| {
+                group.backlog.queue(Direction::Write).requests.len() >= Direction::Write.extent_share()
+            };
+            let must_keep = matches!(wait, Wait::Group(id) if self.groups.get_mut(&id).is_some_and(is_deep));
+            self.park(&wait, self.lot.park(origin, request, body, must_keep), VecDeque::push_back);
         }
     }
 
-    fn park(&mut self, wait: &Wait, parked: Parked) {
-        match wait {
-            Wait::Tables(_) => self.parked.push_back(parked),
-            Wait::Group(id) => self.groups.get_mut(id).expect("just looked up").backlog.push_back(parked),
+    /// Adds a request to the queue in which it must wait, with `push`.
+    fn park(&mut self, wait: &Wait, parked: Parked, push: fn(&mut VecDeque<Parked>, Parked)) {
+        let (Wait::Group(id) | Wait::Turn(id, _)) = *wait else { return self.parked.push_back(parked) };
+        let group = self.groups.get_mut(&id).expect("just looked up");
+        let (tenant, queue) = (group.tenant(), group.backlog.queue(Direction::of(parked.request.op)));
+        push(&mut queue.requests, parked);
+        if let (Wait::Turn(_, channel), None) = (wait, queue.awaited) {
+            queue.awaited = Some(*channel);
+            self.shared.scheduler.enqueue(*channel, tenant, id);
         }
     }
 
@@ -268,16 +282,16 @@ impl Pipeline {
     /// Tries requests again. With `round`, those that have waited long are told why.
     fn retry(&mut self, now: Time, requests: VecDeque<Parked>, round: bool, io: &mut impl Io<Mail>) {
         for mut parked in requests {
-            let Some(wait) = self.run(now, parked.origin, &parked.request, parked.body(), io) else { continue };
+            let Some(wait) = self.run(now, parked.origin, &parked.request, parked.body(), false, io) else { continue };
             parked.rounds += u32::from(round);
             if round && parked.rounds % ROUNDS_PER_EXCUSE == 0 {
                 let reason = match wait {
                     Wait::Tables(reason) => reason.to_owned(),
-                    Wait::Group(id) => self.groups[&id].excuse(),
+                    Wait::Group(id) | Wait::Turn(id, _) => self.groups[&id].excuse(),
                 };
                 self.shared.ports.tell(parked.origin, &parked.request, Status::Waiting, &reason, io);
             }
-            self.park(&wait, parked);
+            self.park(&wait, parked, VecDeque::push_back);
         }
     }
 
@@ -291,19 +305,40 @@ impl Pipeline {
     ) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         act(group, &mut Turn { now, io, shared: &mut self.shared });
-        let mut next = group.backlog.pop_front();
-        while let Some(parked) = next {
-            let wait = self.run(now, parked.origin, &parked.request, parked.body(), io);
-            match wait {
-                Some(Wait::Group(same)) if same == id => {
-                    return self.groups.get_mut(&id).expect("just looked up").backlog.push_front(parked);
-                }
-                Some(wait) => self.park(&wait, parked),
-                // There is room for one write only, and that has just been asked for.
-                None if parked.body().is_none() && self.groups[&id].is_congested(io) => return,
-                None => {}
+        group.settle(&mut self.shared.scheduler);
+        if !group.backlog.is_empty() {
+            for direction in Direction::BOTH {
+                while self.start_first(now, id, direction, io) {}
             }
-            next = self.groups.get_mut(&id).and_then(|group| group.backlog.pop_front());
+        }
+    }
+
+    /// Tries the first request in one of a group's queues, unless that waits for its turn. Returns whether it left.
+    fn start_first(&mut self, now: Time, id: GroupId, direction: Direction, io: &mut impl Io<Mail>) -> bool {
+        let queue = self.groups.get_mut(&id).map(|group| group.backlog.queue(direction));
+        let Some(parked) = queue.filter(|it| it.awaited.is_none()).and_then(|it| it.requests.pop_front()) else {
+            return false;
+        };
+        let Some(wait) = self.run(now, parked.origin, &parked.request, parked.body(), false, io) else { return true };
+        let stays = matches!(wait, Wait::Group(same) | Wait::Turn(same, _) if same == id);
+        self.park(&wait, parked, if stays { VecDeque::push_front } else { VecDeque::push_back });
+        !stays
+    }
+
+    /// Starts one request of each group in turn, for as long as the channels that they wait for have room.
+    fn take_turns(&mut self, now: Time, io: &mut impl Io<Mail>) {
+        while let Some((id, channel)) = self.shared.scheduler.next(now) {
+            let queue = self.groups.get_mut(&id).map(|group| group.backlog.queue(channel.direction));
+            let was_waiting = queue.is_some_and(|queue| queue.awaited.take_if(|it| *it == channel).is_some());
+            if !was_waiting || !self.start_first(now, id, channel.direction, io) {
+                continue;
+            }
+            let group = self.groups.get_mut(&id).expect("a request ends no group");
+            let (tenant, queue) = (group.tenant(), group.backlog.queue(channel.direction));
+            if !queue.requests.is_empty() {
+                queue.awaited = Some(channel);
+                self.shared.scheduler.enqueue(channel, tenant, id);
+            }
         }
     }
 
@@ -346,8 +381,14 @@ impl Pipeline {
     }
 
     fn forget_link(&mut self, pipeline: PipelineId, link: LinkId) {
-        let queues = self.groups.values_mut().map(|group| &mut group.backlog).chain([&mut self.parked]);
-        queues.for_each(|queue| queue.retain(|it| (it.origin.pipeline, it.origin.link) != (pipeline, link)));
+        let is_other = |it: &Parked| (it.origin.pipeline, it.origin.link) != (pipeline, link);
+        self.parked.retain(is_other);
+        for group in self.groups.values_mut() {
+            for direction in Direction::BOTH {
+                group.backlog.queue(direction).requests.retain(is_other);
+            }
+        }
+        self.shared.scheduler.review();
     }
 
     fn mail(&mut self, now: Time, letter: Letter, io: &mut impl Io<Mail>) {
@@ -408,10 +449,12 @@ impl Pipeline {
         for group in self.groups.values_mut() {
             busy |= group.round(&mut Turn { now, io, shared: &mut self.shared }, &mut report);
             used.extend(group.holders().map(|holder| holder.life));
-            waiting.append(&mut group.backlog);
+            group.settle(&mut self.shared.scheduler);
+            waiting.extend(group.backlog.drain());
         }
         busy |= !waiting.is_empty();
         self.recount_ledgers(now);
+        self.shared.scheduler.review();
         self.retry(now, waiting, true, io);
         self.stages.trim();
         self.shared.ports.requests.trim();
@@ -461,6 +504,7 @@ impl Machine for Pipeline {
             Event::Closed { link, .. } => self.closed(now, link, io),
             Event::Mail(Mail(letter)) => self.mail(now, letter, io),
         }
+        self.take_turns(now, io);
     }
 
     /// A batch holds a frame or two, so one at a time each would cost several cache misses in a row.
@@ -489,6 +533,7 @@ impl Machine for Pipeline {
         if self.next_round <= now {
             self.next_round = if self.round(now, io) { now + ROUND } else { Time::NEVER };
         }
+        self.take_turns(now, io);
         self.shared.ports.flush(io);
         let timer = self.shared.timers.first().map_or(Time::NEVER, |(at, _)| *at);
         let poll = if self.parked.is_empty() { Time::NEVER } else { now + PARKED_POLL };

@@ -1,9 +1,9 @@
 //! What a greedy tenant can do to the links and the memory that it shares with others.
 
-use super::rig::{Rig, assignment};
+use super::rig::{Rig, assignment, group};
 use fatewire_wire::blade::{Fetched, Inbound, Mark, Tag};
 use fatewire_wire::page::{Op, Status};
-use fatewire_wire::{PAGE_SIZE, TenantId};
+use fatewire_wire::{LinkId, PAGE_SIZE, TenantId};
 use zerocopy::IntoBytes;
 
 /// Half of the unsent output at which either end closes a link between two parts.
@@ -28,22 +28,28 @@ fn flood(op: Op, durable: bool, extents: u32) -> Rig {
     rig
 }
 
-/// Has the blades answer until nothing more is asked of them. A page is a hole.
+/// Has the blades answer these frames. A page is a hole.
+fn answer(rig: &mut Rig, frames: Vec<(LinkId, Vec<u8>)>) {
+    for (link, frame) in frames {
+        match Inbound::parse(&frame).unwrap() {
+            Inbound::Fetch(it) => {
+                let head = Fetched { tag: Tag::Data, group: it.group, ticket: it.ticket };
+                let body: &[u8] = if it.tag == Tag::Probe { &[0] } else { &[] };
+                rig.hear(link, &[head.as_bytes(), body].concat());
+            }
+            Inbound::Apply(it, _) => {
+                rig.hear(link, Mark { tag: Tag::Applied, group: it.group, seq: it.seq }.as_bytes())
+            }
+            Inbound::Sync(_) | Inbound::Control(_) => {}
+        }
+    }
+}
+
+/// Has the blades answer until nothing more is asked of them.
 fn answer_all(rig: &mut Rig) {
     while !rig.io.to_blades.is_empty() {
-        for (link, frame) in rig.take_frames() {
-            match Inbound::parse(&frame).unwrap() {
-                Inbound::Fetch(it) => {
-                    let head = Fetched { tag: Tag::Data, group: it.group, ticket: it.ticket };
-                    let body: &[u8] = if it.tag == Tag::Probe { &[0] } else { &[] };
-                    rig.hear(link, &[head.as_bytes(), body].concat());
-                }
-                Inbound::Apply(it, _) => {
-                    rig.hear(link, Mark { tag: Tag::Applied, group: it.group, seq: it.seq }.as_bytes())
-                }
-                Inbound::Sync(_) | Inbound::Control(_) => {}
-            }
-        }
+        let frames = rig.take_frames();
+        answer(rig, frames);
     }
 }
 
@@ -70,10 +76,83 @@ fn a_flood_of_writes_to_many_extents_fits_in_the_link_and_lets_another_tenant_pa
         assert!(queued < LINK_BYTES_MAX, "{queued} bytes are queued");
         rig.request((QUIET, 0, 0), Op::Write, 0, 0);
         assert_eq!(rig.io.to_blades.len(), sent + 1, "another tenant's write waits");
-        answer_all(&mut rig);
-        // A write that waited without its data goes back to its port.
+        // A write that waited without its data goes back to its port. These ports never send it again, so the room
+        // that is kept for it comes free only in the next round.
+        for _ in 0..100 {
+            answer_all(&mut rig);
+            rig.pass(250);
+        }
         assert_eq!(rig.count(Status::Ok) + rig.count(Status::Retry), FLOOD as usize + 1);
     }
+}
+
+#[test]
+fn a_tenant_gets_no_more_of_a_link_by_spreading_its_requests_over_extents() {
+    for (op, durable) in [(Op::Read, false), (Op::Read, true), (Op::Write, false), (Op::Write, true)] {
+        let mut rig = flood(op, durable, 20_000);
+        let sent = rig.io.to_blades.len();
+        assert!((1000..2000).contains(&sent), "the link carries {sent} pages of one tenant");
+        rig.request((QUIET, 0, 0), op, 0, 0);
+        assert_eq!(rig.io.to_blades.len(), sent + 1, "another tenant waits");
+    }
+}
+
+#[test]
+fn a_tenant_s_extents_take_turns() {
+    let mut rig = flood(Op::Read, true, 1);
+    let mut sibling = assignment(3, true, &[1]);
+    sibling.row.tenant = TenantId(1);
+    let in_flight = rig.take_frames();
+    rig.serve(1, &sibling);
+    rig.admit(100, 3, 1);
+    rig.request((100, 0, 0), Op::Read, 0, 0);
+    assert!(rig.io.to_blades.is_empty(), "a second region gives the tenant a second account");
+    answer(&mut rig, in_flight[..4].to_vec());
+    let is_siblings = |(_, frame): &(_, Vec<u8>)| matches!(Inbound::parse(frame), Ok(Inbound::Fetch(it)) if it.group.get() == group(3, 0).0);
+    assert!(rig.io.to_blades.iter().any(is_siblings), "the busy extent keeps the account to itself");
+}
+
+#[test]
+fn writes_that_wait_for_a_silent_blade_hold_up_neither_reads_nor_other_blades() {
+    let mut rig = Rig::new();
+    let mut elsewhere = assignment(2, false, &[2, 3]);
+    elsewhere.row.tenant = TenantId(1);
+    rig.serve(100, &assignment(1, false, &[1, 2]));
+    rig.serve(1, &elsewhere);
+    rig.admit(1, 1, 100);
+    rig.admit(2, 2, 1);
+    for (nth, slot) in (0..).zip((0..20).flat_map(|port| (0..256).map(move |slot| (1, port, slot)))) {
+        rig.request(slot, Op::Write, nth % 100, nth / 100);
+    }
+    let silent = rig.io.links[&1];
+    while !rig.io.to_blades.is_empty() {
+        let frames = rig.take_frames().into_iter().filter(|(link, _)| *link != silent).collect();
+        answer(&mut rig, frames);
+    }
+    rig.request((1, 63, 0), Op::Read, 0, 1000);
+    rig.request((2, 0, 0), Op::Write, 0, 0);
+    assert_eq!(rig.io.to_blades.len(), 3);
+}
+
+#[test]
+fn writes_that_waited_without_their_data_are_sent_again_about_once() {
+    const WRITES: u32 = 64 * 256;
+    let mut rig = Rig::new();
+    rig.serve(1000, &assignment(1, false, &[1]));
+    rig.admit(1, 1, 1000);
+    let send = |rig: &mut Rig, (port, slot): (u16, u16)| {
+        let nth = u32::from(port) * 256 + u32::from(slot);
+        rig.request((1, port, slot), Op::Write, nth % 1000, nth / 1000);
+    };
+    (0..64).flat_map(|port| (0..256).map(move |slot| (port, slot))).for_each(|name| send(&mut rig, name));
+    while !rig.io.to_blades.is_empty() {
+        answer_all(&mut rig);
+        for name in std::mem::take(&mut rig.io.retries) {
+            send(&mut rig, name);
+        }
+    }
+    assert_eq!(rig.count(Status::Ok), WRITES as usize);
+    assert!((1..WRITES as usize).contains(&rig.count(Status::Retry)), "{} are sent again", rig.count(Status::Retry));
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub struct Wires {
     pub to_blades: Vec<(LinkId, Vec<u8>)>,
     pub unread_bytes: BTreeMap<LinkId, usize>,
     pub replies: Vec<(Status, String)>,
+    /// The writes that ports have been asked to send again: the port, in the order of first use, and the slot.
+    pub retries: Vec<(u16, u16)>,
     pub letters: Vec<Letter>,
 }
 
@@ -45,6 +47,9 @@ impl Io<Mail> for Wires {
             *self.unread_bytes.entry(link).or_default() += head.len() + body.len();
             self.to_blades.push((link, head.to_vec()));
         } else if let Ok((reply, _)) = Reply::parse(head) {
+            if reply.status == Status::Retry {
+                self.retries.push(((link.0 - FIRST_PORT_LINK).try_into().unwrap(), reply.slot.get()));
+            }
             self.replies.push((reply.status, String::from_utf8_lossy(body).into()));
         }
     }
@@ -55,10 +60,6 @@ impl Io<Mail> for Wires {
 
     fn post(&mut self, _: Lane, Mail(letter): Mail) {
         self.letters.push(letter);
-    }
-
-    fn queued(&self, link: LinkId) -> usize {
-        self.unread_bytes.get(&link).copied().unwrap_or(0)
     }
 }
 

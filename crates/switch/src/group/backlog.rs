@@ -1,0 +1,66 @@
+//! A group's requests that have yet to start, and its standing with the pipeline's [`Scheduler`].
+
+use super::Group;
+use crate::pipeline::Parked;
+use crate::pipeline::scheduler::{Channel, Direction, Scheduler};
+use std::collections::VecDeque;
+
+/// The requests of one direction, in order.
+#[derive(Default)]
+pub struct Queue {
+    pub requests: VecDeque<Parked>,
+    /// The scheduler starts them when the group's turn comes on this channel. With none, the group's own progress does.
+    pub awaited: Option<Channel>,
+}
+
+/// Reads and writes wait apart, so that no read stands behind a write.
+#[derive(Default)]
+pub struct Backlog {
+    queues: [Queue; 2],
+    /// The pages for which the scheduler has charged the group, on each channel that it uses.
+    charged: Vec<(Channel, usize)>,
+}
+
+impl Backlog {
+    pub fn queue(&mut self, direction: Direction) -> &mut Queue {
+        &mut self.queues[direction as usize]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.requests.is_empty())
+    }
+
+    /// Takes every request out, reads first.
+    pub fn drain(&mut self) -> impl Iterator<Item = Parked> {
+        self.queues.iter_mut().flat_map(|queue| std::mem::take(&mut queue.requests))
+    }
+}
+
+impl Group {
+    /// The channels that a request in this direction would use now.
+    pub fn channels(&self, direction: Direction) -> impl Iterator<Item = Channel> {
+        self.backlog.charged.iter().map(|(channel, _)| *channel).filter(move |channel| channel.direction == direction)
+    }
+
+    /// Brings the scheduler's accounts up to date with what the group has in flight. Call it after the group has acted.
+    ///
+    /// The charges are worked out from the stream each time, so no way of ending a request can leave one behind.
+    pub fn settle(&mut self, scheduler: &mut Scheduler) {
+        let (tenant, mut charged) = (self.tenant(), std::mem::take(&mut self.backlog.charged));
+        let mut count = 0;
+        for (channel, pages) in self.load() {
+            if charged.get(count).is_none_or(|(same, _)| *same != channel) {
+                charged.insert(count, (channel, 0));
+            }
+            scheduler.charge(channel, tenant, std::mem::replace(&mut charged[count].1, pages), pages);
+            count += 1;
+        }
+        for (channel, pages) in charged.drain(count..) {
+            scheduler.charge(channel, tenant, pages, 0);
+        }
+        for queue in &mut self.backlog.queues {
+            queue.awaited.take_if(|awaited| charged.iter().all(|(channel, _)| channel != awaited));
+        }
+        self.backlog.charged = charged;
+    }
+}
