@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::Tracee;
 
 use crate::pager::Pager;
 use crate::proc;
-use crate::space::Space;
 
 /// The time between measurements while the task pages, and while it does not.
 const BUSY_PERIOD: Duration = Duration::from_millis(20);
@@ -41,11 +40,12 @@ impl Meter {
         Self { last: Instant::now(), spaces: BTreeMap::new(), next: 0, estimate: 0 }
     }
 
-    /// Measures if that is due, and returns how soon it must be called again. `spaces` gives a thread of each.
+    /// Measures if that is due, and returns how soon it must be called again. `spaces` gives a thread of each,
+    /// and the count of its pages that are charged already.
     pub fn tick<'a>(
         &mut self,
         pager: &Arc<Pager>,
-        spaces: impl FnOnce() -> BTreeMap<u32, (Tracee, &'a Space)>,
+        spaces: impl FnOnce() -> BTreeMap<u32, (Tracee, &'a AtomicI64)>,
     ) -> Duration {
         let is_busy = pager.budget.awaits_measurement();
         let left = if is_busy { BUSY_PERIOD } else { IDLE_PERIOD }.saturating_sub(self.last.elapsed());
@@ -55,8 +55,8 @@ impl Meter {
         let spaces = spaces();
         self.spaces.retain(|place, _| spaces.contains_key(place));
         let in_turn = spaces.range(self.next..).chain(spaces.range(..self.next));
-        for (&place, &(thread, space)) in in_turn.take(PROCESSES_AT_ONCE) {
-            let paged = || space.local_pages.load(Relaxed);
+        for (&place, &(thread, charged)) in in_turn.take(PROCESSES_AT_ONCE) {
+            let paged = || charged.load(Relaxed);
             let (before, status) = (paged(), proc::read(thread, "status").unwrap_or_default());
             let unpaged = (pages(&status, "RssAnon:") - before.max(paged())).max(0);
             self.spaces.insert(place, unpaged + kernel_pages(&status) + SPACE_PAGES);

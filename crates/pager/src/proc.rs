@@ -13,6 +13,9 @@ use std::time::Duration;
 use fatewire_sys::ptrace::Tracee;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
+use crate::abi::PAGE;
+use crate::clock::Observation;
+
 pub fn read(id: Tracee, file: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())
 }
@@ -67,6 +70,10 @@ fn is_in_set(id: Tracee, set: &str, signal: i32) -> bool {
     bits.is_some_and(|bits| bits >> (signal - 1) & 1 == 1)
 }
 
+pub fn is_pending_for_process(id: Tracee, signal: i32) -> bool {
+    is_in_set(id, "ShdPnd", signal)
+}
+
 pub fn is_about_to_get(id: Tracee, signal: i32) -> bool {
     is_in_set(id, "SigPnd", signal) && !is_in_set(id, "SigBlk", signal)
 }
@@ -75,6 +82,11 @@ pub fn is_about_to_get(id: Tracee, signal: i32) -> bool {
 pub fn leads_namespace(id: Tracee) -> bool {
     read(id, "status")
         .is_ok_and(|status| status.lines().any(|line| line.starts_with("NStgid:") && line.ends_with("\t1")))
+}
+
+/// The first thread of this one's process.
+pub fn process_of(id: Tracee) -> Tracee {
+    status_field(id, "Tgid").and_then(|first| first.parse().ok()).map_or(id, Tracee)
 }
 
 pub fn tracer(id: Tracee) -> Option<i32> {
@@ -128,15 +140,48 @@ fn addresses(line: &str) -> Option<Range<u64>> {
     Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
 }
 
-/// The anonymous mappings that an exec has made, other than the stack, and the address of the vDSO.
-pub fn first_mappings(id: Tracee) -> io::Result<(Vec<Range<u64>>, u64)> {
-    let maps = read(id, "maps")?;
-    let named = |names: &'static [&str]| {
-        let is_named = move |line: &&str| names.contains(&line.split_whitespace().nth(5).unwrap_or_default());
-        maps.lines().filter(is_named).filter_map(addresses)
-    };
-    let vdso = named(&["[vdso]"]).next().ok_or_else(|| io::Error::other("it has no vDSO"))?;
-    Ok((named(&["", "[heap]"]).collect(), vdso.start))
+/// What attaching to a process needs to know of its mappings.
+#[derive(Default)]
+pub struct Layout {
+    /// The private anonymous mappings that can be paged.
+    pub segments: Vec<Range<u64>>,
+    pub vdso: u64,
+    /// Where the heap's last mapping ends, if it has one.
+    pub heap_end: Option<u64>,
+}
+
+pub fn layout(id: Tracee) -> io::Result<Layout> {
+    /// A stack, a mapping that the kernel may drop, a shadow stack and a shared mapping.
+    const UNPAGED_FLAGS: [&str; 4] = ["gd", "dp", "ss", "ms"];
+    let (mut layout, mut anonymous) = (Layout::default(), None);
+    for line in read(id, "smaps")?.lines() {
+        if let Some(flags) = line.strip_prefix("VmFlags:") {
+            let is_paged = !flags.split(' ').any(|flag| UNPAGED_FLAGS.contains(&flag));
+            layout.segments.extend(anonymous.take().filter(|_| is_paged));
+        } else if let Some(range) = addresses(line) {
+            let name = line.split_whitespace().nth(5).unwrap_or_default();
+            match name {
+                "[vdso]" => layout.vdso = range.start,
+                "[heap]" => layout.heap_end = Some(range.end),
+                _ => {}
+            }
+            anonymous = (matches!(name, "" | "[heap]") || name.starts_with("[anon:")).then_some(range);
+        }
+    }
+    if layout.vdso == 0 { Err(io::Error::other("it has no vDSO")) } else { Ok(layout) }
+}
+
+/// The pages of the process's writable private mappings and of its stack.
+pub fn data_pages(id: Tracee) -> Option<i64> {
+    read(id, "statm").ok()?.split(' ').nth(5)?.parse().ok()
+}
+
+/// Whether the page at an address is in memory. For a process that forbids inspection, none is.
+pub fn is_present(id: Tracee, address: u64) -> bool {
+    let mut word = [0; 8];
+    let map = fs::File::open(format!("/proc/{}/pagemap", id.0));
+    map.and_then(|map| map.read_exact_at(&mut word, address / PAGE * 8)).is_ok()
+        && Observation(u64::from_ne_bytes(word)).is_present()
 }
 
 /// The addresses of each mapping, with its flags as `smaps` gives them.
@@ -160,6 +205,10 @@ pub fn inherited_mappings(id: Tracee) -> io::Result<Vec<(Range<u64>, bool)>> {
 /// Whether a descriptor is `/dev/zero`, a private mapping of which is anonymous memory.
 pub fn is_zero_device(id: Tracee, fd: u64) -> bool {
     file_kind(id, fd) == Some((FileType::CharacterDevice, 1, 5))
+}
+
+pub fn is_fuse_device(id: Tracee, fd: u64) -> bool {
+    file_kind(id, fd) == Some((FileType::CharacterDevice, 10, 229))
 }
 
 /// The name of the thread's program, with nothing in it that a terminal would act on.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::tenant::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
-use fatewire_sys::uffd;
+use fatewire_sys::{kernel, uffd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -88,6 +88,7 @@ impl Tenant {
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
         uffd::can_move_pages().map_err(Failure::NoUserfaultfd)?.then_some(()).ok_or(Failure::OldKernel)?;
+        kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoAnchor)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let first = Child::spawn(command, &filter::program(), &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]

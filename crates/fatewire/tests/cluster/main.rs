@@ -28,6 +28,7 @@ mod run_fate;
 mod run_memory;
 mod run_sandboxes;
 mod run_signals;
+mod run_small;
 mod services;
 mod stops;
 mod storage;

@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -94,6 +95,26 @@ static void a_subreaper_that_has_execed_does_too(void) {
 
 static void the_first_process_of_a_namespace_does_too(void) { reap(spawn(supervise, CLONE_NEWPID)); }
 
+static void *sleep_for_ever(void *unused) { return pause(), unused; }
+
+/* It reads the signal without a handler, by each of the two ways in turn. */
+static void a_subreaper_that_reads_signals_gets_one_for_each_child(void) {
+    sigset_t set;
+    pthread_t other;
+    MUST(!sigemptyset(&set) && !sigaddset(&set, SIGCHLD) && !sigprocmask(SIG_BLOCK, &set, NULL));
+    int reader = signalfd(-1, &set, 0);
+    MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1) && !pthread_create(&other, NULL, sleep_for_ever, NULL));
+    for (int round = 0; round < 6; round++) {
+        pid_t child = spawn(grow, 0);
+        struct signalfd_siginfo record;
+        siginfo_t info;
+        if (round % 2) MUST(read(reader, &record, sizeof record) > 0 && (pid_t)record.ssi_pid == child);
+        else MUST(sigwaitinfo(&set, &info) == SIGCHLD && info.si_pid == child);
+        reap(child);
+        MUST(sigtimedwait(&set, &info, &(struct timespec){.tv_nsec = round < 3 ? 100000000 : 0}) == -1 && errno == EAGAIN);
+    }
+}
+
 static void *wait_for_all(void *reaped) {
     while (waitpid(-1, NULL, __WALL) > 0) __atomic_add_fetch((int *)reaped, 1, __ATOMIC_RELAXED);
     MUST(errno == ECHILD);
@@ -181,6 +202,8 @@ static void a_filter_kills_for_a_call_that_paging_does_not_need(void) {
     exec_scene("grow");
 }
 
+static useconds_t flush_delay;
+
 /* Serves one file, with this program's contents. Each answer needs the tracer, and none may be cached. */
 static void *serve_file(void *descriptor) {
     int device = (intptr_t)descriptor;
@@ -196,6 +219,7 @@ static void *serve_file(void *descriptor) {
         struct fuse_out_header header = {.unique = request->unique};
         struct fuse_read_in *range = (void *)(request + 1);
         size_t bytes = 0;
+        if (request->opcode == FUSE_FLUSH) usleep(flush_delay);
         MUST(!munmap(map(PAGE, 0), PAGE));
         if (request->opcode == FUSE_INIT) {
             struct fuse_init_out init = {.major = 7, .minor = 31, .max_write = PAGE};
@@ -207,6 +231,9 @@ static void *serve_file(void *descriptor) {
             memset(data, 0, bytes = sizeof(struct fuse_open_out));
         } else if (request->opcode == FUSE_READ) {
             bytes = pread(source, data, range->size, range->offset);
+        } else if (request->opcode == FUSE_WRITE) {
+            struct fuse_write_out written = {.size = range->size};
+            memcpy(data, &written, bytes = sizeof written);
         } else if (request->opcode != FUSE_FLUSH) {
             header.error = -ENOSYS;
         }
@@ -251,6 +278,48 @@ static void a_program_maps_and_runs_a_file_that_its_own_child_serves(void) {
     reap(child);
 }
 
+static volatile int is_over;
+
+static void *map_and_unmap(void *unused) {
+    while (!is_over) MUST(!munmap(map(PAGE, 0), PAGE));
+    return unused;
+}
+
+/* An unmapping waits for the server to take the written page, and holds the lock that the tracer needs for the other
+ * thread's calls. So the mapping must be refused if it cannot be served. */
+static void a_program_writes_to_a_mapping_that_its_own_child_serves(void) {
+    void *device = mount_file();
+    if (fork() == 0) serve_file(device), _exit(0);
+    close((intptr_t)device);
+    int file = open("served", O_RDWR | O_CLOEXEC);
+    pthread_t other;
+    MUST(!fstat(file, &(struct stat){0}) && !pthread_create(&other, NULL, map_and_unmap, NULL));
+    for (int round = 0; round < 2000; round++) {
+        char *page = mmap(NULL, PAGE, RW, MAP_SHARED, file, 0);
+        if (page == MAP_FAILED && errno == ENODEV && getenv("PAGED")) break;
+        MUST(page != MAP_FAILED);
+        *page = round;
+        MUST(!munmap(page, PAGE));
+    }
+    is_over = 1;
+    MUST(!pthread_join(other, NULL) && pread(file, &other, 1, 4 * PAGE) == 1);
+}
+
+static void exec_slowly(void) {
+    MUST(open("served", O_RDONLY | O_CLOEXEC) >= 0);
+    exec_scene("nothing");
+}
+
+/* The exec waits for the server to close the file, and holds a lock that some of its files in /proc need. */
+static void an_exec_closes_a_file_that_the_task_serves_slowly(void) {
+    void *device = mount_file();
+    flush_delay = 300000;
+    if (fork() == 0) serve_file(device), _exit(0);
+    close((intptr_t)device);
+    reap(spawn(exec_slowly, 0));
+    MUST(open("served", O_RDONLY) >= 0);
+}
+
 /* In the scenes from here on, some process cannot be paged. */
 
 static void a_filter_kills_for_io_uring(void) {
@@ -270,7 +339,7 @@ static void no_process_may_be_started(void) {
 }
 
 static void nothing(void) {}
-static void data_is_limited(void) { limit(RLIMIT_DATA, MIB, MIB), exec_scene("nothing"); }
+static void data_is_limited(void) { limit(RLIMIT_DATA, 4 * MIB, 4 * MIB), exec_scene("read_only_memory"); }
 static void grow_and_fork(void) { grow(), reap(spawn(nothing, 0)); }
 static void an_exec_follows_an_unshare(void) { MUST(!unshare(CLONE_NEWPID)), exec_scene("grow_and_fork"); }
 
@@ -341,6 +410,8 @@ static const struct {
     SCENE(a_filter_kills_for_a_call_that_paging_does_not_need),
     SCENE(a_program_grows_with_a_file_open_that_its_own_thread_serves),
     SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
+    SCENE(a_subreaper_that_reads_signals_gets_one_for_each_child),
+    SCENE(a_program_writes_to_a_mapping_that_its_own_child_serves), SCENE(an_exec_closes_a_file_that_the_task_serves_slowly),
     /* The list ends here. */
     SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),
     SCENE(hold_local_memory), SCENE(read_only_memory), SCENE(a_filter_kills_for_io_uring), SCENE(data_is_limited),

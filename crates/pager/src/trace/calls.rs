@@ -9,6 +9,7 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use super::advice::exit_guard;
 use super::discard::Discard;
 use super::mappings::{adopt, exit_mremap};
+use super::rings::enter_taking_descriptor;
 use super::{Handled, Hitch, Image, Phase, Tracer, to};
 use crate::abi::PAGE;
 use crate::proc;
@@ -96,6 +97,7 @@ impl Tracer {
             libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers)?,
             libc::SYS_process_madvise => self.enter_process_madvise(id, &space, &mut registers)?,
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => Some(Call::Open),
+            libc::SYS_pidfd_getfd => enter_taking_descriptor(id, &registers)?,
             libc::SYS_fcntl => self.check_direct_descriptor(id, registers.rdi).map(|()| None)?,
             libc::SYS_lseek | libc::SYS_pread64 | libc::SYS_pwrite64 => self.enter_memory_file(id, &registers)?,
             libc::SYS_preadv | libc::SYS_pwritev | libc::SYS_preadv2 | libc::SYS_pwritev2 => {
@@ -293,7 +295,7 @@ impl Tracer {
             && self.images.get(&place).is_some_and(is_lost)
         {
             for (other, thread) in &self.threads {
-                if *other != id && thread.image == Some(place) && !proc::is_dying(*other) {
+                if *other != id && thread.image == Some(place) && (self.is_execing(*other) || !proc::is_dying(*other)) {
                     let _ = other.signal_process(libc::SIGKILL);
                 }
             }

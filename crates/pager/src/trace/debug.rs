@@ -230,7 +230,7 @@ fn owner(memory: OwnedFd, socket: &OwnedFd, threads: &HashMap<Tracee, super::Thr
     // Looking at another file system's file could block.
     let path = std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&memory))).ok()?;
     let id = Tracee(path.to_str()?.strip_prefix("/proc/")?.strip_suffix("/mem")?.parse().ok()?);
-    let thread = threads.get(&id).filter(|thread| thread.leads_process && thread.image.is_some() && is_writable)?;
+    let thread = threads.get(&id).filter(|thread| thread.leads_process && !thread.is_unpaged() && is_writable)?;
     let (real, caller) = (std::fs::metadata(path).ok()?, net::sockopt::socket_peercred(socket).ok()?);
     (caller.uid.is_root() || (caller.uid.as_raw(), caller.gid.as_raw()) == (real.uid(), real.gid())).then_some(())?;
     let given = File::from(memory).metadata().ok()?;

@@ -116,10 +116,15 @@ fn pins_buffers(id: Tracee, fd: &str) -> bool {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return true,
         _ => {}
     }
-    let Some(mount) = descriptor_field(id, fd, "mnt_id:", 10) else { return false };
-    let mounts = fs::read(format!("/proc/{}/mountinfo", id.0)).unwrap_or_default();
-    let Some(kind) = file_system(&String::from_utf8_lossy(&mounts), mount).map(String::from) else { return false };
+    let Some(kind) = file_system_of(id, fd) else { return false };
     PINNING.contains(&&*kind) || (FUSE.contains(&&*kind) && !is_linux_6_8())
+}
+
+/// The type of the file system that a descriptor is on, if that is mounted where its process can see it.
+pub(super) fn file_system_of(id: Tracee, fd: &str) -> Option<String> {
+    let mount = descriptor_field(id, fd, "mnt_id:", 10)?;
+    let mounts = fs::read(format!("/proc/{}/mountinfo", id.0)).ok()?;
+    file_system(&String::from_utf8_lossy(&mounts), mount).map(String::from)
 }
 
 /// The type of a mount's file system, without its subtype.

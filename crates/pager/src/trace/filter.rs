@@ -38,6 +38,7 @@ const TRACED: &[(i64, &[Test])] = {
         // Only the dynamic linker sets MAP_DENYWRITE, and only on files. Another file might be /dev/zero.
         (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
         (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE)]),
+        (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED), IsNot(argument(2), PROT_WRITE, 0)]),
         (SYS_brk, &[IsNot(argument(0), -1, 0)]),
         (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
         (SYS_mremap, &[]),
@@ -60,6 +61,7 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_openat, &[Is(argument(2), O_DIRECT, O_DIRECT)]),
         (SYS_open_by_handle_at, &[Is(argument(2), O_DIRECT, O_DIRECT)]),
         (SYS_openat2, &[]),
+        (SYS_pidfd_getfd, &[]),
         (SYS_fcntl, &[Is(argument(1), -1, F_SETFL), Is(argument(2), O_DIRECT, O_DIRECT)]),
         (SYS_lseek, &[IsNot(argument(1) + 4, ADDRESS, 0), Is(argument(2), -1, SEEK_SET)]),
         (SYS_pread64, &[IsNot(argument(3) + 4, ADDRESS, 0)]),

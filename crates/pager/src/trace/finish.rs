@@ -9,6 +9,7 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::remainder::{Cursor, Cut, Expiry, INTERRUPTED, Merge, Remainder, is_interruption};
 use super::signals::{Signals, again};
+use super::small::read_if_present;
 use super::{Handled, Hitch, Phase, Tracer};
 
 /// A call that is being made again for the rest of its bytes or of its time.
@@ -60,8 +61,15 @@ impl Tracer {
         registers: Registers,
         cursor: Cursor,
     ) -> Result<Option<(Remainder, Cursor)>, Hitch> {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(None) };
-        let mut cut = Cut { id, registers, cursor, read: &mut |address| self.read_kept(id, &space, address) };
+        let space = self.image(id).map(|image| Arc::clone(&image.space));
+        if self.thread(id).is_unpaged() {
+            return Ok(None);
+        }
+        let read = &mut |address| match &space {
+            Some(space) => self.read_kept(id, space, address),
+            None => Ok(read_if_present(id, address)),
+        };
+        let mut cut = Cut { id, registers, cursor, read };
         match cut.remainder() {
             Ok(remainder) => Ok(Some((remainder, cut.cursor))),
             Err(None) => Ok(None),

@@ -24,6 +24,8 @@ const SIGNALS_MAX: usize = 256;
 pub struct Helpers {
     /// The helpers that are, or may become, children of the tenant's processes.
     children: HashMap<Tracee, Life>,
+    /// Those of them that are evictors.
+    evictors: HashSet<Tracee>,
     /// The evictor of each launcher that has yet to exit.
     launched: HashMap<Tracee, Tracee>,
     /// The threads whose last stop was the entry to a wait. If a thread had a helper for a child then, this has the
@@ -52,12 +54,18 @@ impl Helpers {
         }
     }
 
+    pub fn is_evictor(&self, id: Tracee) -> bool {
+        self.evictors.contains(&id) && self.children.contains_key(&id)
+    }
+
     pub fn add_launcher(&mut self, launcher: Tracee) {
         self.children.insert(launcher, Life::Running);
     }
 
     pub fn add_evictor(&mut self, evictor: Tracee, launcher: Tracee) {
         self.children.insert(evictor, Life::Running);
+        self.evictors.retain(|id| self.children.contains_key(id));
+        self.evictors.insert(evictor);
         self.launched.insert(launcher, evictor);
     }
 }
@@ -85,6 +93,9 @@ impl Tracer {
                 if self.interrupt_waits_of_parent(id) {
                     return Err(Hitch::Wait);
                 }
+                if let Some(reaper) = self.adopter(id).filter(|_| self.helpers.is_evictor(id)) {
+                    self.hold_reaper(reaper, id)?;
+                }
             }
             Some(_) if has_ended => self.note_end_of_helper(id),
             _ => {}
@@ -109,7 +120,7 @@ impl Tracer {
                     && proc::is_thread_of(**id, parent))
         };
         // The first process of a pid namespace does not report its end until every helper in it has gone.
-        let waiters = self.helpers.waiters.keys().filter(is_its_thread).filter(|id| !proc::is_dying(**id));
+        let waiters = self.helpers.waiters.keys().filter(is_its_thread).filter(|id| !self.is_leaving(**id));
         waiters.filter(|id| id.interrupt().is_ok()).count() > 0
     }
 
@@ -140,7 +151,9 @@ impl Tracer {
     /// Whether a wait with these options could return one of these children that is not a helper.
     fn has_own_child(&self, children: &[Tracee], options: u64) -> bool {
         // Adoption turns a clone child into an ordinary one.
-        let is_clone = |child: &Tracee| self.helpers.clone_children.contains(child) && proc::is_clone_child(*child);
+        let is_clone = |child: &Tracee| {
+            self.helpers.clone_children.contains(child) && (self.is_execing(*child) || proc::is_clone_child(*child))
+        };
         let is_eligible =
             |child: &Tracee| has(options, libc::__WALL) || is_clone(child) == has(options, libc::__WCLONE);
         children.iter().any(|child| !self.is_helper(*child) && is_eligible(child))
@@ -184,14 +197,23 @@ impl Tracer {
 
     /// Whether the SIGCHLD that a thread is about to get tells only of a helper.
     pub(super) fn is_signal_from_helper(&mut self, id: Tracee) -> bool {
+        // The signal of a child that has ended or stopped may have merged with this one.
+        self.was_sent_by_helper(id) && !self.has_own_child_in(id, &['Z', 'T', 't'])
+    }
+
+    /// Whether that signal names a helper. It says so only once.
+    pub(super) fn was_sent_by_helper(&mut self, id: Tracee) -> bool {
         let is_this = |(parent, sender): &(Tracee, u32)| {
             id.signal_sender().ok() == Some(*sender) && proc::is_thread_of(id, *parent)
         };
         let Some(index) = self.helpers.signals.iter().position(is_this) else { return false };
-        self.helpers.signals.remove(index);
-        // The signal of a child that has ended or stopped may have merged with this one.
-        let has_news = |child: &Tracee| !self.is_helper(*child) && matches!(proc::state(*child), Some('Z' | 'T' | 't'));
-        !children(id, 0).iter().any(has_news)
+        self.helpers.signals.remove(index).is_some()
+    }
+
+    /// Whether the thread's process has a child, other than a helper, in one of these states.
+    pub(super) fn has_own_child_in(&self, id: Tracee, states: &[char]) -> bool {
+        let is_so = |child: &Tracee| proc::state(*child).is_some_and(|state| states.contains(&state));
+        children(id, 0).iter().any(|child| !self.is_helper(*child) && is_so(child))
     }
 }
 

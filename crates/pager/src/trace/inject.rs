@@ -1,9 +1,8 @@
-//! Borrowing a stopped thread to run the stub: once after each exec, and once more if the space needs an evictor.
+//! Borrowing a stopped thread to run the stub: once when its program is no longer small, and once more if the space needs an evictor.
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -18,13 +17,14 @@ use rustix::net::{
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_getfd, pidfd_open, prlimit};
 
 use super::calls::open_page_map;
+use super::mappings::adopt_used;
+use super::rings::has_ring;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
 use super::{Handled, Hitch, Phase, Thread, Tracer, to};
-use crate::Failure;
 use crate::abi::{TRAP_CALL, area, job, trap};
 use crate::crew::lock;
 use crate::evictor::Evictor;
-use crate::proc;
+use crate::proc::{self, Layout};
 use crate::space::{Origin, pages};
 use crate::table::Table;
 
@@ -35,9 +35,8 @@ const _: () = assert!(STUB.len() as u64 <= area::CODE_END);
 const BOOTSTRAP: u64 = u64::from_le_bytes([0x95, 0x0F, 0x05, 0x48, 0x93, 0x0F, 0x05, 0xCC]);
 /// Under a lower limit on address space or data, the stub's area could be what makes the program fail.
 const MEMORY_LIMIT_MIN: u64 = 16 << 20;
-/// Spaces go without an evictor while together they map less than the cap divided by this. Most processes are small
-/// and short-lived.
-const UNEVICTABLE_SHARE: u64 = 8;
+/// Small processes, and spaces that have no evictor, together map less than the cap divided by this.
+pub(super) const UNEVICTABLE_SHARE: u64 = 8;
 
 /// What a borrowed thread is owed, and how far its job has come.
 pub struct Loan {
@@ -54,20 +53,19 @@ enum Step {
     /// It is mapping the stub's area, with a word of the vDSO replaced. Reading the program's own code could mean
     /// waiting for a file system.
     Bootstrap {
-        vdso: u64,
         code: u64,
-        segments: Vec<Range<u64>>,
+        layout: Layout,
     },
     Attach {
         stub: u64,
-        segments: Vec<Range<u64>>,
+        layout: Layout,
         handover: Option<io::Result<(OwnedFd, Anchor)>>,
     },
     /// The stub has finished, and the userfaultfd may be waiting for the processor blade to enable it.
     Enable {
         uffd: Uffd,
         origin: Origin,
-        segments: Vec<Range<u64>>,
+        layout: Layout,
         asked: bool,
     },
     Done,
@@ -81,32 +79,55 @@ impl Tracer {
         // A thread other than the first takes over the first one's id.
         let former = id.other()?;
         let confinement = self.threads.get(&former).map(|thread| thread.confinement).unwrap_or_default();
+        let was_unpaged = self.threads.get(&former).is_none_or(Thread::is_unpaged);
         self.waiting.retain(|(waiter, _)| *waiter != former);
+        self.execing.remove(&former);
         for gone in [former, id] {
             self.leave_image(gone);
             self.threads.remove(&gone);
         }
         self.threads.insert(id, Thread { confinement, ..Thread::new(id, Phase::Running) });
 
+        if !std::mem::replace(&mut self.started, true) {
+            self.check_inherited_descriptors(id);
+        }
         let saved = Registers { rax: 0, ..id.registers()? };
-        let patch = |(segments, vdso)| Ok((segments, vdso, id.swap_word(vdso, BOOTSTRAP)?));
-        let patched = match self.obstacle_to_attaching(id, &saved) {
+        let obstacle = if saved.cs != CODE_SEGMENT_64_BIT {
+            Some(Obstacle::Not64Bit)
+        } else if was_unpaged && has_ring(id) {
+            Some(Obstacle::ForeignRing)
+        } else {
+            confinement.against_attaching()
+        };
+        if let Some(obstacle) = obstacle {
+            self.leave_unpaged(id, &obstacle);
+        } else if !self.begin_small(id) && self.begin_attaching(id, saved)? {
+            return Ok(());
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Has a thread attach to its program, and then go on with the registers `saved`. Returns false, with the thread
+    /// still stopped and its process left unpaged, if that cannot be tried.
+    pub(super) fn begin_attaching(&mut self, id: Tracee, saved: Registers) -> Result<bool, Hitch> {
+        let patch = |layout: Layout| Ok((id.swap_word(layout.vdso, BOOTSTRAP)?, layout));
+        let patched = match self.obstacle_to_attaching(id) {
             Some(obstacle) => Err(obstacle),
-            None => proc::first_mappings(id).and_then(patch).map_err(|error| match error.kind() {
+            None => proc::layout(id).and_then(patch).map_err(|error| match error.kind() {
                 io::ErrorKind::PermissionDenied => Obstacle::Uninspectable,
                 _ => Obstacle::Step("place its code there", error),
             }),
         };
-        let (segments, vdso, code) = match patched {
+        let (code, layout) = match patched {
             Ok(patched) => patched,
             Err(obstacle) => {
                 self.leave_unpaged(id, &obstacle);
-                return self.resume(id, Resume::Run(0));
+                return Ok(false);
             }
         };
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
         let mapping = Registers {
-            rip: vdso,
+            rip: layout.vdso,
             rbp: libc::SYS_mmap.cast_unsigned(),
             rbx: TRAP_CALL.into(),
             rdi: 0,
@@ -117,21 +138,17 @@ impl Tracer {
             r9: 0,
             ..saved
         };
-        self.borrow(id, saved, false, Step::Bootstrap { vdso, code, segments })?;
-        self.redirect(id, mapping)
+        self.borrow(id, saved, false, Step::Bootstrap { code, layout })?;
+        self.redirect(id, mapping).map(|()| true)
     }
 
-    /// What is known to keep the stub out of a new program, before it is tried.
-    fn obstacle_to_attaching(&self, id: Tracee, registers: &Registers) -> Option<Obstacle> {
+    /// What is known to keep the stub out of a process at present, before it is tried.
+    fn obstacle_to_attaching(&self, id: Tracee) -> Option<Obstacle> {
         let mut limits = proc::limits(id, ["Max address space", "Max data size"]).into_iter().flatten();
-        if registers.cs != CODE_SEGMENT_64_BIT {
-            Some(Obstacle::Not64Bit)
-        } else if self.is_full() {
+        if self.is_full() {
             Some(Obstacle::TooManyProcesses(self.pager.places))
-        } else if limits.any(|[soft, _]| soft < MEMORY_LIMIT_MIN) {
-            Some(Obstacle::LittleMemory)
         } else {
-            self.threads[&id].confinement.against_attaching()
+            limits.any(|[soft, _]| soft < MEMORY_LIMIT_MIN).then_some(Obstacle::LittleMemory)
         }
     }
 
@@ -173,7 +190,9 @@ impl Tracer {
         }
         let mapped = image.space.table().mapped.iter().map(|range| range.end - range.start).sum();
         self.unevictable -= std::mem::take(&mut image.unevictable);
-        if self.unevictable + mapped <= self.pager.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE {
+        if self.unevictable + self.small_pages.load(SeqCst).cast_unsigned() + mapped
+            <= self.pager.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE
+        {
             image.unevictable = mapped;
             self.unevictable += mapped;
             return self.resume(id, how);
@@ -249,16 +268,16 @@ impl Tracer {
             return Ok(());
         };
         match &mut loan.step {
-            Step::Bootstrap { vdso, code, segments } => {
+            Step::Bootstrap { code, layout } => {
                 let stub = now.rbx;
                 let copy =
                     |()| File::options().write(true).open(format!("/proc/{}/mem", id.0))?.write_all_at(STUB, stub);
                 if let Err(error) = succeeded(stub.wrapping_neg()).and_then(copy) {
                     return self.end_job(id, Some(Obstacle::Step("place its code there", error)));
                 }
-                id.swap_word(*vdso, *code)?;
+                id.swap_word(layout.vdso, *code)?;
                 let start = entering(stub, job::ATTACH, loan.registers);
-                loan.step = Step::Attach { stub, segments: std::mem::take(segments), handover: None };
+                loan.step = Step::Attach { stub, layout: std::mem::take(layout), handover: None };
                 self.redirect(id, start)
             }
             // If this fails, the stub finds its channel closed and gives up.
@@ -270,10 +289,10 @@ impl Tracer {
                 }));
                 self.resume(id, Resume::Run(0))
             }
-            Step::Attach { stub, segments, handover } => match conclude_attaching(handover.take(), now.rsi) {
+            Step::Attach { stub, layout, handover } => match conclude_attaching(handover.take(), now.rsi) {
                 Ok((uffd, anchor)) => {
-                    let (origin, segments) = (Origin { stub: *stub, anchor }, std::mem::take(segments));
-                    loan.step = Step::Enable { uffd, origin, segments, asked: false };
+                    let (origin, layout) = (Origin { stub: *stub, anchor }, std::mem::take(layout));
+                    loan.step = Step::Enable { uffd, origin, layout, asked: false };
                     self.follow_trap(id)
                 }
                 Err(Obstacle::FewDescriptors) if loan.files.is_none() => {
@@ -284,8 +303,6 @@ impl Tracer {
                         None => self.end_job(id, Some(Obstacle::FewDescriptors)),
                     }
                 }
-                // The first program is refused it, so no program of the task could be paged.
-                Err(Obstacle::NoIoUring(error)) if !self.started => Err(Hitch::Fatal(Failure::NoAnchor(error))),
                 Err(obstacle) => self.end_job(id, Some(obstacle)),
             },
             Step::Enable { uffd, asked, .. } => {
@@ -293,13 +310,13 @@ impl Tracer {
                 if !uffd.is_enabled() {
                     return Err(Hitch::Wait);
                 }
-                // This thread owns no space, so forks may have taken the last place since its exec.
+                // This thread owns no space, so forks may have taken the last place since it began to attach.
                 if self.is_full() {
                     return self.end_job(id, Some(Obstacle::TooManyProcesses(self.pager.places)));
                 }
                 let Phase::Borrowed(loan) = &mut self.thread(id).phase else { return Ok(()) };
-                if let Step::Enable { uffd, origin, segments, .. } = std::mem::replace(&mut loan.step, Step::Done) {
-                    self.attach(id, uffd, origin, segments)?;
+                if let Step::Enable { uffd, origin, layout, .. } = std::mem::replace(&mut loan.step, Step::Done) {
+                    self.attach(id, uffd, origin, layout)?;
                 }
                 self.give_back(id, true)
             }
@@ -323,8 +340,8 @@ impl Tracer {
     /// Ends a job that has failed for a reason, or else that of starting an evictor.
     fn end_job(&mut self, id: Tracee, obstacle: Option<Obstacle>) -> Handled {
         let Phase::Borrowed(loan) = &self.thread(id).phase else { return Ok(()) };
-        if let Step::Bootstrap { vdso, code, .. } = loan.step {
-            id.swap_word(vdso, code)?;
+        if let Step::Bootstrap { code, layout } = &loan.step {
+            id.swap_word(layout.vdso, *code)?;
         }
         if let Some(image) = self.image(id) {
             // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
@@ -340,21 +357,16 @@ impl Tracer {
         self.give_back(id, false)
     }
 
-    fn attach(&mut self, id: Tracee, uffd: Uffd, origin: Origin, segments: Vec<Range<u64>>) -> Handled {
-        let heap_end = proc::heap_start(id).map_err(to("find a program's heap"))?;
+    fn attach(&mut self, id: Tracee, uffd: Uffd, origin: Origin, layout: Layout) -> Handled {
+        let heap_end = layout.heap_end.map_or_else(|| proc::heap_start(id), Ok).map_err(to("find a program's heap"))?;
         let space = self.pager.add_space(uffd, origin.into(), Table::default()).map_err(Hitch::Fatal)?;
         let place = self.add_image(space, heap_end).space.place;
-        self.join_image(id, place);
+        let has_run = self.thread(id).small.is_some();
+        self.outgrow(id, place);
         let space = &self.images[&place].space;
         open_page_map(id, space);
         space.uffd.register(space.sentinel()).map_err(to("register a program's memory"))?;
-        for segment in segments {
-            space.uffd.register(segment.clone()).map_err(to("register a program's memory"))?;
-            space.table().map(pages(segment));
-        }
-        if !std::mem::replace(&mut self.started, true) {
-            self.check_inherited_descriptors(id);
-        }
+        layout.segments.into_iter().for_each(|segment| adopt_used(space, pages(segment), has_run));
         Ok(())
     }
 
@@ -444,14 +456,9 @@ fn succeeded(error_number: u64) -> io::Result<()> {
 }
 
 pub(super) fn take_descriptor(id: Tracee, fd: u64) -> io::Result<OwnedFd> {
-    let process = pidfd_open(Pid::from_raw(process_of(id).0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+    let process =
+        pidfd_open(Pid::from_raw(proc::process_of(id).0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
     Ok(pidfd_getfd(process, i32::try_from(fd).map_err(io::Error::other)?, PidfdGetfdFlags::empty())?)
-}
-
-fn process_of(id: Tracee) -> Tracee {
-    let status = std::fs::read(format!("/proc/{}/status", id.0)).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok()).map_or(id, Tracee)
 }
 
 pub fn send_descriptor(socket: &OwnedFd, fd: BorrowedFd<'_>) -> io::Result<()> {

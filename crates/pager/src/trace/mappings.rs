@@ -11,6 +11,8 @@ use crate::proc;
 use crate::space::{Space, addresses};
 use crate::table::{State, Unsettled};
 
+const PAGES_PER_LOOK: usize = 4096;
+
 impl Tracer {
     pub(super) fn enter_mmap(
         &mut self,
@@ -97,6 +99,22 @@ pub(super) fn adopt(image: &Image, pages: Range<u64>) {
         image.space.table().map(pages.clone());
         if image.locks_new_mappings {
             pin_filled(&image.space, pages);
+        }
+    }
+}
+
+/// Begins to page a mapping that a small process has made, with the pages that it has touched.
+pub(super) fn adopt_used(space: &Space, pages: Range<u64>, may_be_used: bool) {
+    if !register(space, pages.clone()) {
+        return;
+    }
+    space.table().map(pages.clone());
+    for first in pages.clone().step_by(PAGES_PER_LOOK).take_while(|_| may_be_used) {
+        let seen = space.observe(first..pages.end.min(first + PAGES_PER_LOOK as u64));
+        let mut table = space.table();
+        // A small process has no guard pages, so what looks like one is in swap.
+        for (page, _) in (first..).zip(seen).filter(|(_, seen)| seen.is_present() || seen.is_guard()) {
+            table.set(page, State::Resident);
         }
     }
 }

@@ -19,11 +19,14 @@ mod kept;
 mod kill;
 mod mappings;
 mod memory_file;
+mod reapers;
 mod remainder;
 mod rings;
 mod screen;
+mod served;
 mod signals;
 mod sleepers;
+mod small;
 mod starvation;
 mod stub_calls;
 mod threads;
@@ -33,7 +36,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
@@ -43,7 +46,7 @@ pub use self::inject::send_descriptor;
 use crate::abi::STRANDED;
 use crate::pager::Pager;
 use crate::space::Space;
-use crate::{Failure, Privilege, proc};
+use crate::{Failure, Privilege};
 
 /// A new thread whose parent has not reported it by now has lost its parent to a SIGKILL. It never ran.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
@@ -62,6 +65,11 @@ pub struct Tracer {
     waiting: VecDeque<(Tracee, Stop)>,
     /// The mapped pages of the spaces that have no evictor.
     unevictable: u64,
+    /// The pages that the small processes have asked for.
+    small_pages: Arc<AtomicI64>,
+    /// The threads that may be inside an exec, each with the first thread of its process.
+    execing: HashMap<Tracee, Tracee>,
+    reaper_hold: Option<reapers::Hold>,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
     /// The spaces whose discarding threads are held back for the pager's sake, and since when.
@@ -90,8 +98,11 @@ pub struct Tracer {
 
 struct Thread {
     leads_process: bool,
-    /// `None` before the first exec, from each exec until the stub has attached, and in a process that is not paged.
+    /// `None` until the stub has attached to its program, and in a process that is not paged.
     image: Option<u32>,
+    /// What stands for its image while its process is small.
+    small: Option<Arc<small::Small>>,
+    cloning: small::Cloning,
     phase: Phase,
     /// How it goes on once the tenant is thawed.
     parked: Option<Resume>,
@@ -180,6 +191,8 @@ impl Thread {
         Self {
             leads_process: id.leads_process(),
             image: None,
+            small: None,
+            cloning: small::Cloning::default(),
             phase,
             parked: None,
             exit_word: 0,
@@ -190,6 +203,11 @@ impl Thread {
             yields_since: None,
             sleep: None,
         }
+    }
+
+    /// Whether its process keeps all of its memory local, however it grows.
+    fn is_unpaged(&self) -> bool {
+        self.image.is_none() && self.small.is_none()
     }
 }
 
@@ -202,6 +220,9 @@ impl Tracer {
             images: HashMap::default(),
             waiting: VecDeque::new(),
             unevictable: 0,
+            small_pages: Arc::default(),
+            execing: HashMap::default(),
+            reaper_hold: None,
             bereaved: Vec::new(),
             starved: HashMap::default(),
             accesses: HashMap::default(),
@@ -247,9 +268,10 @@ impl Tracer {
         self.relieve_starvation();
         self.count_unpaged();
         self.scan_descriptors();
-        for (place, _) in self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT) {
+        let overdue: Vec<_> = self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT).collect();
+        for (place, _) in overdue {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
-            if users.any(|(id, _)| !proc::is_dying(*id)) {
+            if users.any(|(id, _)| !self.is_leaving(*id)) {
                 self.pager.fail(Failure::LostEvictor);
             }
         }
@@ -300,7 +322,11 @@ impl Tracer {
     }
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
+        self.execing.remove(&id);
         self.watch_helpers(id, stop)?;
+        if self.follow_reaper(id, stop)? {
+            return Ok(());
+        }
         if let Stop::Exited(_) | Stop::Killed(_) | Stop::Exec = stop {
             self.lose_debuggee(id, stop);
         }

@@ -2,7 +2,12 @@
 //!
 //! Advice that came through a ring could change memory behind the pager's back. So each ring starts disabled, and is
 //! enabled only after `IORING_OP_MADVISE` has been forbidden on it. That request then fails with `EACCES`.
+//!
+//! Any other ring is kept away from paged memory. A program that inherits one stays local, `pidfd_getfd` is refused for
+//! rings, and the kernel passes none through a socket.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -11,7 +16,9 @@ use fatewire_sys::ring;
 
 use super::calls::{Call, may_inspect, refuse, span};
 use super::inject::take_descriptor;
+use super::screen::int;
 use super::{Handled, Hitch, Tracer};
+use crate::proc;
 use crate::space::Space;
 
 /// Where `io_uring_params` has its flags.
@@ -75,6 +82,25 @@ impl Tracer {
         space.must_move_pages.store(true, SeqCst);
         self.pause_eviction(id, space)
     }
+}
+
+/// Deals with the entry to `pidfd_getfd`. The descriptor that it gives may be open for direct I/O.
+pub(super) fn enter_taking_descriptor(id: Tracee, call: &Registers) -> Result<Option<Call>, Hitch> {
+    let described = proc::read(id, &format!("fdinfo/{}", int(call.rdi))).unwrap_or_default();
+    let owner = proc::word_after(&described, "Pid:").unwrap_or_default();
+    if is_ring(format!("/proc/{owner}/fd/{}", int(call.rsi))) {
+        return refuse(id, call, libc::EPERM).map(|()| None);
+    }
+    Ok(Some(Call::Open))
+}
+
+/// Whether the process has a descriptor of any ring.
+pub(super) fn has_ring(id: Tracee) -> bool {
+    fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten().any(|entry| is_ring(entry.path()))
+}
+
+fn is_ring(link: impl AsRef<Path>) -> bool {
+    fs::read_link(link).is_ok_and(|name| name.as_os_str() == "anon_inode:[io_uring]")
 }
 
 /// Fails for a ring that is enabled already, or that has restrictions of its own.

@@ -2,6 +2,7 @@
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
+use super::calls::has;
 use super::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use super::signals::again;
 use super::{Handled, Phase, Tracer};
@@ -15,13 +16,21 @@ impl Tracer {
     pub(super) fn screen_call(&mut self, id: Tracee) -> Handled {
         let (architecture, number) = id.call()?;
         let is_native = architecture == ARCHITECTURE_X86_64 && number < X32_CALLS.into();
-        let is_paged = self.thread(id).image.is_some();
+        let small = self.thread(id).small.clone();
+        let is_paged = self.thread(id).image.is_some() || small.is_some();
+        if is_native && matches!(number, libc::SYS_execve | libc::SYS_execveat) {
+            self.note_exec(id);
+        }
         match number {
             // These calls have other numbers, by which the tracer cannot follow memory.
             _ if !is_native && is_paged => self.answer(id, id.registers()?, -libc::ENOSYS),
             _ if !is_native => self.enter_foreign_call(id, architecture),
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
             libc::SYS_kill => self.enter_kill(id),
+            libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {
+                self.enter_shared_mmap(id, id.registers()?)
+            }
+            _ if let Some(small) = small => self.enter_small_call(id, small),
             libc::SYS_unshare => self.start_evictor_first(id),
             libc::SYS_prctl if int(id.registers()?.rdi) == libc::PR_SET_CHILD_SUBREAPER => self.start_evictor_first(id),
             libc::SYS_seccomp | libc::SYS_prctl if super::confinement::installs_filter(&id.registers()?) => {

@@ -58,7 +58,8 @@ impl Tracer {
             }
         }
         for id in self.sampler.left.split_off(self.sampler.left.len().saturating_sub(BATCH)) {
-            let Some(thread) = self.threads.get_mut(&id) else { continue };
+            let is_execing = self.is_execing(id);
+            let Some(thread) = self.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
             // A thread that is awake keeps its record, since it may be on its way to the stop that needs it.
             if let Some((switches, true)) = switches(id)
                 && thread.sleep.is_none_or(|sleep| sleep.switches != switches)

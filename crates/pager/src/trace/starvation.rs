@@ -35,6 +35,7 @@ impl Tracer {
             for (id, thread) in &self.threads {
                 if thread.image == Some(*place)
                     && matches!(thread.phase, Phase::Running)
+                    && !self.is_execing(*id)
                     && proc::is_changing_mappings(*id)
                 {
                     // That fails only for a thread that has gone.

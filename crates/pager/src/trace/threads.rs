@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
@@ -12,13 +13,15 @@ use crate::space::Space;
 impl Tracer {
     /// Each address space by its place, with one of its threads. That is not the first if there is another, since the
     /// first may have exited long before its process.
-    pub fn spaces(&self) -> BTreeMap<u32, (Tracee, &Space)> {
+    pub fn spaces(&self) -> BTreeMap<u32, (Tracee, &AtomicI64)> {
         let mut spaces = BTreeMap::new();
         for (id, thread) in &self.threads {
             if let Some(image) = thread.image.and_then(|place| self.images.get(&place))
                 && !(thread.leads_process && spaces.contains_key(&image.space.place))
             {
-                spaces.insert(image.space.place, (*id, &*image.space));
+                spaces.insert(image.space.place, (*id, &image.space.local_pages));
+            } else if let Some(small) = &thread.small {
+                spaces.insert(self.pager.places + id.0.cast_unsigned(), (*id, &small.pages));
             }
         }
         spaces
@@ -59,19 +62,20 @@ impl Tracer {
     pub(super) fn claim_child(&mut self, id: Tracee) -> Handled {
         let child = id.other()?;
         let (mut place, mut forked) = (self.thread(id).image, false);
+        let (small, small_exit_word) = self.small_child(id).unzip();
         let exit_word = match self.thread(id).phase {
             Phase::Calling(Call::Clone { exit_word }) => exit_word,
             Phase::Calling(Call::Fork) => {
                 (place, forked) = (self.adopt_newborn(id), true);
                 self.thread(id).exit_word
             }
-            _ => 0,
+            _ => small_exit_word.unwrap_or(0),
         };
         let phase = Phase::Newborn { forked };
         // It may have been killed and collected already.
         let exists = child.exists();
         let confinement = self.thread(id).confinement;
-        self.threads.insert(child, Thread { confinement, ..Thread::new(child, phase) });
+        self.threads.insert(child, Thread { confinement, small, ..Thread::new(child, phase) });
         if self.thread(child).leads_process {
             self.helpers.add_process(child);
         }

@@ -11,7 +11,7 @@ use super::calls::refuse;
 use super::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use super::screen::int;
 use super::signals::missing;
-use super::{Handled, Hitch, Tracer};
+use super::{Handled, Hitch, Thread, Tracer};
 use crate::proc;
 use crate::space::Space;
 use crate::table::{Census, State};
@@ -35,6 +35,8 @@ pub enum Obstacle {
     UnknownFilter,
     #[error("it may not use io_uring ({0}); see the sysctl kernel.io_uring_disabled")]
     NoIoUring(io::Error),
+    #[error("it has inherited an io_uring that was made outside the task, or by a process that is not paged")]
+    ForeignRing,
     #[error("its limit on open files leaves fewer than three free descriptors")]
     FewDescriptors,
     #[error("its limit on address space or data is too tight for the pager's code")]
@@ -79,9 +81,10 @@ impl Tracer {
         }
     }
 
-    /// The thread's new program goes without an address space of the pager's, and so do its forks.
+    /// The thread's program goes without an address space of the pager's, and so do its forks.
     pub(super) fn leave_unpaged(&mut self, id: Tracee, obstacle: &Obstacle) {
         self.explain(id, obstacle);
+        self.thread(id).small = None;
         self.unpaged.due.get_or_insert_with(Instant::now);
         self.started = true;
     }
@@ -91,7 +94,7 @@ impl Tracer {
         if self.unpaged.due.is_none_or(|due| due > Instant::now()) {
             return;
         }
-        let processes = self.tenant_threads().filter(|(_, thread)| thread.leads_process && thread.image.is_none());
+        let processes = self.tenant_threads().filter(|(_, thread)| thread.leads_process && thread.is_unpaged());
         let pinned = processes.map(|(id, _)| proc::anonymous_pages(*id)).sum();
         let now = Census { pinned, ..Census::default() };
         self.pager.budget.record(std::mem::replace(&mut self.unpaged.counted, now), now);
@@ -140,7 +143,7 @@ impl Tracer {
 
     /// Whether the thread runs 32-bit code, whose calls have other numbers than the tracer knows.
     pub(super) fn is_32_bit(&self, id: Tracee) -> bool {
-        self.threads.get(&id).is_some_and(|thread| thread.image.is_none())
+        self.threads.get(&id).is_some_and(Thread::is_unpaged)
             && id.registers().is_ok_and(|now| now.cs != CODE_SEGMENT_64_BIT)
     }
 

@@ -1,0 +1,115 @@
+//! Taking back the SIGCHLD that an evictor's end sends to a reaper of the tenant's.
+//!
+//! The reaper may read it with `signalfd` or `sigwait`, which the tracer does not see. So all of the reaper's threads
+//! stay stopped while the evictor ends. One of them then runs with only SIGCHLD unblocked, which stops it again at once
+//! for that signal, before any of its own code has run.
+
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Resume, Stop, Tracee};
+
+use super::{Handled, Hitch, Phase, Tracer};
+use crate::proc;
+
+/// The longest that a reaper is held. The evictor's end may have to free all of a process's memory.
+const HOLD_MAX: Duration = Duration::from_secs(5);
+
+/// A reaper that is held for the end of one evictor.
+pub struct Hold {
+    evictor: Tracee,
+    reaper: Tracee,
+    threads: Vec<Tracee>,
+    since: Instant,
+    stage: Stage,
+    /// Whether a child of its own has ended meanwhile, so that the two signals may have merged.
+    has_news: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The evictor has yet to end.
+    Ending,
+    /// The signal has been sent. This thread, once one is chosen, is let on to a stop at which it can take signals.
+    Sent(Option<Tracee>),
+    /// This thread is about to take the signal, and then gets this mask back.
+    Taking(Tracee, u64),
+}
+
+impl Tracer {
+    /// Waits until no thread of the reaper can read a signal, so that the evictor may leave its exit stop.
+    pub(super) fn hold_reaper(&mut self, reaper: Tracee, evictor: Tracee) -> Handled {
+        self.reaper_hold.take_if(|hold| hold.since.elapsed() > HOLD_MAX && hold.evictor != evictor);
+        if self.dying || self.is_leaving(reaper) {
+            return Ok(());
+        }
+        let hold = self.reaper_hold.get_or_insert_with(|| {
+            let threads = proc::threads(reaper).into_iter().filter(|id| id.interrupt().is_ok()).collect();
+            Hold { evictor, reaper, threads, since: Instant::now(), stage: Stage::Ending, has_news: false }
+        });
+        let is_awake = |id: &Tracee| matches!(proc::state(*id), Some('R' | 'S'));
+        if hold.evictor != evictor || (hold.since.elapsed() < HOLD_MAX && hold.threads.iter().any(is_awake)) {
+            return Err(Hitch::Wait);
+        }
+        Ok(())
+    }
+
+    /// Looks at a stop of any thread while a reaper is held, and says whether it has dealt with that stop.
+    pub(super) fn follow_reaper(&mut self, id: Tracee, stop: Stop) -> Result<bool, Hitch> {
+        let Some(hold) = &mut self.reaper_hold else { return Ok(false) };
+        let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
+        if has_ended && id == hold.evictor {
+            hold.stage = Stage::Sent(None);
+        } else if has_ended && proc::parent(id) == Some(hold.reaper) {
+            hold.has_news |= !self.helpers.is_evictor(id);
+        }
+        if !hold.threads.contains(&id) {
+            return Ok(false);
+        }
+        let is_gone = has_ended || matches!(stop, Stop::Exiting | Stop::Exec);
+        match hold.stage {
+            Stage::Taking(taker, mask) if taker == id => {
+                let has_news = self.reaper_hold.take().is_some_and(|hold| hold.has_news);
+                return if has_ended { Ok(false) } else { self.take_signal(id, stop, mask, has_news) };
+            }
+            Stage::Taking(..) if !is_gone => return Err(Hitch::Wait),
+            _ if is_gone => hold.threads.retain(|thread| *thread != id),
+            _ if self.dying || hold.since.elapsed() > HOLD_MAX => hold.threads.clear(),
+            Stage::Sent(chosen) if chosen.is_none_or(|chosen| chosen == id || !hold.threads.contains(&chosen)) => {
+                hold.stage = Stage::Sent(Some(id));
+                return self.approach_signal(id, stop);
+            }
+            _ => return Err(Hitch::Wait),
+        }
+        self.reaper_hold.take_if(|hold| hold.threads.is_empty());
+        Ok(false)
+    }
+
+    fn approach_signal(&mut self, id: Tracee, stop: Stop) -> Result<bool, Hitch> {
+        let is_free = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
+        if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
+            self.reaper_hold = None;
+        } else if stop != Stop::Paused {
+            id.interrupt()?;
+        } else if is_free {
+            let mask = id.swap_signal_mask(!(1 << (libc::SIGCHLD - 1)))?;
+            self.reaper_hold.iter_mut().for_each(|hold| hold.stage = Stage::Taking(id, mask));
+            return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+        }
+        Ok(false)
+    }
+
+    /// Drops the signal if it tells only of the evictor. Otherwise the kernel queues it again, if it is blocked.
+    fn take_signal(&mut self, id: Tracee, stop: Stop, mask: u64, has_news: bool) -> Result<bool, Hitch> {
+        id.swap_signal_mask(mask)?;
+        if stop != Stop::Signal(libc::SIGCHLD) {
+            return Ok(false);
+        }
+        let is_dropped = self.was_sent_by_helper(id) && !has_news && !self.has_own_child_in(id, &['T', 't']);
+        if !is_dropped && mask >> (libc::SIGCHLD - 1) & 1 == 0 {
+            return Ok(false);
+        }
+        // The thread's interrupted call is dealt with at the stop that this brings.
+        id.interrupt()?;
+        Ok(id.resume(Resume::Run(if is_dropped { 0 } else { libc::SIGCHLD })).map(|()| true)?)
+    }
+}
