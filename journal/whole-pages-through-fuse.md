@@ -20,27 +20,21 @@ If the call goes on, the rest of the page is read, or taken from the caller's bu
 next request of the same call uses that result. Nothing is acknowledged before it is on the blades.
 
 A call through io_uring or AIO cannot be looked at. If its request is long enough to have been cut from one buffer, it is answered
-short. A shorter one may have been cut for its number of buffers, but answering all of those short would break every unaligned call.
-So it is served, and the question moves to the thread's next request, if that begins where this one ended:
+short. If it was cut for its number of buffers, the page is not atomic, and the manual says so.
 
-- In `io_submit`, a write that begins where none of the submitted calls does is the rest of one. It is refused, and the call returns
-  the count so far.
-- For a read the page is read again. If the part already given, or else the part now wanted, is unchanged,
-  one answer is right for a new call and for the old one. Otherwise the request gets `EAGAIN`: a short count for the old call, an
-  error for a new one. It is refused twice, because io_uring itself asks again for the rest of a short read.
+## An attempt to close that gap
 
-All of this needs a call's requests to come one at a time, so `--map` turns off FUSE's asynchronous direct I/O, which the library
-asks for by default. `io_submit` on a mapped file therefore waits for its calls.
+A test with 1,024 buffers for one page tears it at once. `a494841` refused the second request of such a call, so that the call would
+return short, and we removed it again:
 
-A vectored write through io_uring with more than 128 buffers can still tear a page. We found no way to tell its second request from
-a new call that appends:
-
-| Sign | Why not |
+| What it needed | What happened |
 | --- | --- |
-| `write_bytes` in `/proc/TID/io`, which we expected to grow as a call begins | We built this. It stays zero for these files. |
-| Queue for the inode's lock, which a call holds throughout | The next call can overtake the waiter, and would be refused in error |
-| The ring's entries | They may be reused as soon as they are submitted |
-| Forbid vectored writes on the rings of a task that has maps | It is exact, but breaks every such write, to sockets too |
+| A call's requests one at a time, so FUSE's asynchronous direct I/O turned off | On Linux 7.3, io_uring then asks again for the rest of a short read, but from the call's first offset. The program gets a full count and misplaced bytes, which is worse than a torn page. |
+| A sign that a write continues a call: `write_bytes` in `/proc/TID/io` | It stays zero for these files. |
+| The same for AIO: no call in the thread's `io_submit` begins at that offset | This worked, but only with asynchronous direct I/O off. |
+
+What would be exact is to refuse vectored requests on the rings of a task that has maps, and an `io_submit` with so many buffers.
+The first cannot be limited to one file or to long vectors, so it would break every vectored request, on sockets too.
 
 ## Linux 6.8
 

@@ -63,24 +63,6 @@ impl Call {
     }
 }
 
-/// Whether a thread that waits for a reply is inside an `io_submit`, none of whose calls begins at `offset`.
-pub fn is_within_submitted_call(thread: u32, offset: u64) -> bool {
-    /// Where an `iocb` has its offset in the file.
-    const OFFSET_AT: u64 = 40;
-    let look = || {
-        let thread = i32::try_from(thread).ok()?;
-        let line = sleeping_call(thread)?;
-        let mut words = line.split_whitespace();
-        (words.next()?.parse() == Ok(libc::SYS_io_submit)).then_some(())?;
-        let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-        let (_, count, list) = (argument()?, argument()?, argument()?);
-        let word = |address| Some(u64::from_ne_bytes(read_memory(thread, address, 8)?.try_into().ok()?));
-        let mut starts = (0..count).map_while(|index| word(word(list + 8 * index)?.checked_add(OFFSET_AT)?));
-        Some(starts.all(|start| start != offset))
-    };
-    look() == Some(true)
-}
-
 fn sleeping_call(thread: i32) -> Option<String> {
     let deadline = Instant::now() + SLEEP_WAIT;
     while Instant::now() < deadline {

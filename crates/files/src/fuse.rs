@@ -3,9 +3,9 @@
 use crate::whole_pages::WholePages;
 use crate::{Device, Error};
 use fuser::{
-    Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
-    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    Session, SessionACL, SetAttr, WriteFlags,
+    Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, LockOwner,
+    OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyStatfs, ReplyWrite, Request, Session, SessionACL,
+    SetAttr, WriteFlags,
 };
 use rustix::mount::{MountFlags, mount};
 use rustix::process::{getegid, geteuid};
@@ -23,26 +23,17 @@ const THREADS_PER_FILE: usize = 4;
 
 const BLOCK_BYTES: u32 = 4096;
 
-/// Who reads and writes a file.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Callers {
-    /// A loop device, whose calls are whole pages.
-    LoopDevice,
-    /// Programs, whose calls the kernel may cut anywhere.
-    Programs,
-}
-
 /// Shows the device at `path`, in this process's mount namespace, until it is unmounted or the process ends.
 ///
 /// A file that is there is covered and left unchanged. If there is none, an empty one is made, and stays.
 /// The thread that is returned ends once the file is unmounted and closed.
-pub fn show(device: Arc<impl Device>, path: &Path, callers: Callers) -> Result<JoinHandle<io::Result<()>>, Error> {
+pub fn show(device: Arc<impl Device>, path: &Path) -> Result<JoinHandle<io::Result<()>>, Error> {
     match File::create_new(path) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(Error::Path(path.into(), error)),
         _ if !fs::metadata(path).is_ok_and(|found| found.is_file()) => return Err(Error::NotAFile(path.into())),
         _ => {}
     }
-    start(OneFile(device, WholePages::default(), callers), path).map_err(Error::Fuse)
+    start(OneFile(device, WholePages::default()), path).map_err(Error::Fuse)
 }
 
 fn start(file: impl Filesystem, path: &Path) -> io::Result<JoinHandle<io::Result<()>>> {
@@ -57,7 +48,7 @@ fn start(file: impl Filesystem, path: &Path) -> io::Result<JoinHandle<io::Result
     thread::Builder::new().name("files".into()).spawn(|| session.run())
 }
 
-struct OneFile<D>(Arc<D>, WholePages, Callers);
+struct OneFile<D>(Arc<D>, WholePages);
 
 impl<D: Device> OneFile<D> {
     /// Another task may write at any moment, so the file always looks just changed.
@@ -97,14 +88,6 @@ fn reply_done(reply: ReplyEmpty, outcome: io::Result<()>) {
 }
 
 impl<D: Device> Filesystem for OneFile<D> {
-    /// Pages can be kept whole only if the requests of one call come one at a time, while its thread waits.
-    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        if self.2 == Callers::Programs {
-            config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-        }
-        Ok(())
-    }
-
     fn getattr(&self, _: &Request, _: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.reply_attributes(reply);
     }
@@ -144,7 +127,6 @@ impl<D: Device> Filesystem for OneFile<D> {
     ) {
         match self.1.read(&*self.0, request.pid(), offset, self.fit(offset, size as usize)) {
             Ok(data) => reply.data(&data),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => reply.error(Errno::EAGAIN),
             Err(_) => reply.error(Errno::EIO),
         }
     }

@@ -8,11 +8,10 @@ mod ext4;
 mod fuse;
 mod maps;
 mod remote;
-mod unseen;
 mod whole_pages;
 
 pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
-pub use fuse::{Callers, show};
+pub use fuse::show;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;
 

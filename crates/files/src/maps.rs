@@ -1,6 +1,6 @@
 //! `run --map`: files that only one task's programs see.
 
-use crate::{Callers, Error, Remote, run, show};
+use crate::{Error, Remote, run, show};
 use fatewire_client::Task;
 use std::path::PathBuf;
 use std::process::Command;
@@ -60,7 +60,7 @@ impl Maps {
     /// Shows the files, and serves them on threads of their own until the process ends.
     pub fn show(self, task: &Task) -> Result<(), Error> {
         for (map, mapping) in self.0.iter().zip(task.maps()) {
-            show(Remote::new(task, mapping), &map.path, Callers::Programs)?;
+            show(Remote::new(task, mapping), &map.path)?;
             // Until somebody asks, the kernel takes the owner for root, whom a user namespace lacks, and refuses writes.
             if !rustix::process::geteuid().is_root() {
                 run(Command::new("test").arg("-e").arg(&map.path))?;

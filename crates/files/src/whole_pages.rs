@@ -6,7 +6,6 @@
 
 use crate::Device;
 use crate::call::Call;
-use crate::unseen::Unseen;
 use fatewire_client::PAGE_SIZE;
 use std::collections::BTreeMap;
 use std::io;
@@ -28,12 +27,6 @@ struct Ahead {
     data: Vec<u8>,
 }
 
-/// What a thread's last request has left for its next.
-enum Left {
-    Ahead(Ahead),
-    Unseen(Unseen),
-}
-
 /// What follows a request in the same page.
 enum Rest {
     Nothing,
@@ -41,8 +34,6 @@ enum Rest {
     Known(Call, Range<u64>),
     /// The call may go on, and cannot be looked at. The request is shortened by so many bytes, to end with a page.
     Unknown(usize),
-    /// The same, but only a call with very many buffers would go on. The request is served whole.
-    Unseen,
 }
 
 impl Rest {
@@ -58,38 +49,29 @@ impl Rest {
                 Self::Known(call, end..page_end.min(range.end))
             }
             _ if bytes > UNCUT_BYTES_MAX => Self::Unknown((end - end % PAGE..end).count()),
-            _ => Self::Unseen,
+            _ => Self::Nothing,
         }
     }
 }
 
 /// Serves the reads and writes of one file.
 #[derive(Default)]
-pub struct WholePages(Mutex<BTreeMap<u32, Left>>);
+pub struct WholePages(Mutex<BTreeMap<u32, Ahead>>);
 
 impl WholePages {
     /// Serves a thread's request for bytes within the file. The result may be shorter.
     pub fn read(&self, device: &impl Device, thread: u32, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
-        let (mut data, former) = self.take(thread, offset, bytes);
+        let mut data = self.take(thread, offset, bytes);
         let done = data.len();
         if done == bytes {
             return Ok(data);
         }
         let rest = Rest::after(device, thread, offset, bytes);
         let length = match &rest {
-            Rest::Nothing | Rest::Unseen => bytes,
+            Rest::Nothing => bytes,
             Rest::Known(_, range) => bytes + range.clone().count(),
             Rest::Unknown(excess) => bytes - excess,
         };
-        let former = former.filter(|former| former.may_be_continued_by_read(offset));
-        if done == 0 && (former.is_some() || matches!(rest, Rest::Unseen)) && !matches!(rest, Rest::Known(..)) {
-            let (outcome, left) = match Unseen::read(device, former.as_ref(), offset, length) {
-                Ok((data, unseen)) => (Ok(data), matches!(rest, Rest::Unseen).then_some(unseen)),
-                Err(error) => (Err(error), former.and_then(Unseen::after_refusal)),
-            };
-            self.threads().extend(left.map(|unseen| (thread, Left::Unseen(unseen))));
-            return outcome;
-        }
         data.resize(length, 0);
         device.read(offset + done as u64, &mut data[done..])?;
         if let Rest::Known(call, range) = rest {
@@ -100,10 +82,7 @@ impl WholePages {
 
     /// Serves a thread's write within the file, and returns how many of its bytes were written.
     pub fn write(&self, device: &impl Device, thread: u32, offset: u64, data: &[u8]) -> io::Result<usize> {
-        let (written, former) = self.take(thread, offset, data.len());
-        if former.is_some_and(|former| former.is_continued_by_write(thread, offset)) {
-            return Ok(0);
-        }
+        let written = self.take(thread, offset, data.len());
         let done = if data.starts_with(&written) { written.len() } else { 0 };
         if done == data.len() {
             return Ok(done);
@@ -112,11 +91,6 @@ impl WholePages {
         match Rest::after(device, thread, offset, data.len()) {
             Rest::Nothing => {}
             Rest::Unknown(excess) => end -= excess,
-            Rest::Unseen => {
-                device.write(start, &data[done..])?;
-                self.threads().insert(thread, Left::Unseen(Unseen::write(offset + end as u64)));
-                return Ok(end);
-            }
             // If the rest cannot be read, the kernel cannot read it either, and the call ends with this request.
             Rest::Known(call, range) => {
                 if let Some(rest) = call.data(range.clone()) {
@@ -129,27 +103,22 @@ impl WholePages {
         device.write(start, &data[done..end]).map(|()| end)
     }
 
-    fn threads(&self) -> MutexGuard<'_, BTreeMap<u32, Left>> {
+    fn threads(&self) -> MutexGuard<'_, BTreeMap<u32, Ahead>> {
         self.0.lock().expect("a panic ends the process")
     }
 
     fn keep(&self, thread: u32, ahead: Ahead) {
-        self.threads().insert(thread, Left::Ahead(ahead));
+        self.threads().insert(thread, ahead);
     }
 
-    /// Takes up to `bytes` that were handled ahead of this request, if it continues the same call. If the thread's
-    /// last call could not be looked at, takes the record of that.
-    fn take(&self, thread: u32, offset: u64, bytes: usize) -> (Vec<u8>, Option<Unseen>) {
-        let ahead = match self.threads().remove(&thread) {
-            Some(Left::Unseen(unseen)) => return (Vec::new(), Some(unseen)),
-            Some(Left::Ahead(ahead)) => Some(ahead),
-            None => None,
-        };
+    /// Takes up to `bytes` that were handled ahead of this request, if it continues the same call.
+    fn take(&self, thread: u32, offset: u64, bytes: usize) -> Vec<u8> {
+        let ahead = self.threads().remove(&thread);
         let continues = |ahead: &Ahead| ahead.offset == offset && Call::of(thread).as_ref() == Some(&ahead.call);
-        let Some(Ahead { call, mut data, .. }) = ahead.filter(continues) else { return (Vec::new(), None) };
+        let Some(Ahead { call, mut data, .. }) = ahead.filter(continues) else { return Vec::new() };
         if data.len() > bytes {
             self.keep(thread, Ahead { call, offset: offset + bytes as u64, data: data.split_off(bytes) });
         }
-        (data, None)
+        data
     }
 }
