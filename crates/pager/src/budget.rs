@@ -118,12 +118,12 @@ impl Budget {
     }
 
     fn crumbs(&self) -> i64 {
-        self.batch().cast_signed() as i64 / 2
+        (self.cap / 512).clamp(16, 64)
     }
 
     /// How many pages to evict at a time. A reclaimer and its port hold about four copies of a batch.
     pub fn batch(&self) -> usize {
-        usize::try_from(self.cap / 256).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
+        usize::try_from(self.cap / 128).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
     }
 
     /// The most reads that one server may have in flight, which bounds its buffers.

@@ -13,7 +13,7 @@ use zerocopy::IntoBytes;
 
 use crate::abi::{BATCH_PAGES, BAYS, Command, PAGE, action, area, outcome};
 use crate::crew::lock;
-use crate::{PAGE_BYTES, proc};
+use crate::{PAGE_BYTES, ZEROS, proc};
 
 /// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
 /// It may be asked by one thread at a time.
@@ -53,6 +53,14 @@ impl Evictor {
     /// Waits for the next bay.
     pub fn bay(&self) -> Bay<'_> {
         Bay { evictor: self, address: lock(&self.bays[self.next_bay.fetch_add(1, SeqCst) % BAYS]) }
+    }
+
+    /// Whether a page is local and holds only zeros. This never waits for a fault.
+    pub fn finds_zeros(&self, page: u64) -> bool {
+        let mut data = [0; PAGE_BYTES];
+        let is_read =
+            self.process.get().is_some_and(|(_, memory)| memory.read_exact_at(&mut data, page * PAGE).is_ok());
+        is_read && data == ZEROS[..PAGE_BYTES]
     }
 
     /// Gives an order that needs no bay, and returns the outcome for each page.

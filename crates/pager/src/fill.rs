@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fatewire_sys::uffd::{FillError, FillStyle};
+use fatewire_sys::uffd::FillError;
 
 use crate::abi::PAGE;
 use crate::crew::lock;
@@ -25,7 +25,7 @@ pub struct Run {
     pub sources: Vec<Source>,
     pub data: Vec<u8>,
     pub unanswered: usize,
-    /// Whether it is part of a long sequential read. Only such pages arrive marked.
+    /// Whether it is part of a long sequential read.
     pub scanned: bool,
 }
 
@@ -77,11 +77,10 @@ impl Run {
         drop(table);
 
         let data = if self.data.is_empty() { &ZEROS[..] } else { &self.data };
-        let style = FillStyle { wake: true, mark: self.scanned && !self.data.is_empty() };
         let mut states = Vec::with_capacity(claimed.len());
         for pages in claimed.chunk_by(|a, b| a + 1 == *b) {
             let offset = usize::try_from(pages[0] - self.pages.start).unwrap_or(0) * PAGE_BYTES;
-            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], style, &mut states);
+            fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], &mut states);
         }
         let pages = self.pages.clone();
         let unfinished = states.contains(&State::Fetching);
@@ -91,7 +90,7 @@ impl Run {
 
         let mut table = space.table();
         for (page, state) in claimed.iter().zip(&states) {
-            table.set(*page, *state).standing.set_marked(style.mark);
+            table.set(*page, *state);
         }
         space.set_put_off(unfinished);
         if !unfinished {
@@ -102,8 +101,11 @@ impl Run {
             }
         }
         drop((table, events));
-        if self.scanned && !unfinished {
-            lock(&pager.streams).push(space, pages.clone(), pager.budget.cap().cast_unsigned());
+        let is_zeros_ahead = self.sources.is_empty() && pages.end - pages.start > 1;
+        if (self.scanned || is_zeros_ahead) && !unfinished {
+            let mut streams = lock(&pager.streams);
+            let queue = if is_zeros_ahead { &mut streams.zeros } else { &mut streams.scans };
+            queue.push(space, pages.clone(), pager.budget.cap().cast_unsigned());
         }
         if states.iter().filter(|state| **state == State::Resident).count() < pages.clone().count() && !unfinished {
             space.wake(pages);
@@ -113,10 +115,10 @@ impl Run {
 }
 
 /// Fills adjacent pages, and appends each one's new state.
-fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], style: FillStyle, states: &mut Vec<State>) {
+fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], states: &mut Vec<State>) {
     let mut span = data.len();
     while !data.is_empty() {
-        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span], style) {
+        let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span]) {
             Ok(bytes) => (bytes, State::Resident),
             Err(FillError::Later) => (data.len(), State::Fetching),
             // The table does not know where `mprotect` and the like have split a mapping.

@@ -29,7 +29,7 @@ const SPACES_MAX: u32 = 8192;
 /// Each address space takes a userfaultfd, an anchor, a channel, a page map and its evictor's memory.
 const DESCRIPTORS_PER_SPACE: u64 = 5;
 const SERVERS_MAX: usize = 16;
-pub const RECLAIMERS_MAX: usize = 12;
+pub const RECLAIMERS_MAX: usize = 8;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
@@ -67,7 +67,7 @@ pub struct Pager {
     pub totals: Totals,
     pub parallelism: Parallelism,
     pub reclaimers: Crew,
-    /// How far the slowest clock hand has come, in turns scaled by [`evict::TURN`].
+    /// How far the slowest clock hand has come, in fractions of a turn.
     pub clock: AtomicU64,
     pub streams: Mutex<Streams>,
     pub last_fork: Mutex<Option<std::time::Instant>>,
@@ -190,7 +190,7 @@ impl Pager {
         }
         let excess = self.budget.excess();
         if excess > 0 {
-            let enough = 1 + usize::try_from(excess).unwrap_or(0) / (2 * self.budget.batch());
+            let enough = 1 + usize::try_from(excess).unwrap_or(0) / self.budget.batch();
             self.recruit_reclaimer(enough);
         }
     }

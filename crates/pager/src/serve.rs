@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::priority::{self, Priority};
-use fatewire_sys::uffd::{FillError, FillStyle};
+use fatewire_sys::uffd::FillError;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
 use crate::abi::PAGE;
@@ -271,7 +271,7 @@ impl Server<'_> {
             state @ (State::Resident | State::Pinned) => {
                 table.set(page, State::Filling);
                 drop(table);
-                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES], FillStyle { wake: true, mark: false });
+                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
                 space.table().set(page, state);
                 space.set_put_off(matches!(result, Err(FillError::Later)));
                 if result.is_err() {

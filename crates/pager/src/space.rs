@@ -74,12 +74,10 @@ pub struct Space {
     pub under_clock: AtomicBool,
     /// Whether the evictor's command may itself fault, so that waiting for room would be waiting for itself.
     pub evictor_may_fault: AtomicBool,
-    /// The next chunk for the clock's hand.
+    /// The next page for the clock's hand.
     pub hand: Mutex<u64>,
     /// How far the hand has come, in the units of [`Pager::clock`].
     pub clock: AtomicU64,
-    /// What that read when the hand last found a victim.
-    pub last_victim: AtomicU64,
 }
 
 /// A page that a thread waits for.
@@ -140,7 +138,6 @@ impl Space {
             evictor_may_fault: false.into(),
             hand: Mutex::default(),
             clock: pager.clock().into(),
-            last_victim: pager.clock().into(),
             pager,
         }
     }

@@ -1,4 +1,4 @@
-//! Pages that were read in by long sequential scans. They are evicted first, so that a scan displaces nothing else.
+//! Pages that were brought in ahead of need. They are evicted first, so that they displace nothing else.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -6,14 +6,22 @@ use std::sync::{Arc, Weak};
 
 use crate::space::Space;
 
-/// Runs of such pages, the oldest first.
 #[derive(Default)]
 pub struct Streams {
+    /// Those that long sequential scans have read.
+    pub scans: Queue,
+    /// Those that were filled with zeros, and may never have been touched.
+    pub zeros: Queue,
+}
+
+/// Runs of such pages, the oldest first.
+#[derive(Default)]
+pub struct Queue {
     runs: VecDeque<(Weak<Space>, Range<u64>)>,
     pages: u64,
 }
 
-impl Streams {
+impl Queue {
     /// Adds a run. Beyond `most` pages the oldest are left to the clock.
     pub fn push(&mut self, space: &Arc<Space>, run: Range<u64>, most: u64) {
         self.pages += run.end - run.start;

@@ -118,8 +118,6 @@ pub struct Table {
     pub released: Vec<Slot>,
     /// Counts faults, as the time in [`Trail`]s.
     pub faults: u16,
-    /// Counts the turns of the clock's hand.
-    pub turns: u64,
     pub spills: Spills,
     pub stalls: Stalls,
     /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.

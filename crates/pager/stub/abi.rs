@@ -3,7 +3,7 @@
 /// Bytes in a page.
 pub const PAGE: u64 = 4096;
 /// The most pages that one [`Command`] names.
-pub const BATCH_PAGES: usize = 128;
+pub const BATCH_PAGES: usize = 256;
 /// The staging area has this many bays, each for a batch. The evictor fills one while the pager reads another.
 pub const BAYS: usize = 2;
 
@@ -20,7 +20,7 @@ pub mod area {
     /// The top of the stack of the short-lived process that starts the evictor.
     pub const LAUNCHER_STACK: u64 = CODE_END + PAGE;
     /// The top of the evictor's stack.
-    pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + 2 * PAGE;
+    pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + 3 * PAGE;
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
     pub const SENTINEL: u64 = EVICTOR_STACK;
     /// The size of a bay, and of the siding.

@@ -152,24 +152,30 @@ fn obey(siding: u64) -> Result<()> {
     // SAFETY: the transfer filled it.
     let &[header, bay, ref pages @ ..] = unsafe { command.assume_init_ref() };
     let (action, pages) = (header as u32, pages.get(..(header >> 32) as usize).unwrap_or(&[]));
-    let mut outcomes = [outcome::REFUSED; BATCH_PAGES];
+    let mut outcomes = MaybeUninit::<[u8; BATCH_PAGES]>::uninit();
+    // SAFETY: every byte is written before the reference is made. The stores are volatile for the reason in `set`.
+    let outcomes = unsafe {
+        (0..BATCH_PAGES)
+            .for_each(|index| outcomes.as_mut_ptr().cast::<u8>().add(index).write_volatile(outcome::REFUSED));
+        outcomes.assume_init_mut()
+    };
 
     // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
     if !matches!(action, action::RECLAIM | action::KEEP | action::UNSHARE) {
         empty_bay(bay)?;
     }
     match action {
-        action::RECLAIM => reclaim::reclaim(pages, siding - area::SIDING, &mut outcomes)?,
-        action::KEEP => reclaim::keep(pages, &mut outcomes),
-        action::MOVE => take(pages, bay, &mut outcomes),
+        action::RECLAIM => reclaim::reclaim(pages, siding - area::SIDING, outcomes)?,
+        action::KEEP => reclaim::keep(pages, outcomes),
+        action::MOVE => take(pages, bay, outcomes),
         action::MOVE_EXECUTABLE => {
             if protect_bay(bay, READABLE | WRITABLE | EXECUTABLE).is_ok() {
-                take(pages, bay, &mut outcomes);
+                take(pages, bay, outcomes);
                 protect_bay(bay, READABLE | WRITABLE)?;
             }
         }
         action::REMAP => {
-            take_unwritable(pages, siding, bay, &mut outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
+            take_unwritable(pages, siding, bay, outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
         }
         action::UNSHARE => for_each_run(pages, |first, count| {
             let _ = advise(first, count as u64 * PAGE, ADVISE_POPULATE_WRITE);
@@ -177,7 +183,7 @@ fn obey(siding: u64) -> Result<()> {
         _ => return Ok(()),
     }
 
-    transfer(kernel::WRITE, &raw const outcomes as u64, BATCH_PAGES as u64)
+    transfer(kernel::WRITE, outcomes.as_ptr() as u64, BATCH_PAGES as u64)
 }
 
 fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {

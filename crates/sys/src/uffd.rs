@@ -31,7 +31,6 @@ mod request {
     pub const WAKE: u64 = 0x02;
     pub const COPY: u64 = 0x03;
     pub const ZEROPAGE: u64 = 0x04;
-    pub const WRITEPROTECT: u64 = 0x06;
     pub const API: u64 = 0x3F;
 }
 
@@ -77,15 +76,6 @@ pub enum Message {
     Unmap(Range<u64>),
 }
 
-/// What a fill does besides.
-#[derive(Clone, Copy, Debug)]
-pub struct FillStyle {
-    /// Wakes the threads that wait for the pages.
-    pub wake: bool,
-    /// Marks the pages, as [`Uffd::mark`] does.
-    pub mark: bool,
-}
-
 /// Why no page was filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FillError {
@@ -104,7 +94,7 @@ pub enum FillError {
 pub struct Uffd(OwnedFd);
 
 impl Uffd {
-    /// Turns on the events and the marks that the pager relies on. Needs `CAP_SYS_PTRACE`.
+    /// Turns on the events that the pager relies on. Needs `CAP_SYS_PTRACE`.
     pub fn enable(&self) -> io::Result<()> {
         // The descriptor may come from another user, and these request numbers mean something else to a device.
         let target = std::fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
@@ -123,6 +113,7 @@ impl Uffd {
 
     /// Reports every fault on a missing page in `range` from now on.
     pub fn register(&self, range: Range<u64>) -> io::Result<()> {
+        // No page is ever write-protected. That mode only lets the page map say which mappings are registered.
         let mode = REGISTER_MISSING | REGISTER_WP;
         Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, mode, 0])?)
     }
@@ -132,15 +123,9 @@ impl Uffd {
         Ok(self.call(request::UNREGISTER, &mut [range.start, range.end - range.start])?)
     }
 
-    /// Marks the pages of `range`. The kernel clears a page's mark when it is next written.
-    pub fn mark(&self, range: Range<u64>) -> io::Result<()> {
-        Ok(self.call(request::WRITEPROTECT, &mut [range.start, range.end - range.start, 1])?)
-    }
-
-    /// Fills pages from `data`. Returns the bytes filled, which may be fewer than given.
-    pub fn fill(&self, address: u64, data: &[u8], style: FillStyle) -> Result<usize, FillError> {
-        let mode = u64::from(!style.wake) | u64::from(style.mark) << 1;
-        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, mode, 0];
+    /// Fills pages from `data`, and wakes their waiters. Returns the bytes filled, which may be fewer than given.
+    pub fn fill(&self, address: u64, data: &[u8]) -> Result<usize, FillError> {
+        let mut copy = [address, data.as_ptr() as u64, data.len() as u64, 0, 0];
         match (self.call(request::COPY, &mut copy), usize::try_from(copy[4].cast_signed())) {
             (_, Ok(filled)) if filled > 0 => Ok(filled),
             (Err(Errno::EXIST), _) => Err(FillError::Present),

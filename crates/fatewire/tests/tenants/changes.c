@@ -131,6 +131,29 @@ static void a_call_counts_whatever_the_upper_half_of_its_number(void) {
 
 static void a_discard_by_any_route_reaches_remote_pages(void) { by_every_route(MADV_DONTNEED, expect_first_half); }
 
+static void a_discard_is_followed_as_far_as_it_gets(void) {
+    char *memory = fill(map(BYTES, 0), PAGES), *middle = memory + BYTES / 2;
+    MUST(!mlock(middle, PAGE) && madvise(chill(memory) + 1, BYTES / 2, MADV_DONTNEED) && errno == EINVAL);
+    expect_first_half(memory, 0);
+    MUST(madvise(chill(memory), BYTES, MADV_DONTNEED) && errno == EINVAL);
+    expect_first_half(memory, 1);
+    verify(memory, PAGES / 2, PAGES, "past a refused discard");
+    /* A hole is reported, and the pages past it are discarded all the same. */
+    chill(fill(memory, PAGES));
+    MUST(!munmap(middle, PAGE) && madvise(memory, BYTES, MADV_DONTNEED) && errno == ENOMEM);
+    for (int i = 0; i < PAGES; i += 1 + (i == PAGES / 2 - 1)) expect(memory + i * PAGE, 0, "beside a hole");
+}
+
+static void a_vector_of_discards_is_followed_as_far_as_it_gets(void) {
+    char *memory = fill(map(BYTES, 0), PAGES);
+    MUST(!mlock(memory + 40 * PAGE, PAGE));
+    struct iovec ranges[] = {{chill(memory), 10 * PAGE}, {memory + 30 * PAGE, 20 * PAGE}, {memory + 60 * PAGE, PAGE}};
+    long done = syscall(SYS_process_madvise, syscall(SYS_pidfd_open, getpid(), 0), ranges, 3, MADV_DONTNEED, 0);
+    MUST(done == 10 * PAGE || (done < 0 && errno == EINVAL));
+    for (int i = 0; i < PAGES; i++)
+        expect(memory + i * PAGE, done > 0 && (i < 10 || (i >= 30 && i < 40)) ? 0 : i + 1, "after a vector of discards");
+}
+
 static void expect_guards(char *memory, int applied) {
     /* A downward stream of reads makes the pager read ahead into the guards. */
     for (int i = PAGES; i-- > PAGES / 2;) expect(memory + i * PAGE, i + 1, "above guards");
@@ -269,6 +292,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_refused_replacement_leaves_the_old_pages), SCENE(an_unmapping_that_meets_a_seal_leaves_every_page),
     SCENE(a_child_cannot_escape_the_tracer), SCENE(a_wipe_by_any_route_hides_remote_pages),
     SCENE(a_discard_by_any_route_reaches_remote_pages), SCENE(guard_pages_stay_guards_and_lose_their_contents),
+    SCENE(a_discard_is_followed_as_far_as_it_gets), SCENE(a_vector_of_discards_is_followed_as_far_as_it_gets),
     SCENE(guards_are_followed_when_the_call_fails_halfway), SCENE(a_write_after_a_lazy_free_by_any_route_is_kept),
     SCENE(every_kind_of_ring_works_but_for_advice), SCENE(a_mapping_that_grew_downwards_moves_and_grows_again),
     SCENE(a_discard_counts_while_another_thread_resizes), SCENE(an_exec_survives_a_thread_that_dies_in_mremap),

@@ -1,32 +1,33 @@
 //! Which victims the kernel is to reclaim, and in which spans. The others are moved.
 //!
-//! Each run of adjacent pages that is moved costs a TLB flush. Paging a span out costs two, however many victims it
-//! has, and some time for each other local page in it.
+//! Each run of adjacent pages that is moved costs a TLB flush. Paging a span out costs three and one for each 31
+//! victims, and some time for each other local page in it.
 
 use crate::abi::{PAGE, STARTS_SPAN};
 use crate::clock::Victim;
 use crate::table::{CHUNK_PAGES, State, Table};
 
-/// A flush costs about as much as passing over this many local pages.
-const PAGES_PER_FLUSH: usize = 24;
+/// Beginning another span costs about as much as passing over this many local pages.
+const GAP_PAGES_MAX: usize = 64;
 /// A span with fewer runs than this is cheaper to move.
-const RUNS_MIN: usize = 3;
-/// A run of this many pages is cheaper to move.
-const LONG_RUN_PAGES: usize = 32;
+const RUNS_MIN: usize = 4;
+/// So is one whose runs have this many pages on average.
+const LONG_RUN_PAGES: usize = 16;
 
 /// Returns the victims that are worth reclaiming, in groups that may be paged out together, and the other pages.
 pub fn divide(table: &Table, victims: &[Victim]) -> (Vec<Vec<u64>>, Vec<u64>) {
-    // The evictor would wait for a page that is missing, and only moving shows whether a pinned page still is.
-    let is_suitable = |victim: &&Victim| victim.seen.is_present() && table.get(victim.page).state() == State::Resident;
-    let (suitable, others): (Vec<&Victim>, Vec<&Victim>) = victims.iter().partition(is_suitable);
-    let (mut moved, mut scattered) = (others.iter().map(|victim| victim.page).collect::<Vec<_>>(), Vec::new());
-    for run in suitable.chunk_by(|a, b| a.page + 1 == b.page) {
-        let pages = run.iter().map(|victim| victim.page);
-        if run.len() < LONG_RUN_PAGES { scattered.extend(pages) } else { moved.extend(pages) }
+    // The evictor would wait for a page that is missing, and only moving shows whether a page is pinned.
+    let is_suitable = |victim: &Victim| {
+        let entry = table.get(victim.page);
+        victim.seen.is_present() && entry.state() == State::Resident && !entry.standing.has_survived()
+    };
+    let (mut suitable, mut moved, mut spans) = (Vec::new(), Vec::new(), Vec::new());
+    for victim in victims {
+        if is_suitable(victim) { &mut suitable } else { &mut moved }.push(victim.page);
     }
-    let mut spans = Vec::new();
-    for span in scattered.chunk_by(|a, b| are_near(table, *a, *b)) {
-        if span.chunk_by(|a, b| a + 1 == *b).count() < RUNS_MIN {
+    for span in suitable.chunk_by(|a, b| are_near(table, *a, *b)) {
+        let runs = span.chunk_by(|a, b| a + 1 == *b).count();
+        if runs < RUNS_MIN || runs * LONG_RUN_PAGES <= span.len() {
             moved.extend(span);
         } else {
             spans.push(span.to_vec());
@@ -42,7 +43,7 @@ fn are_near(table: &Table, low: u64, high: u64) -> bool {
         return false;
     };
     let between = &chunk.entries[crate::table::index(low) + 1..crate::table::index(high)];
-    between.iter().filter(|entry| entry.is_local()).count() < PAGES_PER_FLUSH
+    between.iter().filter(|entry| entry.is_local()).count() < GAP_PAGES_MAX
         && table.mapped.get(&low).is_some_and(|mapping| mapping.contains(&high))
 }
 

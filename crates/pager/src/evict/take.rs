@@ -42,7 +42,14 @@ impl Reclaimer<'_> {
             let spans;
             (spans, pages) = spans::divide(&space.table(), victims);
             let Left { busy, refused } = self.reclaim(space, &spans, caches)?;
-            pages.extend(busy.into_iter().chain(refused));
+            // A survivor was most likely written just now. If it is pinned instead, moving it will show that next time.
+            for page in busy {
+                let mut table = space.table();
+                if table.get(page).state() == State::Resident {
+                    table.set(page, State::Resident).standing.survive();
+                }
+            }
+            pages.extend(refused);
             pages.sort_unstable();
         }
         let shared = victims.iter().filter(|victim| victim.seen.is_shared()).map(|victim| victim.page);
@@ -80,7 +87,7 @@ impl Reclaimer<'_> {
             return Ok(Left::default());
         }
         let channel = lock(&space.evictor);
-        let Some(evictor) = channel.clone() else { return Ok(Left { busy: spans.concat(), refused: Vec::new() }) };
+        let Some(evictor) = channel.clone() else { return Ok(Left { busy: Vec::new(), refused: spans.concat() }) };
         let claim = claim(self.pager, space, &spans.concat(), action::RECLAIM);
         if claim.pages.is_empty() {
             return Ok(Left::default());

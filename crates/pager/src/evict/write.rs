@@ -16,8 +16,6 @@ use crate::remote::{Link, Request};
 use crate::slots::Slot;
 use crate::{Failure, growth};
 
-/// How long to poll for answers. Waking a sleeper would take time from the lane that answers.
-const SPIN: Duration = Duration::from_millis(1);
 /// Answers are late once none has come for this long.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// The most links that wait for late answers. Each takes one of the task's ports, and holds a batch of pages twice.
@@ -64,8 +62,7 @@ impl Writer {
 
     /// Records the answers that come, until all have or the rest are late. Returns whether all have.
     fn collect(&mut self, pager: &Pager, mut answered: impl FnMut(u32)) -> Result<bool, Failure> {
-        let began = Instant::now();
-        let mut last_answer = began;
+        let mut last_answer = Instant::now();
         while self.unanswered > 0 {
             let before = self.unanswered;
             let mut record = |token: u64, _: &[u8]| {
@@ -84,10 +81,8 @@ impl Writer {
                 last_answer = Instant::now();
             } else if now - last_answer >= PATIENCE {
                 return Ok(false);
-            } else if now - began > SPIN {
-                self.link.wait(None, PATIENCE - (now - last_answer));
             } else {
-                std::thread::yield_now();
+                self.link.wait(None, PATIENCE - (now - last_answer));
             }
         }
         Ok(true)
