@@ -110,7 +110,7 @@ static struct iovec *split(char *bytes) {
     return vector;
 }
 
-enum { WRITE, WRITEV, SEND, SENDMSG, SENDMMSG, SENDFILE, SPLICE };
+enum { WRITE, WRITEV, PWRITEV2, SEND, SENDMSG, SENDMMSG, SENDFILE, SPLICE };
 
 static long send_by(int call, int fd) {
     struct iovec *vector = split(data);
@@ -122,6 +122,7 @@ static long send_by(int call, int fd) {
     switch (call) {
     case WRITE: return write(fd, data, BYTES);
     case WRITEV: return writev(fd, vector, 4);
+    case PWRITEV2: return pwritev2(fd, vector, 4, -1, RWF_SYNC);
     case SEND: return send(fd, data, BYTES, 0);
     case SENDMSG: return sendmsg(fd, &(struct msghdr){.msg_iov = vector, .msg_iovlen = 4}, 0);
     case SENDMMSG: return sendmmsg(fd, messages, 2, 0) == 2 ? (long)messages[0].msg_len + messages[1].msg_len : 0;
@@ -279,6 +280,7 @@ static void events(int ready, int is_timed) {
 #define SCENE(play, a, b) {#play " " #a " " #b, play, a, b}
 static const struct scene { const char *name; void (*play)(int, int); int a, b; } scenes[] = {
     SCENE(sending, PIPE, WRITE), SCENE(sending, PIPE, WRITEV), SCENE(sending, TERMINAL, WRITE), SCENE(sending, TERMINAL, WRITEV),
+    SCENE(sending, PIPE, PWRITEV2),
     SCENE(sending, UNIX, WRITEV), SCENE(sending, UNIX, SEND), SCENE(sending, UNIX, SENDMSG), SCENE(sending, UNIX, SENDMMSG),
     SCENE(sending, UNIX, SENDFILE), SCENE(sending, UNIX, SPLICE), SCENE(sending, TCP, WRITE), SCENE(sending, TCP, SENDMSG),
     SCENE(sending, TCP, SENDMMSG), SCENE(sending, TCP, SENDFILE), SCENE(sending, TCP, SPLICE),

@@ -30,6 +30,9 @@ const MESSAGE_CONTROL: u64 = 32;
 const MESSAGE_CONTROL_BYTES: u64 = 40;
 const MESSAGE_LENGTH: u64 = 56;
 
+/// The flags of `preadv2` and `pwritev2` that mean nothing to a pipe, a socket or a terminal.
+const STORAGE_FLAGS: i32 = RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND | RWF_NOAPPEND;
+
 const RING_GETEVENTS: i32 = 1;
 const RING_EXT_ARG: i32 = 1 << 3;
 /// With either of these flags the timeout is absolute, or is in memory that belongs to the ring.
@@ -234,12 +237,12 @@ impl Cut<'_> {
             SYS_getrandom => Ok(adding(Registers { rdi: call.rdi + done, rsi: left(call.rsi)?, ..call }, None)),
             SYS_read | SYS_pread64 => self.receive(buffer, done, None),
             SYS_readv | SYS_preadv => self.receive(vector, done, None),
-            SYS_preadv2 if low(call.r9) == 0 => self.receive(vector, done, None),
+            SYS_preadv2 if low(call.r9) & !bits(STORAGE_FLAGS) == 0 => self.receive(vector, done, None),
             SYS_recvfrom => self.receive(buffer, done, Some(call.r10)),
             SYS_recvmsg => self.receive(Buffers::Message(call.rsi), done, Some(call.rdx)),
             SYS_write => self.send(buffer, done, None),
             SYS_writev => self.send(vector, done, None),
-            SYS_pwritev2 if low(call.r9) == 0 => self.send(vector, done, None),
+            SYS_pwritev2 if low(call.r9) & !bits(STORAGE_FLAGS) == 0 => self.send(vector, done, None),
             SYS_sendto => self.send(buffer, done, Some(call.r10)),
             SYS_sendmsg => self.send(Buffers::Message(call.rsi), done, Some(call.rdx)),
             SYS_sendmmsg | SYS_recvmmsg => self.messages(),
