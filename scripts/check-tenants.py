@@ -124,7 +124,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     sub = commands.add_parser("faults", help=faults.__doc__, parents=[shared])
-    services = ["redis-bgsave", "memcached", "gcc", "rustc", "duckdb", "java", "go"]
+    services = ["redis-bgsave", "memcached", "gcc", "rustc", "sandbox", "duckdb", "java", "go"]
     sub.add_argument("--only", nargs="+", choices=JOBS, default=services)
     sub.set_defaults(run=faults)
     sub = commands.add_parser("suites", help=suites.__doc__, parents=[shared])

@@ -125,6 +125,13 @@ def rustc(inputs: Path, scale: float) -> Job:
     return make(inputs, source, f"rustc {flags}")
 
 
+def sandbox(inputs: Path, scale: float) -> Job:
+    """The build of `gcc` inside bubblewrap, with its own namespaces and its own first process."""
+    walls = "--unshare-all --die-with-parent --new-session --ro-bind / / --dev /dev --proc /proc --tmpfs /run"
+    script = f'exec bwrap {walls} --bind "$PWD" "$PWD" --setenv TMPDIR /run "$@"'
+    return Job(["sh", "-c", script, "sh", *gcc(inputs, scale).command])
+
+
 def duckdb(_: Path, scale: float) -> Job:
     script = f"""
 import duckdb
@@ -208,7 +215,7 @@ JOBS: dict[str, Callable[[Path, float], Job]] = {
     "redis": lambda inputs, scale: Cache("redis", inputs, scale).job(),
     "redis-bgsave": redis_saving,
     "memcached": lambda inputs, scale: Cache("memcached", inputs, scale).job(),
-    **{job.__name__: job for job in (gcc, rustc, duckdb, java, go, sqlite, python, sort, configure, large)},
+    **{job.__name__: job for job in (gcc, rustc, sandbox, duckdb, java, go, sqlite, python, sort, configure, large)},
 }
 
 
