@@ -37,6 +37,7 @@ impl Rack {
             rack: self.state.settings.rack,
             version: view.version,
             stale: None,
+            trouble: None,
             serving: view.reigning().is_some(),
             degraded_groups: view.groups.values().filter(lacking).count() as u64 + colocated,
             colocated_groups: colocated,

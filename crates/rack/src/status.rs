@@ -34,6 +34,8 @@ pub struct RackStatus {
     pub version: Version,
     /// Why the figures may be out of date.
     pub stale: Option<String>,
+    /// The active switch's account of what is wrong, and of whose fault that is.
+    pub trouble: Option<String>,
     /// The active switch holds a lease.
     pub serving: bool,
     /// Mirror groups that lack a copy, or whose copies share a host.
@@ -274,13 +276,15 @@ impl Status {
         let answered = health.is_some();
         let health = health.unwrap_or(&silent);
         let copied = crate::state::bytes(health.pipelines.iter().map(|counters| counters.copied).sum());
-        self.racks.iter_mut().for_each(|rack| (rack.serving, rack.copied_bytes) = (health.serving, copied));
+        for rack in &mut self.racks {
+            (rack.serving, rack.copied_bytes, rack.trouble) = (health.serving, copied, health.trouble.clone());
+        }
 
         let operations: BTreeMap<_, _> = health.blade_operations.iter().copied().collect();
         for part in &mut self.parts {
             part.operations = operations.get(&part.id).copied().unwrap_or(0);
             let cause = if health.suspects.contains(&part.id) {
-                "the active switch does not hear it; whether it or the network is at fault is not known yet"
+                "the active switch does not hear it"
             } else if !answered && part.role == Some(Role::Active) {
                 "it does not answer the controller; whether it or the network is at fault is not known"
             } else {

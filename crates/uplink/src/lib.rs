@@ -51,6 +51,8 @@ struct Replica {
     dial_at: Time,
     ping_at: Time,
     heard_at: Time,
+    /// Unlike `heard_at`, a new link does not set it.
+    answered_at: Time,
     /// The latest reign that this replica is known to have applied.
     reign: SwitchEpoch,
     granted: (SwitchEpoch, Time),
@@ -64,8 +66,8 @@ struct Pending {
     send_at: Time,
     /// The replica that owes an answer.
     sent_to: Option<usize>,
-    /// What to report at the deadline.
-    refusal: Refusal,
+    /// What to report at the deadline, if any replica has given a reason.
+    refusal: Option<Refusal>,
 }
 
 /// A part's links to the controller.
@@ -99,6 +101,7 @@ impl Uplink {
             dial_at: Time(0),
             ping_at: Time(0),
             heard_at: Time(0),
+            answered_at: Time(0),
             reign: SwitchEpoch(0),
             granted: Default::default(),
             probed: Time(0),
@@ -140,9 +143,8 @@ impl Uplink {
     /// Sends a command at the end of this turn. Commands in flight together may commit in any order.
     pub fn propose(&mut self, now: Time, command: Command) -> RequestId {
         let id = self.next_id();
-        let refusal = Refusal::NoMajority("no leader answered; see `fatewire status`".into());
         let deadline = now + self.timing.command_deadline();
-        self.pending.insert(id, Pending { command, deadline, send_at: now, sent_to: None, refusal });
+        self.pending.insert(id, Pending { command, deadline, send_at: now, sent_to: None, refusal: None });
         self.pending_due = now;
         id
     }
@@ -232,7 +234,7 @@ impl Uplink {
 
     fn receive<M>(&mut self, now: Time, index: usize, message: FromController, io: &mut impl Io<M>) {
         let replica = &mut self.replicas[index];
-        replica.heard_at = now;
+        (replica.heard_at, replica.answered_at) = (now, now);
         match message {
             FromController::Snapshot(ref view) => {
                 replica.reign = view.active.map_or(replica.reign, |active| active.epoch);
@@ -286,9 +288,7 @@ impl Uplink {
     fn retry(&mut self, id: RequestId, at: Time, refusal: Option<Refusal>) {
         let Some(pending) = self.pending.get_mut(&id) else { return };
         (pending.send_at, pending.sent_to) = (at, None);
-        if let Some(refusal) = refusal {
-            pending.refusal = refusal;
-        }
+        pending.refusal = refusal.or(pending.refusal.take());
         self.pending_due = self.pending_due.min(at);
     }
 
@@ -395,10 +395,22 @@ impl Uplink {
         self.replicas[index].ping_at
     }
 
+    /// The refusal of a command for which no replica gave a reason.
+    fn unanswered(&self, now: Time) -> Refusal {
+        let is_silent = |replica: &&Replica| now.since(replica.answered_at) > PING_INTERVAL * 2 + self.timing.slack();
+        let silent: Vec<_> = self.replicas.iter().filter(is_silent).map(|it| &it.endpoint.name[..]).collect();
+        let (me, silent) = (&self.join.name, silent.join(" or "));
+        Refusal::NoMajority(if silent.is_empty() {
+            format!("{me} hears every replica, but none has committed the command; the cause is not known")
+        } else {
+            format!("{me} gets no answer from {silent}; whether a host or the network is at fault is not known")
+        })
+    }
+
     fn send_pending<M>(&mut self, now: Time, io: &mut impl Io<M>) {
         let overdue: Vec<_> = self.pending.extract_if(.., |_, pending| pending.deadline <= now).collect();
         for (id, pending) in overdue {
-            self.finish(id, Err(pending.refusal), io);
+            self.finish(id, Err(pending.refusal.unwrap_or_else(|| self.unanswered(now))), io);
         }
         let count = self.replicas.len();
         let unanswered = self.pending.values().any(|it| it.send_at <= now && it.sent_to == Some(self.leader));

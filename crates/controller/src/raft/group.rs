@@ -99,7 +99,7 @@ impl Group {
     async fn run(&self, outbox: &Outbox) -> Result<(), Box<dyn Error>> {
         self.recovery.run(&self.peers, self.rack, &self.log).await?;
         let machine = StateMachine::new(self.rack, self.reader.clone(), self.log.clone(), outbox.clone());
-        let network = Network::new(self.peers.clone(), self.rack);
+        let network = Network::new(self.peers.clone(), self.rack, self.log.clone());
         let config = Arc::new(self.settings().validate()?);
         let raft = Raft::new(self.peers.me, config, network, self.log.clone(), machine).await?;
         let mut changes = self.raft.get_or_init(|| raft).server_metrics();

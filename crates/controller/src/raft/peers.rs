@@ -1,8 +1,9 @@
 //! Calls to the other replicas, and Raft's network on top of them.
 
 use super::group::ELECTION_MIN;
+use super::log::Log;
 use super::reach::Survey;
-use super::{LogId, ReplicaId, Rows, Snapshot, Types, Vote};
+use super::{LogId, ReplicaId, Rows, Snapshot, Types, Vote, voters};
 use crate::calls::{self, Call};
 use crate::front::{Mail, Outbox};
 use fatewire_wire::controller::ToController;
@@ -250,18 +251,27 @@ pub struct Network {
     peers: Arc<Peers>,
     rack: RackId,
     target: ReplicaId,
+    log: Log,
     /// The group's latest campaign, and when its votes stop counting.
     campaign: Arc<Mutex<Option<(Vote, Instant)>>>,
 }
 
 impl Network {
     /// The factory for a group's paths.
-    pub fn new(peers: Arc<Peers>, rack: RackId) -> Self {
-        Self { target: peers.me, peers, rack, campaign: Arc::default() }
+    pub fn new(peers: Arc<Peers>, rack: RackId, log: Log) -> Self {
+        Self { target: peers.me, peers, rack, log, campaign: Arc::default() }
     }
 
     async fn call_by<T: DeserializeOwned>(&self, call: PeerCall, deadline: Instant) -> Result<T, Unreachable<Types>> {
         self.peers.call(self.target, self.rack, call, deadline).await.map_err(Unreachable::from_string)
+    }
+
+    /// Sends a request for a vote, unless this replica has been dropped from the voters.
+    async fn ask_for_vote(&self, call: PeerCall, deadline: Instant) -> Sent<VoteResponse<Types>> {
+        if !voters::may_campaign(&self.log.image().voters(), self.peers.me) {
+            return Err(Unreachable::from_string("this replica is not a voter").into());
+        }
+        Ok(self.call_by(call, deadline).await?)
     }
 
     /// The library's limit on a small call, with time for a busy peer and for the network's round trip.
@@ -307,11 +317,11 @@ impl RaftNetworkV2<Types> for Network {
                 _ => campaign.insert((rpc.vote, Instant::now() + self.peers.campaign())).1,
             }
         };
-        Ok(self.call_by(PeerCall::Vote(rpc), deadline).await?)
+        self.ask_for_vote(PeerCall::Vote(rpc), deadline).await
     }
 
     async fn pre_vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.call_by(PeerCall::PreVote(rpc), Instant::now() + self.peers.campaign()).await?)
+        self.ask_for_vote(PeerCall::PreVote(rpc), Instant::now() + self.peers.campaign()).await
     }
 
     async fn transfer_leader(

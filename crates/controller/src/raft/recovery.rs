@@ -80,7 +80,6 @@ impl Round<'_> {
     ///    replica ever acknowledged and that can still be committed. Without the leader that does not follow, since
     ///    it may yet count an acknowledgement that only it remembers.
     /// 2. If a member has this replica as its only fellow voter, it has had a part in every election and commit.
-    ///    One of the two must lead or campaign, since a third could count what this replica has forgotten.
     /// 3. If every replica has answered, the best log wins.
     /// 4. If all that are silent are excused, the best of the rest wins.
     ///
@@ -93,10 +92,7 @@ impl Round<'_> {
         let vouched = led && count(|standing| standing.member) > (self.count - 1) / 2;
         let best = self.heard.iter().max_by_key(|(id, standing)| (standing.last, **id == self.me));
         let (&from, best) = best.expect("a replica hears itself");
-        let witnessed = self.heard.iter().any(|(id, standing)| {
-            let between_us = standing.vote.is_some_and(|vote| [*id, self.me].contains(&vote.leader_id().node_id));
-            standing.member && standing.partner == Some(self.me) && between_us
-        });
+        let witnessed = self.heard.values().any(|standing| standing.member && standing.partner == Some(self.me));
         if witnessed || (vouched && (silent.is_empty() || self.campaigns_over)) {
             Plan::Adopt { from, leap: false }
         } else if silent.is_empty() {

@@ -211,9 +211,29 @@ fn a_used_log_without_its_first_bytes_is_set_aside_only_if_other_replicas_have_o
 #[tokio::test]
 async fn an_unanswered_heartbeat_is_given_up_long_before_other_calls() {
     let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
-    let mut mute = Network::new(peers, RACK).new_client(1, &openraft::EmptyNode {}).await;
+    let (_dir, disk) = disk();
+    let mut mute =
+        Network::new(peers, RACK, Log::load(&disk, RACK).unwrap()).new_client(1, &openraft::EmptyNode {}).await;
     let vote = Vote::new_committed(1, 0);
     let heartbeat = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
     let sent = mute.append_entries(heartbeat, RPCOption::new(HEARTBEAT));
     assert!(tokio::time::timeout(CALL_DEADLINE / 2, sent).await.expect("it holds up the next one").is_err());
+}
+
+#[tokio::test]
+async fn a_replica_that_was_dropped_from_the_voters_asks_for_no_vote() {
+    let (all, pair) = (|| [0, 1, 2].into(), || [1, 2].into());
+    for (voters, asks) in [(vec![all()], true), (vec![pair(), all()], false), (vec![pair()], false)] {
+        let ((_dir, disk), (calls, sent), mut image) = (disk(), std::sync::mpsc::channel(), image(1, 2));
+        let members = openraft::Membership::new_with_defaults(voters, 0..3);
+        image.entries.get_mut(&1).unwrap().payload = EntryPayload::Membership(members);
+        let log = Log::load(&disk, RACK).unwrap();
+        log.adopt(image).await.unwrap();
+        let names = ["c0", "c1", "c2"].map(String::from).into();
+        let peers = Peers::new(0, names, Timing::LOOPBACK, Arc::new(move |mail| calls.send(mail).unwrap()));
+        let mut network = Network::new(Arc::new(peers), RACK, log).new_client(1, &openraft::EmptyNode {}).await;
+        let request = openraft::raft::VoteRequest::new(Vote::new(2, 0), None);
+        drop(futures_util::FutureExt::now_or_never(network.vote(request, RPCOption::new(HEARTBEAT))));
+        assert_eq!(sent.try_recv().is_ok(), asks);
+    }
 }

@@ -30,6 +30,14 @@ pub fn partner(last: &Voters, me: ReplicaId) -> Option<ReplicaId> {
     }
 }
 
+/// Whether a replica whose log ends in this configuration may campaign.
+///
+/// The library lets the third replica campaign during a change. As the leader, it would go on counting votes and
+/// acknowledgements that the two voters had forgotten by recovering from each other in turn.
+pub fn may_campaign(last: &Voters, me: ReplicaId) -> bool {
+    last.iter().all(|voters| voters.contains(&me))
+}
+
 /// The replicas among `count` that some set of voters leaves out.
 pub fn left_out(voters: &Voters, count: u64) -> impl Iterator<Item = ReplicaId> {
     (0..count).filter(|id| voters.iter().any(|set| !set.contains(id)))

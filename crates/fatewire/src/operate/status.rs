@@ -136,6 +136,7 @@ fn headline(status: &Status, rack: &RackStatus) -> String {
         ("copies being built", rack.rebuilding_groups),
     ];
     let mut notes: Vec<_> = troubles.iter().filter(|(_, n)| *n > 0).map(|(what, n)| format!("{what}: {n}")).collect();
+    notes.extend(rack.trouble.clone());
     match &rack.stale {
         Some(why) => notes.insert(0, format!("STALE ({why})")),
         None if !rack.serving => {

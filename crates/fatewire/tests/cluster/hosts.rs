@@ -11,6 +11,39 @@ fn a_program_and_a_volume_outlive_one_host_s_reboot_and_then_the_other_s_loss() 
     assert!(said.ends_with("ok   the program ends cleanly\n"), "{said}");
 }
 
+/// Plays the scenes of the controller's script that match, each of which ends with a check of its load.
+fn play_controller_scenes(pattern: &str, scenes: usize) {
+    let place = Cluster::unstarted("unused");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-controller.py");
+    let said = output(place.program("python3").args(["-B", script, "--binary", FATEWIRE, "--only", pattern])).ok();
+    assert_eq!(said.matches("ok   the load had no error").count(), scenes, "{said}");
+}
+
+#[test]
+fn the_leader_keeps_off_the_active_switch_s_host_and_is_replaced_if_both_go_silent() {
+    play_controller_scenes("placement|silent-with-leader", 2);
+}
+
+#[test]
+fn a_leader_gives_way_if_it_is_slow_but_not_if_disks_are() {
+    play_controller_scenes("^slow-", 2);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_some_gives_way_and_followers_relay_meanwhile() {
+    play_controller_scenes("^cut-", 2);
+}
+
+#[test]
+fn three_hosts_ride_out_a_loss_and_then_reboots() {
+    play_controller_scenes("loss-and-reboots", 1);
+}
+
+#[test]
+fn status_names_the_fault_in_a_partition() {
+    play_controller_scenes("status", 1);
+}
+
 #[test]
 fn chaos_takes_whole_hosts_down_and_breaks_no_promise() {
     let place = Cluster::unstarted("unused");

@@ -29,7 +29,7 @@ pub enum Waiter {
 impl Waiter {
     fn patience(self) -> Duration {
         match self {
-            Self::Rack => Duration::from_millis(56),
+            Self::Rack => Duration::from_millis(40),
             Self::Command => Duration::from_millis(240),
         }
     }
@@ -63,6 +63,7 @@ impl Group {
         let group = self.clone();
         tokio::spawn(async move {
             if !group.peers.answers_within(leader, waiter.patience() + group.peers.timing.slack()).await {
+                tracing::info!(rack = %group.rack, leader = group.peers.name(leader), "the leader does not answer a probe");
                 group.replace_leader(leader).await;
             }
             drop(probing);
@@ -120,8 +121,8 @@ impl Group {
         })
     }
 
-    /// The follower that would lead best, and what speaks against this replica, if that is more.
-    fn better_leader(&self, raft: &Raft) -> Option<(ReplicaId, Drawbacks)> {
+    /// The follower that would lead best, with what speaks against this replica and against it, if that is less.
+    fn better_leader(&self, raft: &Raft) -> Option<(ReplicaId, Drawbacks, Drawbacks)> {
         let wishes = self.reader.wishes();
         let mine = self.drawbacks(&wishes, self.peers.me)?;
         let metrics = raft.metrics();
@@ -131,16 +132,16 @@ impl Group {
         let followers = self.by_preference(&wishes).into_iter().filter(able);
         let judged = followers.filter_map(|id| Some((id, self.drawbacks(&wishes, id)?)));
         let (best, theirs) = judged.min_by(|one, other| one.1.cmp(&other.1))?;
-        (theirs < mine).then_some((best, mine))
+        (theirs < mine).then_some((best, mine, theirs))
     }
 
     /// If this replica leads, hands over to a follower that would lead better. The caller does this at every tick.
     pub async fn review_leadership(&self) {
         let earlier = self.elections.successor.lock().take();
         let Ok(raft) = self.leading() else { return };
-        let Some((successor, drawbacks)) = self.better_leader(raft) else { return };
+        let Some((successor, drawbacks, theirs)) = self.better_leader(raft) else { return };
         let reviews = earlier.filter(|(id, _)| *id == successor).map_or(1, |(_, reviews)| reviews + 1);
-        if reviews < REVIEWS_TO_HAND_OVER && !drawbacks.drained {
+        if reviews < REVIEWS_TO_HAND_OVER && drawbacks.drained == theirs.drained {
             *self.elections.successor.lock() = Some((successor, reviews));
             return;
         }

@@ -63,9 +63,11 @@ struct World {
 struct Rules {
     next_step: fn(&Voters, &BTreeSet<ReplicaId>) -> Option<Voters>,
     partner: fn(&Voters, ReplicaId) -> Option<ReplicaId>,
+    may_campaign: fn(&Voters, ReplicaId) -> bool,
 }
 
-const SHIPPED: Rules = Rules { next_step: voters::next_step, partner: voters::partner };
+const SHIPPED: Rules =
+    Rules { next_step: voters::next_step, partner: voters::partner, may_campaign: voters::may_campaign };
 
 fn set_of(bits: u8) -> BTreeSet<ReplicaId> {
     (0..REPLICAS as u64).filter(|id| bits >> id & 1 == 1).collect()
@@ -169,8 +171,8 @@ impl World {
                 self.changes(me, rules, next);
             }
         }
-        // A replica that a change drops may still campaign until it knows the change to be committed.
-        if self.budget.campaigns > 0 && !matches!(replica.role, Role::Leader(_)) {
+        let leads = matches!(replica.role, Role::Leader(_));
+        if self.budget.campaigns > 0 && !leads && (rules.may_campaign)(&replica.voters(), me as u64) {
             next.push(self.with(|world| {
                 world.budget.campaigns -= 1;
                 world.replicas[me].vote = (replica.vote.0 + 1, small(me));
@@ -323,6 +325,7 @@ fn the_search_finds_the_loss_if_a_rule_is_left_out() {
         Rules { next_step: drops_at_once, ..SHIPPED },
         Rules { next_step: adds_at_once, ..SHIPPED },
         Rules { partner: trusts_a_joint, ..SHIPPED },
+        Rules { may_campaign: |last, me| last.iter().any(|voters| voters.contains(&me)), ..SHIPPED },
     ] {
         assert!(search(rules, QUICK).unwrap_err().contains("committed entry"));
     }
