@@ -17,12 +17,19 @@ A probe is one ping, which the thread that owns the links answers. That thread n
 taking 1.2 s there was no election. The leader has 40 ms for a promotion, and 240 ms for any other command. A follower that is
 asked for a pre-vote probes too, so a command need only reach one of them. Unless a majority's probes fail, the pre-vote does.
 
+`scripts/check-controller.py --only silent-with-leader` gave stalls of 245, 249, 250, 253 and 265 ms on eight cores of its own,
+at 500 operations a second. On 16 cores with a load average near 190 it gave 319 to 459 ms. In one run with a probe of 56 ms,
+the election ended 9 ms after the probes, and the promotion 9 ms after that.
+
 ## Who should lead
 
 Being drained, cut off, slow, or beside the switch are all reasons to hand over. Separate rules for each would fight: one moves
 the leader off the switch's host, and another back because it is the only one that hears everybody. So there is one order, and
 the leader gives way only to a replica that is strictly better in it, four times running. Each process measures the others twice
 a second, once for all its racks.
+
+That is not free. On a busy machine, three idle replicas took 0.031 and 0.033 cores where they had taken 0.020 and 0.023, and the
+whole rack 0.159 and 0.149 against 0.135 and 0.151. The two builds differed in other changes too.
 
 With 60 ms of delay on the leader's host, another replica led after 3.4 s. Cut off from one replica or from a processor's host,
 it took 2.5 to 2.7 s, and after a takeover by the switch beside it 1.4 to 1.5 s. None of these was followed by another election.

@@ -58,6 +58,15 @@ Our first argument had only points 1 and 2, and the search broke it three times:
 Reading the library showed a fourth hole: its `change_membership` adds or drops one voter without a joint step. The test suite
 takes each of these rules out in turn, and the search must then find a loss.
 
+With the rules above it finds none:
+
+| Campaigns | Further entries | Restarts | States |
+| --- | --- | --- | --- |
+| 1 | 2 | 2 | 481,798, in the test suite |
+| 1 | 2 | 3 | 1,211,925 |
+| 2 | 2 | 2 | 5,247,439 |
+| 1 | 4 | 2 | 8,328,014 |
+
 The model makes a call and its answer one step, and a recovery too. It has one damaged disk at a time, and no snapshots or
 forced recoveries. It does not run the library, which `scripts/check-controller.py` does: there a silent replica lost its vote
 after 3.9 to 4.1 s, and a majority was back 0.1 to 0.4 s after each rebooted host had started.
