@@ -24,9 +24,6 @@ const GAP_MAX: Duration = Duration::from_millis(2);
 /// The first waits after such a gap poll for only one part in this many of the window, in case a burst has begun.
 const DOUBT: u32 = 8;
 
-/// On a crowded host a lane polls for about as long as a sleep and a wake-up would cost.
-const CROWDED_WINDOW: Duration = Duration::from_micros(30);
-
 /// While its yields run nobody else, a thread doubles the time between them up to this.
 const YIELD_INTERVAL_MAX: Duration = Duration::from_micros(50);
 
@@ -52,7 +49,7 @@ pub struct Idle {
     pub window: Duration,
     /// The thread has done something since its last wait that may have woken another on its core.
     pub woke_peer: bool,
-    /// It is set on lanes that may poll.
+    /// It is set on a lane that polls only on a core that is spare.
     pub spare: Option<SpareCore>,
     next_yield: Time,
     yield_interval: Duration,
@@ -112,8 +109,6 @@ impl Idle {
             start + spare::PERIOD
         } else if start < self.not_before {
             start
-        } else if self.spare.as_ref().is_some_and(SpareCore::is_crowded) {
-            start + self.window.min(CROWDED_WINDOW)
         } else if start < self.doubtful_until {
             start + self.window / DOUBT
         } else {
@@ -132,8 +127,7 @@ impl Idle {
         } else {
             (2 * self.yield_interval).clamp(SWITCH_MIN, YIELD_INTERVAL_MAX)
         };
-        let is_crowded = self.spare.as_ref().is_some_and(SpareCore::is_crowded);
-        self.next_yield = if is_crowded { time } else { time + self.yield_interval };
+        self.next_yield = time + self.yield_interval;
         if let Some(spare) = self.spare.as_mut().filter(|_| took > SWITCH_MIN) {
             spare.lost(time, took);
         }

@@ -31,7 +31,7 @@ pub struct Options {
     pub lane_cores: Vec<Option<usize>>,
     /// Lanes poll briefly before they sleep. One such thread keeps a core awake, and a second only gets in its way.
     pub spin: bool,
-    /// The cores whose idleness lets lanes poll at length. A busy lane that does not `spin` moves to one of them to poll.
+    /// The cores on which a lane that does not spin may poll, while it is busy and they are idle.
     pub spare_cores: Vec<usize>,
     /// Busy links from this host to the data lanes move to shared memory.
     pub shared_memory: bool,
@@ -123,7 +123,7 @@ where
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }
-                driver.idle.spare = SpareCore::new(options.lane_cores[usize::from(pipeline.0)], &options.spare_cores, !options.spin);
+                driver.idle.spare = SpareCore::new(options.lane_cores[usize::from(pipeline.0)], &options.spare_cores);
                 let mut machine = make_lane(pipeline);
                 loop {
                     driver.turn(&mut machine, Time::NEVER);

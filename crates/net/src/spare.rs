@@ -1,12 +1,9 @@
-//! Lanes poll at length only while their host has cores that nothing else wants.
+//! A busy lane of a memory blade polls on a core that nothing else wants.
 //!
-//! A core on which a lane polls looks busy to the kernel, which then queues tenants' threads on the others. So on a
-//! *crowded* host, where no core is idle, a lane polls for no longer than a sleep would cost.
-//!
-//! A memory blade's lane has its home on its pipeline's core, where it sleeps. Each hand-off there is a wake-up and two
-//! context switches, which cost several times as much as the request, and the pipeline can do nothing else meanwhile. On
-//! a core of its own, a hand-off is a few cache misses. So the lane leaves while its turns are frequent and cores are
-//! idle, and it comes home as soon as either ends.
+//! At home, the lane sleeps on its pipeline's core. Each hand-off there is a wake-up and two context switches, which cost
+//! several times as much as the request, and the pipeline can do nothing else meanwhile. On a core of its own, a hand-off
+//! is a few cache misses. So the lane leaves while its turns are frequent and cores are idle, and it comes home as soon
+//! as either ends.
 
 use fatewire_wire::Time;
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -19,10 +16,7 @@ pub const PERIOD: Duration = Duration::from_millis(10);
 /// It leaves when it has this many turns in a period, and stays away with half as many.
 const TURNS_TO_LEAVE: u32 = 100;
 
-/// A pipeline with fewer turns in a period polls too little to be worth a look at the other cores.
-const TURNS_TO_LOOK: u32 = 5;
-
-/// A lane comes home once other threads have had its core for this much of a period.
+/// It comes home once other threads have had its core for this much of a period.
 const LOST_MAX: Duration = Duration::from_millis(3);
 
 /// It leaves only for a choice of this many idle cores, so that one is left for a tenant's thread that wakes.
@@ -37,11 +31,11 @@ const SAMPLE_MAX: Duration = Duration::from_millis(200);
 /// The lanes of a process share their samples, since reading one takes as long as dozens of requests.
 static SAMPLE: Mutex<Option<Sample>> = Mutex::new(None);
 
-/// How long each core has been idle, and which were idle for most of the time since a recent sample, if there was one.
+/// How long each core has been idle, and which were idle for most of the time since the sample before.
 struct Sample {
     time: Time,
     idle_ticks: Vec<(usize, u32)>,
-    idle_cores: Option<Vec<usize>>,
+    idle_cores: Vec<usize>,
 }
 
 impl Sample {
@@ -52,26 +46,25 @@ impl Sample {
             Some((fields.next()?.parse().ok()?, fields.nth(3)?.parse().ok()?))
         };
         let idle_ticks: Vec<(usize, u32)> = stat.lines().filter_map(parse).collect();
-        let idle_cores = last.filter(|last| time.since(last.time) <= SAMPLE_MAX && !idle_ticks.is_empty()).map(|last| {
-            let mut cores = Vec::new();
+        let mut idle_cores = Vec::new();
+        if let Some(last) = last.filter(|last| time.since(last.time) <= SAMPLE_MAX) {
             for ((core, ticks), (same, earlier)) in idle_ticks.iter().zip(&last.idle_ticks) {
                 if core == same && TICK * ticks.saturating_sub(*earlier) >= time.since(last.time) * 3 / 4 {
-                    cores.push(*core);
+                    idle_cores.push(*core);
                 }
             }
-            cores
-        });
+        }
         Self { time, idle_ticks, idle_cores }
     }
 }
 
-/// The cores that have lately been idle. There is no answer while another lane is finding out, or if the kernel does not say.
-fn idle_cores(now: Time) -> Option<Vec<usize>> {
-    let mut sample = SAMPLE.try_lock().ok()?;
+/// The cores that have lately been idle. There are none while another lane is finding out, or if the kernel does not say.
+fn idle_cores(now: Time) -> Vec<usize> {
+    let Ok(mut sample) = SAMPLE.try_lock() else { return Vec::new() };
     if sample.as_ref().is_none_or(|last| now.since(last.time) >= SAMPLE_MIN) {
         *sample = Some(Sample::after(sample.as_ref(), now, &std::fs::read_to_string("/proc/stat").unwrap_or_default()));
     }
-    sample.as_ref()?.idle_cores.clone()
+    sample.as_ref().map(|sample| sample.idle_cores.clone()).unwrap_or_default()
 }
 
 fn set_of(cores: impl IntoIterator<Item = usize>) -> CpuSet {
@@ -82,14 +75,12 @@ fn set_of(cores: impl IntoIterator<Item = usize>) -> CpuSet {
     set
 }
 
-/// Watches the host's cores for one lane, and may move the calling thread between that lane's core and idle ones.
+/// Moves the calling thread between its lane's core and idle ones.
 pub struct SpareCore {
     home: usize,
     /// The other cores that it may use.
     others: Vec<usize>,
-    may_leave: bool,
     away: bool,
-    crowded: bool,
     period_ends: Time,
     turns: u32,
     lost: Duration,
@@ -99,25 +90,19 @@ pub struct SpareCore {
 
 impl SpareCore {
     /// `None` if the lane has no home, or too few other cores.
-    pub fn new(home: Option<usize>, cores: &[usize], may_leave: bool) -> Option<Self> {
+    pub fn new(home: Option<usize>, cores: &[usize]) -> Option<Self> {
         let home = home.filter(|_| cores.len() > IDLE_CORES_MIN as usize)?;
-        let others = cores.iter().copied().filter(|core| *core != home).collect();
-        Some(Self { may_leave, ..Self::among(home, others) })
+        Some(Self::among(home, cores.iter().copied().filter(|core| *core != home).collect()))
     }
 
     fn among(home: usize, others: Vec<usize>) -> Self {
         let (period_ends, not_before) = Default::default();
-        Self { home, others, may_leave: true, away: false, crowded: false, period_ends, turns: 0, lost: Duration::ZERO, not_before }
+        Self { home, others, away: false, period_ends, turns: 0, lost: Duration::ZERO, not_before }
     }
 
     #[inline]
     pub fn is_away(&self) -> bool {
         self.away
-    }
-
-    #[inline]
-    pub fn is_crowded(&self) -> bool {
-        self.crowded
     }
 
     /// Counts a turn, and moves the thread if its place has become the wrong one.
@@ -129,20 +114,13 @@ impl SpareCore {
         }
     }
 
-    fn review(&mut self, now: Time, idle_cores: impl FnOnce(Time) -> Option<Vec<usize>>) {
+    fn review(&mut self, now: Time, idle_cores: impl FnOnce(Time) -> Vec<usize>) {
         let turns = std::mem::take(&mut self.turns);
         (self.period_ends, self.lost) = (now + PERIOD, Duration::ZERO);
-        if turns < TURNS_TO_LEAVE / 2 {
+        if self.away && turns < TURNS_TO_LEAVE / 2 {
             self.go_home();
-        }
-        let wants_to_leave = self.may_leave && !self.away && turns >= TURNS_TO_LEAVE && now >= self.not_before;
-        let polls = self.away || !self.may_leave && turns >= TURNS_TO_LOOK;
-        let Some(idle) = (wants_to_leave || polls).then(|| idle_cores(now)).flatten() else { return };
-        let idle = set_of(idle.into_iter().filter(|core| self.others.contains(core)));
-        self.crowded = idle.count() == 0;
-        if self.crowded {
-            self.go_home();
-        } else if wants_to_leave {
+        } else if !self.away && turns >= TURNS_TO_LEAVE && now >= self.not_before {
+            let idle = set_of(idle_cores(now).into_iter().filter(|core| self.others.contains(core)));
             self.away = idle.count() >= IDLE_CORES_MIN && sched_setaffinity(None, &idle).is_ok();
         }
     }
@@ -176,9 +154,9 @@ mod tests {
         };
         let first = Sample::after(None, Time(1), &stat([100, 200, 300]));
         let idle = |span, ticks| Sample::after(Some(&first), Time(1) + span, &stat(ticks)).idle_cores;
-        assert!(first.idle_cores.is_none());
-        assert_eq!(idle(10 * TICK, [110, 205, 308]), Some(vec![0, 7]));
-        assert!(idle(100 * TICK, [200, 300, 400]).is_none());
+        assert!(first.idle_cores.is_empty());
+        assert_eq!(idle(10 * TICK, [110, 205, 308]), [0, 7]);
+        assert!(idle(100 * TICK, [200, 300, 400]).is_empty());
     }
 
     #[test]
@@ -190,17 +168,14 @@ mod tests {
         let (mut lane, mut now) = (SpareCore::among(home, cores.into()), Time(1));
         let mut period = |lane: &mut SpareCore, turns, idle: &[usize]| {
             (now, lane.turns) = (now + PERIOD, turns);
-            lane.review(now, |_| Some(idle.to_vec()));
+            lane.review(now, |_| idle.to_vec());
             (lane.is_away(), now)
         };
         assert!(!period(&mut lane, TURNS_TO_LEAVE - 1, &idle).0);
         assert!(!period(&mut lane, TURNS_TO_LEAVE, &[home, 1002]).0, "it took the last idle core");
-        assert!(period(&mut lane, TURNS_TO_LEAVE, &idle).0 && period(&mut lane, TURNS_TO_LEAVE / 2, &[1001]).0);
+        assert!(period(&mut lane, TURNS_TO_LEAVE, &idle).0 && period(&mut lane, TURNS_TO_LEAVE / 2, &[]).0);
         assert!(!period(&mut lane, TURNS_TO_LEAVE / 2 - 1, &idle).0);
         assert!(sched_getaffinity(None).unwrap() == set_of([home]));
-
-        assert!(period(&mut lane, TURNS_TO_LEAVE, &idle).0 && !lane.is_crowded());
-        assert!(!period(&mut lane, TURNS_TO_LEAVE, &[1002]).0 && lane.is_crowded());
 
         let (_, left) = period(&mut lane, TURNS_TO_LEAVE, &idle);
         lane.lost(left, LOST_MAX);

@@ -35,7 +35,7 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
         Options {
             lane_cores,
             spin: part.kind == PartKind::Switch,
-            spare_cores: if part.kind != PartKind::Storage && !has_quota() { config.cores.clone() } else { Vec::new() },
+            spare_cores: if part.kind == PartKind::Memory && !has_quota() { config.cores.clone() } else { Vec::new() },
             shared_memory: config.links == Links::Shared,
             descriptors,
         },
