@@ -53,31 +53,38 @@ def rack(binary: str, carrier: str) -> Iterator[tuple[list[str], Path]]:
             namespaces.run([*command, "down"])
 
 
-def busy_seconds(folder: Path) -> float:
-    ticks = 0
+def parts(folder: Path) -> list[Path]:
+    """The processes of a rack's parts, as folders in /proc."""
+    found = []
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             words = (process / "cmdline").read_bytes().split(b"\0")
             if b"part" in words and any(bytes(folder) in word for word in words):
-                ticks += sum(map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13]))
-    return ticks / os.sysconf("SC_CLK_TCK")
+                found.append(process)
+    return found
 
 
-def measure(command: list[str], folder: Path, row: str, seconds: float) -> dict[str, float]:
+def busy_seconds(processes: list[Path]) -> float:
+    times = [(process / "stat").read_text().rpartition(")")[2].split()[11:13] for process in processes]
+    return sum(int(user) + int(system) for user, system in times) / os.sysconf("SC_CLK_TCK")
+
+
+def measure(command: list[str], processes: list[Path], row: str, seconds: float) -> dict[str, float]:
     argv = [*command, "--json", "bench", *ROWS[row].split(), "--seconds", f"{round(seconds * 1000)}ms"]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
         assert bench.stderr
         announcement = bench.stderr.readline()
         time.sleep(WARM_UP_SECONDS)
-        began, before = time.monotonic(), busy_seconds(folder)
+        began, before = time.monotonic(), busy_seconds(processes)
         time.sleep(seconds * 0.7)
-        ended, after = time.monotonic(), busy_seconds(folder)
+        ended, after = time.monotonic(), busy_seconds(processes)
         output, errors = bench.communicate()
     if bench.returncode:
         raise SystemExit(f"{row} failed: {announcement}{errors}{output}")
     report = json.loads(output)
     cores, rate = (after - before) / (ended - began), report.get("reads_per_s") or report["ops_per_s"]
-    figures = {name: value for name, value in report.items() if name.endswith(("_per_s", "mean_us", "p50_us", "p99_us"))}
+    wanted = ("_per_s", "mean_us", "p50_us", "p99_us")
+    figures = {name: value for name, value in report.items() if name.endswith(wanted)}
     return figures | {"rack_cores": cores, "rack_us": cores * 1e6 / rate}
 
 
@@ -92,8 +99,9 @@ def main() -> None:
     for carrier in args.carriers.split(",") * args.rounds:
         for binary in args.binaries:
             with rack(binary, carrier) as (command, folder):
+                processes = parts(folder)
                 for row in args.rows.split(","):
-                    figures = measure(command, folder, row, args.seconds)
+                    figures = measure(command, processes, row, args.seconds)
                     text = " ".join(f"{name}={round(value, 1)}" for name, value in figures.items())
                     print(f"{carrier:7} {row:10} {binary} {text}", flush=True)
 

@@ -99,6 +99,10 @@ impl Carrier {
         self.shared.as_ref().filter(|shared| shared.receiving).map(|shared| &shared.rings)
     }
 
+    pub fn rings_mut(&mut self) -> Option<&mut Rings> {
+        self.shared.as_mut().filter(|shared| shared.receiving).map(|shared| &mut shared.rings)
+    }
+
     /// Whether output goes to the socket, whose room is then worth waiting for.
     pub fn sends_on_socket(&self) -> bool {
         self.shared.as_ref().is_none_or(|shared| !shared.sending)

@@ -64,10 +64,9 @@ pub struct Link {
     pub dirty: bool,
     /// What a port last sent on it. Other links have none.
     pub traffic: Option<Traffic>,
-    /// When it was last read.
-    pub heard: Time,
-    /// The reads until it is offered rings, if it ever may be.
-    pub offer_in: Option<u32>,
+    /// The reads that it still needs to count as busy, if it may ever have rings, and when that count began.
+    pub reads_left: Option<u32>,
+    pub counted_from: Time,
 }
 
 /// Entries by ids that are never reused: a serial above an index. The top bit stays clear.

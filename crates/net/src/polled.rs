@@ -5,15 +5,17 @@ use crate::ring::Rings;
 use fatewire_wire::{LinkId, Time};
 use std::time::Duration;
 
-/// A link is offered rings after this many reads. One that is short-lived or idle so costs no memory, and a failover
-/// need not make rings for thousands of ports at once.
-pub const READS_BEFORE_OFFER: u32 = 64;
+/// A link is *busy* if it is read this many times within [`BUSY_WITHIN`], and only then is it offered rings. One that is
+/// short-lived or slow so costs no memory, and a failover need not make rings for thousands of ports at once.
+pub const READS_WHEN_BUSY: u32 = 64;
+pub const BUSY_WITHIN: Duration = Duration::from_secs(4);
 
-/// The most accepted links with rings on one thread. The rest stay on their sockets.
+/// The most accepted links with rings on one thread. The rest stay on their sockets, unless one of these is no longer
+/// busy. That one is then closed, and its dialler comes back by itself.
 const OFFERS_MAX: usize = 16;
 
-/// A link that has been quiet for this long is closed when another needs its rings. Its dialler comes back by itself.
-const STALE: Duration = Duration::from_secs(2);
+/// The time between looks for rings whose memory can be freed, while there may be any.
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Polled {
@@ -23,6 +25,7 @@ pub struct Polled {
     offered: Vec<LinkId>,
     /// Peers must ring the bell.
     asleep: bool,
+    pub next_trim: Option<Time>,
 }
 
 /// Whether one more link can have rings.
@@ -37,12 +40,34 @@ impl Polled {
         if self.offered.len() < OFFERS_MAX {
             return Room::Free;
         }
-        let stale = |id: &&LinkId| links.peek(**id).is_some_and(|link| now.since(link.heard) > STALE);
+        let stale = |id: &&LinkId| links.peek(**id).is_some_and(|link| now.since(link.counted_from) > BUSY_WITHIN);
         self.offered.iter().find(stale).map_or(Room::None, |id| Room::InPlaceOf(*id))
     }
 
     pub fn note_offer(&mut self, id: LinkId) {
         self.offered.push(id);
+    }
+
+    /// Makes sure that a trim is coming if these rings need one.
+    #[inline]
+    pub fn schedule_trim(&mut self, rings: &Rings) {
+        if self.next_trim.is_none() && rings.is_spread() {
+            self.next_trim = Some(crate::now() + TRIM_INTERVAL);
+        }
+    }
+
+    /// Frees what idle rings hold, if it is time to.
+    #[inline]
+    pub fn trim(&mut self, links: &mut Table<Link>) {
+        if self.next_trim.take_if(|at| *at <= crate::now()).is_none() {
+            return;
+        }
+        for index in 0..self.links.len() {
+            if let Some(rings) = links.get(self.links[index]).and_then(|link| link.stream.carrier.rings_mut()) {
+                rings.trim();
+                self.schedule_trim(rings);
+            }
+        }
     }
 
     pub fn forget(&mut self, id: LinkId) {

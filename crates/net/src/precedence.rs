@@ -15,7 +15,7 @@ const EXPECTED: Duration = Duration::from_millis(1);
 
 /// The writes that one turn takes from a port meanwhile. A turn that makes system calls needs more to be worth them.
 const WRITES_POLLED: usize = 4;
-const WRITES_WAKING: usize = 8;
+const WRITES_WAKING: usize = 12;
 
 /// What a port has lately sent.
 #[derive(Clone, Copy, PartialEq, Eq)]

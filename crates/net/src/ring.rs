@@ -19,6 +19,9 @@ const RING_BYTES: usize = 256 << 10;
 /// flight so keeps to a few pages, which stay in the cache, and the rest are never touched.
 const REWIND_BYTES: usize = 16 << 10;
 
+/// The part of a ring that such a link uses, and that therefore keeps its memory.
+const KEPT_BYTES: usize = 2 * REWIND_BYTES;
+
 /// A page of both ends' words, and then the rings.
 const WORDS: usize = (PAGE_SIZE + 2 * RING_BYTES) / size_of::<u64>();
 
@@ -54,6 +57,9 @@ pub struct Rings {
     room: usize,
     taken: u64,
     blocked: bool,
+    /// It has written past the kept part since that was last freed, and since the last [`Rings::trim`].
+    is_spread: bool,
+    has_spread_lately: bool,
 }
 
 impl Rings {
@@ -68,7 +74,18 @@ impl Rings {
     }
 
     fn new(memory: SharedWords, end: usize) -> Self {
-        Self { memory, end, written: 0, published: 0, front: 0, room: RING_BYTES, taken: 0, blocked: false }
+        Self {
+            memory,
+            end,
+            written: 0,
+            published: 0,
+            front: 0,
+            room: RING_BYTES,
+            taken: 0,
+            blocked: false,
+            is_spread: false,
+            has_spread_lately: false,
+        }
     }
 
     #[inline]
@@ -127,6 +144,9 @@ impl Rings {
         if !wrapped.is_empty() {
             self.memory.copy_in(ring, wrapped);
         }
+        if at + bytes.len() > KEPT_BYTES {
+            (self.is_spread, self.has_spread_lately) = (true, true);
+        }
         self.written += bytes.len() as u64;
         self.room -= bytes.len();
     }
@@ -146,6 +166,21 @@ impl Rings {
             self.own(Word::Blocked).store(self.blocked.into(), SeqCst);
         }
         Ok(count)
+    }
+
+    /// Whether this end's ring holds memory that [`Rings::trim`] may come to free.
+    #[inline]
+    pub fn is_spread(&self) -> bool {
+        self.is_spread
+    }
+
+    /// Frees most of this end's ring, if that is empty and has carried little since the last call.
+    pub fn trim(&mut self) {
+        let was_busy = std::mem::take(&mut self.has_spread_lately);
+        if self.is_spread && !was_busy && self.measure_room().is_ok() && self.room == RING_BYTES {
+            self.memory.release(start(self.end) + KEPT_BYTES..start(self.end) + RING_BYTES);
+            self.is_spread = false;
+        }
     }
 
     /// Reads as much as there is and fits, and returns how much that was.
@@ -248,6 +283,23 @@ mod tests {
         }
         let rest = &near.memory.as_ref()[(start(0) + REWIND_BYTES + PAGE_SIZE) / size_of::<u64>()..];
         assert!(rest.iter().all(|word| word.load(Relaxed) == 0));
+    }
+
+    #[test]
+    fn a_ring_is_freed_only_once_it_is_empty_and_has_been_quiet() {
+        let (mut near, mut far) = pair();
+        let mut bytes = vec![7; RING_BYTES];
+        let is_freed =
+            |rings: &Rings| rings.memory.as_ref()[(start(0) + KEPT_BYTES) / size_of::<u64>()].load(Relaxed) == 0;
+        near.put(&bytes).unwrap();
+        (0..3).for_each(|_| near.trim());
+        assert!(far.take(&mut bytes).unwrap() == RING_BYTES && bytes.iter().all(|byte| *byte == 7));
+        near.put(&bytes).unwrap();
+        far.take(&mut bytes).unwrap();
+        near.trim();
+        assert!(near.is_spread() && !is_freed(&far));
+        near.trim();
+        assert!(!near.is_spread() && is_freed(&far));
     }
 
     #[test]

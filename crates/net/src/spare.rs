@@ -2,10 +2,11 @@
 //!
 //! At home, the lane sleeps on its pipeline's core. Each hand-off there is a wake-up and two context switches, which cost
 //! several times as much as the request, and the pipeline can do nothing else meanwhile. On a core of its own, a hand-off
-//! is a few cache misses. So the lane leaves while its turns are frequent and cores are idle, and it comes home as soon
+//! is a few cache misses. So the lane leaves while it is busy and cores are idle, and it comes home as soon
 //! as either ends.
 
-use fatewire_wire::Time;
+use crate::stream::Stream;
+use fatewire_wire::{PAGE_SIZE, Time};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -13,8 +14,8 @@ use std::time::Duration;
 /// The lane decides where to run once in this long. Away from home it also polls for this long before it gives up.
 pub const PERIOD: Duration = Duration::from_millis(10);
 
-/// It leaves when it has this many turns in a period, and stays away with half as many.
-const TURNS_TO_LEAVE: u32 = 100;
+/// It leaves when its demand in a period comes to this much, and stays away with half of it.
+const DEMAND_TO_LEAVE: u32 = 100;
 
 /// It comes home once other threads have had its core for this much of a period.
 const LOST_MAX: Duration = Duration::from_millis(3);
@@ -82,7 +83,7 @@ pub struct SpareCore {
     others: Vec<usize>,
     away: bool,
     period_ends: Time,
-    turns: u32,
+    demand: u32,
     lost: Duration,
     /// After it has lost a core, the lane waits for a sample that shows who took it.
     not_before: Time,
@@ -97,7 +98,7 @@ impl SpareCore {
 
     fn among(home: usize, others: Vec<usize>) -> Self {
         let (period_ends, not_before) = Default::default();
-        Self { home, others, away: false, period_ends, turns: 0, lost: Duration::ZERO, not_before }
+        Self { home, others, away: false, period_ends, demand: 0, lost: Duration::ZERO, not_before }
     }
 
     #[inline]
@@ -105,21 +106,34 @@ impl SpareCore {
         self.away
     }
 
-    /// Counts a turn, and moves the thread if its place has become the wrong one.
+    /// Counts input by what a core of its own would save on it. One hand-off through a ring is the unit.
+    ///
+    /// A Unix socket is as slow between two cores as a context switch is on one, so there the gain is only that pages
+    /// are copied beside the pipeline's work. A lane with a TCP link is alone on its core, and each wake-up is dear.
+    #[inline]
+    pub fn note_input(&mut self, stream: &Stream, bytes: usize) {
+        let pages = u32::try_from(bytes / PAGE_SIZE).unwrap_or(0);
+        self.demand += match (stream.carrier.rings(), stream.unix) {
+            (Some(_), _) => 1,
+            (None, true) => 2 * pages,
+            (None, false) => 2 * (1 + pages),
+        };
+    }
+
+    /// Moves the thread if its place has become the wrong one. Call it in every turn.
     #[inline]
     pub fn turn(&mut self, now: Time) {
-        self.turns += 1;
         if now >= self.period_ends {
             self.review(now, idle_cores);
         }
     }
 
     fn review(&mut self, now: Time, idle_cores: impl FnOnce(Time) -> Vec<usize>) {
-        let turns = std::mem::take(&mut self.turns);
+        let demand = std::mem::take(&mut self.demand);
         (self.period_ends, self.lost) = (now + PERIOD, Duration::ZERO);
-        if self.away && turns < TURNS_TO_LEAVE / 2 {
+        if self.away && demand < DEMAND_TO_LEAVE / 2 {
             self.go_home();
-        } else if !self.away && turns >= TURNS_TO_LEAVE && now >= self.not_before {
+        } else if !self.away && demand >= DEMAND_TO_LEAVE && now >= self.not_before {
             let idle = set_of(idle_cores(now).into_iter().filter(|core| self.others.contains(core)));
             self.away = idle.count() >= IDLE_CORES_MIN && sched_setaffinity(None, &idle).is_ok();
         }
@@ -166,22 +180,22 @@ mod tests {
         // The kernel drops cores that do not exist from a set, so this works on any number of them.
         let (cores, idle) = ([home, 1000, 1001], vec![home, 1000]);
         let (mut lane, mut now) = (SpareCore::among(home, cores.into()), Time(1));
-        let mut period = |lane: &mut SpareCore, turns, idle: &[usize]| {
-            (now, lane.turns) = (now + PERIOD, turns);
+        let mut period = |lane: &mut SpareCore, demand, idle: &[usize]| {
+            (now, lane.demand) = (now + PERIOD, demand);
             lane.review(now, |_| idle.to_vec());
             (lane.is_away(), now)
         };
-        assert!(!period(&mut lane, TURNS_TO_LEAVE - 1, &idle).0);
-        assert!(!period(&mut lane, TURNS_TO_LEAVE, &[home, 1002]).0, "it took the last idle core");
-        assert!(period(&mut lane, TURNS_TO_LEAVE, &idle).0 && period(&mut lane, TURNS_TO_LEAVE / 2, &[]).0);
-        assert!(!period(&mut lane, TURNS_TO_LEAVE / 2 - 1, &idle).0);
+        assert!(!period(&mut lane, DEMAND_TO_LEAVE - 1, &idle).0);
+        assert!(!period(&mut lane, DEMAND_TO_LEAVE, &[home, 1002]).0, "it took the last idle core");
+        assert!(period(&mut lane, DEMAND_TO_LEAVE, &idle).0 && period(&mut lane, DEMAND_TO_LEAVE / 2, &[]).0);
+        assert!(!period(&mut lane, DEMAND_TO_LEAVE / 2 - 1, &idle).0);
         assert!(sched_getaffinity(None).unwrap() == set_of([home]));
 
-        let (_, left) = period(&mut lane, TURNS_TO_LEAVE, &idle);
+        let (_, left) = period(&mut lane, DEMAND_TO_LEAVE, &idle);
         lane.lost(left, LOST_MAX);
         assert!(lane.is_away());
         lane.lost(left, LOST_MAX);
-        assert!(!lane.is_away() && !period(&mut lane, TURNS_TO_LEAVE, &idle).0);
-        assert!((0..5).any(|_| period(&mut lane, TURNS_TO_LEAVE, &idle).0));
+        assert!(!lane.is_away() && !period(&mut lane, DEMAND_TO_LEAVE, &idle).0);
+        assert!((0..5).any(|_| period(&mut lane, DEMAND_TO_LEAVE, &idle).0));
     }
 }

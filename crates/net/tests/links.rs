@@ -301,17 +301,24 @@ impl Machine for Order {
 fn a_lane_has_few_rings_and_takes_them_back_from_idle_links() {
     let part = Part::start();
     let mut idle = Driver::new(&part.port()).unwrap();
-    (0..16).for_each(|_| _ = busy_link(&part, &mut idle));
+    let quiet: Vec<_> = (0..16).map(|_| busy_link(&part, &mut idle)).collect();
     assert_eq!(idle.shared_links(), 16);
 
     let mut late = Driver::new(&part.port()).unwrap();
     let (link, deadline) = (busy_link(&part, &mut late), now() + PATIENCE);
+    let mut next_trickle = now();
     while late.shared_links() == 0 {
         assert!(now() < deadline, "idle links keep their rings");
+        // A frame now and then does not make a link busy.
+        if now() > next_trickle {
+            next_trickle = now() + Duration::from_secs(1);
+            quiet.iter().for_each(|link| idle.send(*link, b"trickle", &[]));
+            idle.flush();
+        }
         late.send(link, b"again", &[]);
         assert_eq!(collect(&mut late, 1).0, [b"again"]);
     }
-    assert!(matches!(collect(&mut idle, 1).1, Some(LinkError::Ended)));
+    assert!(matches!(collect(&mut idle, usize::MAX).1, Some(LinkError::Ended)));
     assert_eq!(idle.shared_links(), 15);
 }
 

@@ -56,6 +56,13 @@ impl SharedWords {
         unsafe { copy_shared(self.span(offset, buffer.len()), buffer.as_mut_ptr(), buffer.len()) }
     }
 
+    /// Frees the whole pages in `bytes`, in both processes. They then read as zeros, unless the kernel refuses.
+    pub fn release(&mut self, bytes: std::ops::Range<usize>) {
+        // SAFETY: `span` checked the range, and the other process could as well have written the zeros.
+        let _ =
+            unsafe { mm::madvise(self.span(bytes.start, bytes.len()).cast(), bytes.len(), mm::Advice::LinuxRemove) };
+    }
+
     fn span(&self, offset: usize, bytes: usize) -> *mut u8 {
         assert!(offset.checked_add(bytes).is_some_and(|end| end <= self.words * size_of::<AtomicU64>()));
         self.start.as_ptr().cast::<u8>().wrapping_add(offset)

@@ -29,6 +29,9 @@ fn every_kind_of_load_is_clean_and_leaves_nothing_behind() {
         assert_clean(&report);
         assert!(report["neighbours"]["p99_us"].as_f64() > Some(0.0), "{report}");
     }
+    let report: serde_json::Value =
+        cluster.json(&["bench", "paging", "--seconds", "1", "--size", "16MiB", "--threads", "2", "--batch", "4"]);
+    assert!(report["writes_per_s"].as_u64() > Some(0) && report["wrong"] == 0 && report["errors"] == 0, "{report}");
     assert!(cluster.status().regions.is_empty());
     assert!(cluster.events().iter().all(|event| event["event"] != "declared"));
     cluster.run(&["bench", "pages", "--size", "1P"]).refused("--size");

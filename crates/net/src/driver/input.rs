@@ -3,7 +3,7 @@
 use super::{BELL, Driver};
 use crate::error::LinkError;
 use crate::link::{Limits, Link, Phase};
-use crate::polled::{READS_BEFORE_OFFER, Room};
+use crate::polled::{BUSY_WITHIN, READS_WHEN_BUSY, Room};
 use crate::precedence::Traffic;
 use crate::queue::next_frame;
 use crate::stream::{Input, Scratch};
@@ -20,8 +20,8 @@ impl<Mail> Driver<Mail> {
         post.mail.drain(..).for_each(|mail| handle(time, Event::Mail(mail), self));
         for (peer, mut stream) in post.links.drain(..) {
             let input = stream.take_held();
-            let offer_in = (self.offers_rings && stream.unix).then_some(READS_BEFORE_OFFER);
-            if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer), offer_in) {
+            let reads_left = (self.offers_rings && stream.unix).then_some(READS_WHEN_BUSY);
+            if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer), reads_left) {
                 let link = self.links.get(id).expect("it has just been inserted");
                 link.traffic = matches!(peer, Identity::Port(..)).then_some(Traffic::Light);
                 handle(now(), Event::Accepted(id, peer), self);
@@ -83,18 +83,24 @@ impl<Mail> Driver<Mail> {
             Err(error) => return self.fail(id, error),
         };
         let time = now();
-        link.heard = time;
         if link.stream.carrier.rings().is_none() {
             self.kernel.found_work();
         } else if !had_rings {
             self.polled.links.push(id);
         }
+        if let Some(spare) = &mut self.idle.spare {
+            spare.note_input(&link.stream, input.bytes().len());
+        }
         if let Some(traffic) = link.traffic.as_mut().filter(|_| !input.bytes().is_empty()) {
             *traffic = self.precedence.observe(time, id, input.bytes().len());
         }
-        link.offer_in = link.offer_in.map(|reads| reads - 1);
-        if link.offer_in == Some(0) {
-            self.offer_rings(time, id);
+        link.reads_left = link.reads_left.map(|reads| reads - 1);
+        if link.reads_left == Some(0) {
+            link.reads_left = Some(READS_WHEN_BUSY);
+            let is_busy = time.since(mem::replace(&mut link.counted_from, time)) <= BUSY_WITHIN;
+            if is_busy && link.stream.carrier.watched_bell().is_none() {
+                self.offer_rings(time, id);
+            }
         }
         self.deliver(time, id, input, handle);
     }
@@ -106,9 +112,7 @@ impl<Mail> Driver<Mail> {
             self.fail(stale, LinkError::TimedOut);
         }
         let link = self.links.get(id).expect("it has just been read, and so is not stale");
-        link.offer_in = Some(READS_BEFORE_OFFER);
         if !matches!(room, Room::None) && link.stream.carrier.offer_rings(&self.poller, BELL).is_ok() {
-            link.offer_in = None;
             self.polled.note_offer(id);
         }
     }

@@ -297,19 +297,22 @@ impl<Mail> Driver<Mail> {
             (Err(error), _) => return self.fail(id, error),
         };
         self.idle.woke_peer |= !link.stream.carrier.peer_was_awake;
+        if let Some(rings) = link.stream.carrier.rings() {
+            self.polled.schedule_trim(rings);
+        }
         link.stream.await_room(&self.poller, id.0, !drained);
         self.spares.reclaim(&mut link.stream.output);
     }
 
-    fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, offer_in: Option<u32>) -> io::Result<LinkId> {
+    fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, reads_left: Option<u32>) -> io::Result<LinkId> {
         let (id, link) = self.links.insert(Link {
             stream,
             phase,
             limits,
             dirty: false,
             traffic: None,
-            heard: Time::default(),
-            offer_in,
+            counted_from: now(),
+            reads_left,
         });
         link.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.links.remove(id)))?;
         Ok(id)
@@ -342,10 +345,16 @@ impl<Mail> Driver<Mail> {
     }
 
     fn link_deadline(&mut self) -> Time {
-        self.first_timeout().map_or(Time::NEVER, |(deadline, _)| deadline)
+        self.first_timeout()
+            .map(|(deadline, _)| deadline)
+            .into_iter()
+            .chain(self.polled.next_trim)
+            .min()
+            .unwrap_or(Time::NEVER)
     }
 
     fn expire(&mut self) {
+        self.polled.trim(&mut self.links);
         while let Some((_, id)) = self.first_timeout().filter(|(deadline, _)| *deadline <= now()) {
             self.fail(id, LinkError::TimedOut);
         }
