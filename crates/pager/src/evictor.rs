@@ -3,16 +3,19 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Tracee;
 use zerocopy::IntoBytes;
 
 use crate::abi::{BATCH_PAGES, BAYS, Command, PAGE, action, area, outcome};
 use crate::crew::lock;
+use crate::space::addresses;
 use crate::{PAGE_BYTES, ZEROS, proc};
 
 /// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
@@ -69,11 +72,18 @@ impl Evictor {
         self.receive_outcomes(pages.len())
     }
 
-    /// Has the kernel reclaim the pages at these addresses, and copies each to its own place in `data`.
-    pub fn reclaim(&self, addresses: &[u64], data: &mut [u8]) -> io::Result<Vec<u8>> {
-        self.send(action::RECLAIM, 0, addresses.iter().copied())?;
-        (&self.channel).read_exact(&mut data[..addresses.len() * PAGE_BYTES])?;
-        self.receive_outcomes(addresses.len())
+    /// Lazily frees the pages, and copies each to its own place in `data`.
+    pub fn free(&self, pages: &[u64], data: &mut [u8]) -> io::Result<Vec<u8>> {
+        self.send(action::FREE, 0, pages.iter().map(|page| page * PAGE))?;
+        (&self.channel).read_exact(&mut data[..pages.len() * PAGE_BYTES])?;
+        self.receive_outcomes(pages.len())
+    }
+
+    /// Pages out these spans from the calling thread, which leaves the evictor free for the next batch. It takes
+    /// `CAP_SYS_NICE`, and says whether the kernel allowed it.
+    pub fn page_out_from_here(&self, spans: &[Range<u64>]) -> bool {
+        let spans = spans.iter().map(|span| addresses(span.clone()));
+        self.process.get().is_some_and(|(process, _)| page_map::page_out(process.0, spans).is_ok())
     }
 
     /// A command is so short that the kernel writes it whole, whoever else is writing.

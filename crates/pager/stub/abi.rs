@@ -74,15 +74,14 @@ pub mod action {
     pub const UNSHARE: u32 = 3;
     /// Only empty the bay, which every command does first. This one has no answer.
     pub const EMPTY: u32 = 4;
-    /// Send a copy of each ahead of the outcomes, and have the kernel reclaim them. This one uses no bay. A page that
-    /// is reported as taken may still be there, and must then be named in a [`KEEP`].
-    pub const RECLAIM: u32 = 5;
+    /// Free them lazily, and send a copy of each ahead of the outcomes. This one and those below use no bay. A page that
+    /// is reported as taken is still there, and must be named in a [`KEEP`] unless it is seen to have gone.
+    pub const FREE: u32 = 5;
+    /// Have the kernel reclaim what it can between each pair of addresses.
+    pub const PAGE_OUT: u32 = 6;
     /// Keep the kernel from reclaiming them any more. Those that it has reclaimed are reported as taken.
-    pub const KEEP: u32 = 6;
+    pub const KEEP: u32 = 7;
 }
-
-/// In [`action::RECLAIM`], this bit of a page's address says that it is not to be paged out with the page before it.
-pub const STARTS_SPAN: u64 = 1;
 
 /// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and leaves each page that it took at
 /// the same index of the bay.

@@ -161,11 +161,12 @@ fn obey(siding: u64) -> Result<()> {
     };
 
     // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
-    if !matches!(action, action::RECLAIM | action::KEEP | action::UNSHARE) {
+    if !matches!(action, action::FREE | action::PAGE_OUT | action::KEEP | action::UNSHARE) {
         empty_bay(bay)?;
     }
     match action {
-        action::RECLAIM => reclaim::reclaim(pages, siding - area::SIDING, outcomes)?,
+        action::PAGE_OUT => reclaim::page_out(pages),
+        action::FREE => reclaim::free(pages, siding - area::SIDING, outcomes)?,
         action::KEEP => reclaim::keep(pages, outcomes),
         action::MOVE => take(pages, bay, outcomes),
         action::MOVE_EXECUTABLE => {

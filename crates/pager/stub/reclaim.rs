@@ -5,7 +5,7 @@
 
 use core::mem::MaybeUninit;
 
-use crate::abi::{BATCH_PAGES, PAGE, STARTS_SPAN, UNTRACED, outcome};
+use crate::abi::{BATCH_PAGES, PAGE, UNTRACED, outcome};
 use crate::evictor::{ADVISE_POPULATE_WRITE, CHANNEL, advise, set, transfer};
 use crate::kernel::{self, Fd, Result, call};
 
@@ -15,12 +15,12 @@ const ADVISE_PAGEOUT: u64 = 21;
 /// An `iovec` of one page.
 type Range = [u64; 2];
 
-/// Sends a copy of each page, or other bytes in its place, and pages out those that it has copied.
+/// Sends a copy of each page, or other bytes in its place, and lazily frees those that it has copied.
 /// `padding` is the address of a page that can always be read.
-pub fn reclaim(pages: &[u64], padding: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+pub fn free(pages: &[u64], padding: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let mut ranges = [const { MaybeUninit::<Range>::uninit() }; BATCH_PAGES];
     for (range, page) in ranges.iter_mut().zip(pages) {
-        range.write([page & !STARTS_SPAN, PAGE]);
+        range.write([*page, PAGE]);
     }
     // SAFETY: the loop has written as many as there are pages, which are no more than a batch.
     let ranges = unsafe { core::slice::from_raw_parts(ranges.as_ptr().cast::<Range>(), pages.len()) };
@@ -48,15 +48,15 @@ pub fn reclaim(pages: &[u64], padding: u64, outcomes: &mut [u8; BATCH_PAGES]) ->
         sent += bytes;
     }
 
-    for span in first(pages, freed).chunk_by(|_, next| next & STARTS_SPAN == 0) {
-        if let (Some(low), Some(high)) = (span.first(), span.last()) {
-            let start = low & !STARTS_SPAN;
-            // If this fails, the pager finds that the pages are still there.
-            let _ = advise(start, (high & !STARTS_SPAN) + PAGE - start, ADVISE_PAGEOUT);
-        }
-    }
     outcomes.iter_mut().take(freed).for_each(|place| set(place, outcome::TAKEN));
     Ok(())
+}
+
+pub fn page_out(bounds: &[u64]) {
+    for [start, end] in bounds.as_chunks().0 {
+        // If this fails, the pager finds that the pages are still there.
+        let _ = advise(*start, end - start, ADVISE_PAGEOUT);
+    }
 }
 
 /// Cancels the lazy freeing of pages that were not paged out. The kernel may have dropped some since.

@@ -3,7 +3,6 @@
 //! Each run of adjacent pages that is moved costs a TLB flush. Paging a span out costs three and one for each 31
 //! victims, and some time for each other local page in it.
 
-use crate::abi::{PAGE, STARTS_SPAN};
 use crate::clock::Victim;
 use crate::table::{CHUNK_PAGES, State, Table};
 
@@ -45,18 +44,4 @@ fn are_near(table: &Table, low: u64, high: u64) -> bool {
     let between = &chunk.entries[crate::table::index(low) + 1..crate::table::index(high)];
     between.iter().filter(|entry| entry.is_local()).count() < GAP_PAGES_MAX
         && table.mapped.get(&low).is_some_and(|mapping| mapping.contains(&high))
-}
-
-/// The addresses of these pages for the evictor. They come from `spans`, in the same order.
-pub fn addresses(spans: &[Vec<u64>], pages: &[u64]) -> Vec<u64> {
-    let (mut addresses, mut pages) = (Vec::with_capacity(pages.len()), pages.iter().peekable());
-    for span in spans {
-        let mut mark = STARTS_SPAN;
-        for page in span {
-            if pages.next_if_eq(&page).is_some() {
-                addresses.push((page * PAGE) | std::mem::take(&mut mark));
-            }
-        }
-    }
-    addresses
 }

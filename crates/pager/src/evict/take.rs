@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, MutexGuard, PoisonError};
 
 use zerocopy::IntoBytes;
 
@@ -11,6 +12,7 @@ use crate::abi::{action, outcome};
 use crate::cache::Packed;
 use crate::clock::{self, Observation, Victim};
 use crate::crew::lock;
+use crate::evictor::Evictor;
 use crate::pager::Pager;
 use crate::slots::Stored;
 use crate::space::Space;
@@ -86,20 +88,26 @@ impl Reclaimer<'_> {
         if spans.is_empty() {
             return Ok(Left::default());
         }
-        let channel = lock(&space.evictor);
+        let channel = await_evictor(space);
         let Some(evictor) = channel.clone() else { return Ok(Left { busy: Vec::new(), refused: spans.concat() }) };
-        let claim = claim(self.pager, space, &spans.concat(), action::RECLAIM);
+        let claim = claim(self.pager, space, &spans.concat(), action::FREE);
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        let outcomes = evictor.reclaim(&spans::addresses(spans, &claim.pages), &mut self.data);
+        let outcomes = evictor.free(&claim.pages, &mut self.data);
         drop(channel);
         let outcomes = outcomes.and_then(|mut outcomes| {
+            let spans: Vec<_> = spans.iter().map(|span| span[0]..span[span.len() - 1] + 1).collect();
+            if outcomes.contains(&outcome::TAKEN) && !evictor.page_out_from_here(&spans) {
+                let _channel = await_evictor(space);
+                evictor
+                    .ask(action::PAGE_OUT, &spans.iter().flat_map(|span| [span.start, span.end]).collect::<Vec<_>>())?;
+            }
             // The kernel could drop a survivor later, when its copy is out of date.
             let survivors = survivors(space, &claim.pages, &outcomes);
             if !survivors.is_empty() {
                 let pages: Vec<u64> = survivors.iter().map(|index| claim.pages[*index]).collect();
-                let _channel = lock(&space.evictor);
+                let _channel = await_evictor(space);
                 for (index, outcome) in survivors.into_iter().zip(evictor.ask(action::KEEP, &pages)?) {
                     outcomes[index] = outcome;
                 }
@@ -115,7 +123,7 @@ impl Reclaimer<'_> {
         if pages.is_empty() {
             return Ok(Left::default());
         }
-        let channel = lock(&space.evictor);
+        let channel = await_evictor(space);
         let Some(evictor) = channel.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
         let bay = evictor.bay();
         // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
@@ -190,6 +198,11 @@ impl Reclaimer<'_> {
     }
 }
 
+/// Sleeps until no other thread is using the evictor. A command takes far longer than is worth spinning for.
+fn await_evictor(space: &Space) -> MutexGuard<'_, Option<Arc<Evictor>>> {
+    space.evictor.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// Whether the kernel may be asked to reclaim this space's pages. With swap it would write out their neighbours.
 fn may_reclaim(space: &Space) -> bool {
     !must_move(space) && rustix::system::sysinfo().totalswap == 0
@@ -220,7 +233,7 @@ fn survivors(space: &Space, pages: &[u64], outcomes: &[u8]) -> Vec<usize> {
 
 fn unshare(space: &Space, pages: &[u64]) {
     if !pages.is_empty()
-        && let Some(evictor) = &*lock(&space.evictor)
+        && let Some(evictor) = &*await_evictor(space)
     {
         space.evictor_may_fault.store(true, SeqCst);
         // If the evictor has gone, the next command finds that out.
@@ -234,7 +247,7 @@ fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
     let must_stay = pager.eviction_barred.load(SeqCst) || space.page_map.get().is_none();
     let mut claim = Claim::default();
-    if table.eviction_paused || (action == action::RECLAIM && must_move(space)) {
+    if table.eviction_paused || (action == action::FREE && must_move(space)) {
         return claim;
     }
     let unsettled = table.unsettled.as_ref().map_or(0..0, |call| call.pages.clone());
