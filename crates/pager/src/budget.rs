@@ -35,8 +35,13 @@ pub struct Budget {
     measure_at: AtomicI64,
     awaits_measurement: AtomicBool,
     pinned: AtomicI64,
-    /// A fork doubles the pages that are charged without using more memory. This much of the excess is tolerated
-    /// while eviction works it off, so that the child need not wait for all of that.
+    /// The part of `charged` that repeats pages which forked processes share, and so takes no memory.
+    shared: AtomicI64,
+    /// The sums of all that forks have added to that, and of all that may have been taken from it.
+    forked: AtomicI64,
+    unshared: AtomicI64,
+    /// A measurement may find much more in use than was thought. This much of the excess is tolerated while eviction
+    /// works it off, so that faults need not wait for all of that.
     allowance: AtomicI64,
     evicted: AtomicI64,
     /// A count of evictions that fades, and when it last changed.
@@ -46,7 +51,8 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(cap: i64) -> Self {
-        let [charged, cached, overhead, pinned, allowance, evicted, evicted_lately] = Default::default();
+        let [charged, cached, overhead, pinned, shared, forked, unshared, allowance, evicted, evicted_lately] =
+            Default::default();
         Self {
             cap,
             charged,
@@ -55,6 +61,9 @@ impl Budget {
             measure_at: (cap / 2).into(),
             awaits_measurement: false.into(),
             pinned,
+            shared,
+            forked,
+            unshared,
             allowance,
             evicted,
             evicted_lately,
@@ -90,7 +99,9 @@ impl Budget {
 
     /// Takes a new measurement of the overhead. A cap that has no room for any covers paged memory alone.
     pub fn set_overhead(&self, pages: i64) {
+        let limit = self.limit();
         self.overhead.store(if self.cap > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
+        self.tolerate(limit - self.limit());
         self.measure_at.store(self.filled() + (self.cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
         self.awaits_measurement.store(false, Relaxed);
     }
@@ -132,7 +143,44 @@ impl Budget {
     }
 
     pub fn charged(&self) -> i64 {
-        self.charged.load(Relaxed)
+        (self.charged.load(Relaxed) - self.shared()).max(0)
+    }
+
+    pub fn shared(&self) -> i64 {
+        self.shared.load(Relaxed)
+    }
+
+    /// Takes note that a fork has shared pages, or with a negative number that as many may no longer be shared.
+    pub fn share(&self, change: i64) {
+        if change > 0 || self.shared() > 0 {
+            let before = self.shared.update(Relaxed, Relaxed, |shared| (shared + change).max(0));
+            if change > 0 { &self.forked } else { &self.unshared }.fetch_add(change.max(-before).abs(), Relaxed);
+        }
+    }
+
+    /// Whether the task would be short of room if nothing were shared.
+    pub fn relies_on_sharing(&self) -> bool {
+        self.excess() + self.shared() > 0
+    }
+
+    pub fn sharing_changes(&self) -> [i64; 2] {
+        [&self.forked, &self.unshared].map(|sum| sum.load(Relaxed))
+    }
+
+    /// Takes a measurement that began at `changes`, and returns by how much the count was wrong. If forks and exits
+    /// changed more than `error_max` meanwhile, it shows only how much is shared at most.
+    pub fn correct_shared(&self, measured: i64, changes: [i64; 2], error_max: i64) -> i64 {
+        let [forked, unshared] = [0, 1].map(|index| self.sharing_changes()[index] - changes[index]);
+        let correct =
+            |shared: i64| if forked + unshared > error_max { shared.min(measured + forked) } else { measured };
+        let before = self.shared.update(Relaxed, Relaxed, correct);
+        let error = before - correct(before);
+        self.tolerate(error);
+        error
+    }
+
+    fn tolerate(&self, pages: i64) {
+        self.allowance.fetch_add(pages.min(self.excess()).max(0), Relaxed);
     }
 
     pub fn pinned(&self) -> i64 {
@@ -169,13 +217,14 @@ impl Budget {
         Moment::from_le_bytes([low, high])
     }
 
-    pub fn tolerate(&self, pages: i64) {
-        self.allowance.fetch_add(pages, Relaxed);
-    }
-
     pub fn record(&self, before: Census, after: Census) {
         if after.pinned != before.pinned {
             self.pinned.fetch_add(after.pinned - before.pinned, Relaxed);
+        }
+        // Pages that go without being evicted may have been shared. Until that is measured, they free nothing.
+        let discarded = before.charged - after.charged - (before.moving - after.moving).max(0);
+        if discarded > 0 {
+            self.share(-discarded);
         }
         self.add(after.charged - before.charged);
     }
@@ -203,6 +252,21 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fork_costs_only_what_is_found_to_have_been_copied() {
+        let (budget, pages) = (Budget::new(1 << 16), Census { charged: 40_000, ..Census::default() });
+        budget.record(Census::default(), pages);
+        let before_the_fork = budget.sharing_changes();
+        budget.share(pages.charged);
+        budget.record(Census::default(), pages);
+        assert_eq!((budget.charged(), budget.relies_on_sharing()), (40_000, true));
+        assert_eq!(budget.correct_shared(0, before_the_fork, 100), 0);
+        assert_eq!(budget.correct_shared(30_000, budget.sharing_changes(), 100), 10_000);
+        assert_eq!(budget.charged(), 50_000);
+        budget.record(pages, Census::default());
+        assert_eq!((budget.charged(), budget.shared()), (40_000, 0));
+    }
 
     #[test]
     fn overhead_takes_from_the_cap_but_leaves_enough_to_go_on() {

@@ -45,13 +45,14 @@ impl Reclaimer<'_> {
             pager.reclaimers.rest(0);
             return Ok(());
         }
-        let Some(Choice { space, victims, is_worth_caching }) = hand::choose(pager) else {
+        let Some(Choice { space, relatives, victims, is_worth_caching }) = hand::choose(pager) else {
             std::thread::sleep(PAUSE);
             return Ok(());
         };
         for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
             growth::grow_ahead(pager);
-            self.evict(&space, batch, is_worth_caching && pager.cache.is_on())?;
+            let caches = is_worth_caching && pager.cache.is_on();
+            relatives.evict_together(pager, &space, batch, |space, batch| self.evict(space, batch, caches))?;
         }
         pager.report();
         Ok(())

@@ -23,6 +23,7 @@ mod evict;
 mod evictor;
 mod fetch;
 mod fill;
+mod fork;
 pub mod gdb;
 mod growth;
 pub mod heap;

@@ -15,6 +15,7 @@ use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::crew::{self, Crew, lock};
 use crate::fill::Run;
+use crate::fork::Sharing;
 use crate::growth::{Growth, Parallelism};
 use crate::remote::{Remote, Usage};
 use crate::slots::{DigestKey, Slots};
@@ -70,7 +71,7 @@ pub struct Pager {
     /// How far the slowest clock hand has come, in fractions of a turn.
     pub clock: AtomicU64,
     pub streams: Mutex<Streams>,
-    pub last_fork: Mutex<Option<std::time::Instant>>,
+    pub sharing: Sharing,
     /// Whether some space has starved since the tracer last looked.
     pub has_starved: AtomicBool,
     /// Whether direct I/O could be writing to any page without a pin, so that none may be evicted.
@@ -115,7 +116,7 @@ impl Pager {
             reclaimers: Crew::new(afford(8 << 10).min(cores.div_ceil(3)).min(RECLAIMERS_MAX)),
             clock: 0.into(),
             streams: Mutex::default(),
-            last_fork: Mutex::default(),
+            sharing: Sharing::default(),
             has_starved: false.into(),
             eviction_barred: false.into(),
             failure: OnceLock::new(),
@@ -166,6 +167,10 @@ impl Pager {
         crew::read(&self.spaces).get(&place).cloned()
     }
 
+    pub fn all_spaces(&self) -> Vec<Arc<Space>> {
+        crew::read(&self.spaces).values().cloned().collect()
+    }
+
     /// The space with the least key, among those that have one.
     pub fn least_space<K: Ord>(&self, key: impl Fn(&Space) -> Option<K>) -> Option<Arc<Space>> {
         let spaces = crew::read(&self.spaces);
@@ -188,6 +193,7 @@ impl Pager {
         if self.budget.asks_for_measurement() {
             ring(&self.alarm);
         }
+        self.sharing.keep_up(self);
         let excess = self.budget.excess();
         if excess > 0 {
             let enough = 1 + usize::try_from(excess).unwrap_or(0) / self.budget.batch();
@@ -217,6 +223,7 @@ impl Pager {
     pub fn disband(&self) {
         self.servers.disband();
         self.reclaimers.disband();
+        self.sharing.disband();
         ring(&self.request_bell);
     }
 

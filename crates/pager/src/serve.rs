@@ -22,7 +22,7 @@ use crate::pager::{Pager, REQUESTS, ring, silence};
 use crate::polling::Polling;
 use crate::space::{CROWD, Fault, Space};
 use crate::table::{Entry, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, growth, holds, proc, readahead};
+use crate::{Failure, PAGE_BYTES, ZEROS, fork, growth, holds, proc, readahead};
 
 /// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
 const FAULTS_AT_ONCE: usize = 32;
@@ -252,7 +252,7 @@ impl Server<'_> {
             return Ok(true);
         }
         let link_room = self.fetcher.room();
-        let free = usize::try_from(pager.budget.free()).unwrap_or(0);
+        let free = usize::try_from(fork::room(space, &pager.budget, heard)).unwrap_or(0);
         match entry.state() {
             State::Moving | State::Dropped => return Ok(false),
             State::Absent if table.is_unsettled(page) => return Ok(false),

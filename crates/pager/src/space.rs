@@ -19,11 +19,12 @@ use fatewire_sys::uffd::{Message, Uffd};
 use zerocopy::IntoBytes;
 
 use crate::abi::{PAGE, area};
-use crate::clock::Observation;
+use crate::clock::{Observation, Victim};
 use crate::crew::{self, lock};
 use crate::evictor::Evictor;
+use crate::fork::Family;
 use crate::pager::{Pager, ring};
-use crate::table::{Census, Table};
+use crate::table::{CHUNK_PAGES, Census, Table, index};
 use crate::{Failure, proc};
 
 /// The count in [`Space::overtaken`] at which a space has starved.
@@ -45,6 +46,8 @@ pub struct Space {
     pub place: u32,
     pub uffd: Uffd,
     pub origin: Arc<Origin>,
+    /// It has one from its first fork on, or from the fork that made it.
+    pub family: OnceLock<Arc<Family>>,
     /// Reading an event lets the tenant go on with the change that it reports. So events are read and applied under
     /// this lock, and a page is looked up and filled under a share of it.
     events: RwLock<Events>,
@@ -53,7 +56,9 @@ pub struct Space {
     table: Mutex<Table>,
     /// A copy of the table's count, for those who only glance.
     pub local_pages: AtomicI64,
-    /// The same of [`Table::eviction_paused`].
+    /// How many of those it shared with older relatives when that was last measured.
+    pub inherited: AtomicI64,
+    /// A copy of [`Table::eviction_paused`].
     pub is_paused: AtomicBool,
     /// The process that had it first.
     pub process: OnceLock<Tracee>,
@@ -114,16 +119,18 @@ pub struct Events {
 impl Space {
     pub fn new(pager: Arc<Pager>, place: u32, uffd: Uffd, origin: Arc<Origin>, table: Table) -> Self {
         let census = table.census();
-        pager.budget.tolerate(census.charged);
+        pager.budget.share(census.charged);
         pager.budget.record(Census::default(), census);
         Self {
             place,
             uffd,
             origin,
+            family: OnceLock::new(),
             events: RwLock::default(),
             overtaken: 0.into(),
             table: Mutex::new(table),
             local_pages: (census.charged + census.pinned).into(),
+            inherited: 0.into(),
             is_paused: false.into(),
             process: OnceLock::new(),
             threads: 0.into(),
@@ -188,6 +195,16 @@ impl Space {
         // A short read leaves zeros.
         let _ = self.page_map.get().map(|map| map.read_exact_at(words.as_mut_bytes(), pages.start * 8));
         words.into_iter().map(Observation).collect()
+    }
+
+    /// The same of each of these pages, which are in order.
+    pub fn observe_each(&self, pages: &[u64]) -> Vec<Victim> {
+        let mut found = Vec::with_capacity(pages.len());
+        for group in pages.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
+            let seen = self.observe(group[0]..group[group.len() - 1] + 1);
+            found.extend(group.iter().map(|&page| Victim { page, seen: seen[index(page - group[0])] }));
+        }
+        found
     }
 
     /// The parts of these pages that are registered, as far as the kernel will say.
@@ -271,14 +288,15 @@ impl Space {
         Ok(())
     }
 
-    fn fork(&self, uffd: Uffd) -> Result<Arc<Space>, Failure> {
+    fn fork(self: &Arc<Self>, uffd: Uffd) -> Result<Arc<Space>, Failure> {
         let table = self.table();
         let child = table.fork();
         let mut slots = lock(&self.pager.slots);
         child.slots().for_each(|slot| slots.share(slot));
         drop((slots, table));
-        *lock(&self.pager.last_fork) = Some(Instant::now());
         let child = self.pager.add_space(uffd, Arc::clone(&self.origin), child)?;
+        Family::add_child(self, &child);
+        self.pager.make_room();
         child.has_unregistered.store(self.has_unregistered.load(SeqCst), SeqCst);
         Ok(child)
     }

@@ -24,7 +24,7 @@ pub enum State {
     Fetching,
     /// A server is filling it now, and no event can be read meanwhile.
     Filling,
-    /// Local, unless the kernel has dropped it at the tenant's wish. Its slot has what it held when it was fetched.
+    /// Local, unless the kernel has dropped it at the tenant's wish. Its slot may have what it holds, as the digest will show.
     Resident,
     /// Local, and the last attempt to evict it failed.
     Pinned,
