@@ -1,0 +1,42 @@
+# A true cap
+
+## The problem
+
+`--local` counted only paged memory and the cache. The pager's heap, buffers and rings, the evictors' bays, page tables, the
+first thread's stack and written file pages came on top. Any speed could then be bought with memory that nobody counted.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Count each allocation, with a counting allocator and a formula for the kernel's share | Not built. It misses the allocator's slack, touched parts of rings, and all that the program dirties without a fault. |
+| Put the task in a memory cgroup | Not built. It needs root or delegation, and at the limit the kernel kills where the pager should evict. |
+| **Read the kernel's counts in `/proc/PID/status`** | Chosen. Nothing is missed, and the fault path only compares two counters. |
+
+The tracer measures once a 64th of the cap has been filled, at most every 20 ms, and otherwise every 2 s. The first 2 MiB are
+free, and paged memory keeps a quarter of the cap and 4 MiB, so that a small cap still works. A cap of 4 MiB or less
+therefore covers paged memory alone. The smallest task takes about 4.7 MiB under a cap of 1.
+
+## What it gains
+
+This change alone, at 25% local and scale 0.5, in the first 8 s of one run each. The peak is the sum of `Pss_Anon`, the rings
+and the memory cgroup's kernel memory, sampled from outside as `scripts/bench-tenants.py memory` does.
+
+| Job, links | Cap, MiB | Allowed | Before | After |
+| --- | --- | --- | --- | --- |
+| Go, sockets | 103 | 112 | 119 | 110 |
+| Go, shared | 95 | 104 | 113 | 100 |
+| memcached, sockets | 98 | 107 | 115 | 102 |
+| memcached, shared | 98 | 107 | 121 | 103 |
+
+With 6 MiB of written file pages, stack or page tables under a cap of 24 MiB, a task took 33 MiB where 29.2 are allowed. That is
+now a test.
+
+## What is left
+
+The overhead is counted, and not yet cut. At a cap of 50 MiB the pager has 4.6 MiB of heap and 0.5 MiB for each shared link.
+A program that dirties file pages and never faults is noticed only after 2 s.
+
+## A wrong guess
+
+The benchmark first took the kernel's major faults for the pager's. A fault that waits on a userfaultfd is mostly counted as minor.
