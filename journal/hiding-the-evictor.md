@@ -39,6 +39,8 @@ We reasoned these through, and built only the last.
 - An adopted helper is hidden from waits by the three rules in `trace/helpers.rs`. The exit stop is what makes them
   simple: the tracer never has to undo a wait that returned a helper, which would mean rewriting the tenant's memory.
 - A SIGCHLD from a helper is dropped at its delivery, unless another child's may have merged with it.
+- A reaper may read SIGCHLD with `signalfd` or `sigwait`, so its threads are stopped while an evictor ends. One then runs with only
+  that signal unblocked, which turns it into a delivery. Injecting `rt_sigtimedwait` would need the tenant's filter to allow it.
 - `kill(-1, SIGKILL)` becomes one `kill` for each process, made by the caller, so the kernel still checks permissions.
   Replacing the evictors afterwards was the alternative, but a filter may forbid that by then.
 - We do not start an evictor before `setns`. `nsenter` enters a pid namespace and then a time namespace, and the kernel
@@ -46,5 +48,4 @@ We reasoned these through, and built only the last.
 
 ## What still shows
 
-Under a reaper of the tenant's, an evictor is listed in `/proc`, and takes ids. A reaper that reads SIGCHLD with
-`signalfd` or `sigwait` gets one for each evictor, and then finds nothing to wait for. A wait through io_uring is not seen.
+Under a reaper of the tenant's, an evictor is listed in `/proc`, and takes ids. A wait through io_uring is not seen.

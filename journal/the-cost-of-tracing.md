@@ -53,9 +53,8 @@ With no cap in reach, the medians of alternating runs did not separate, and it b
 | Short poll | 1.01 | 3.17 | 1.32 | 2.28 |
 | Long poll | 1.03 | 3.18 | 1.34 | 2.04 |
 
-What does suffer is a script of many tiny programs: starting one took about 3 ms, against 1. Leaving a process unattached
-until it grows would save most of that. But by then it may have filled its descriptors or forbidden inspection, and
-attaching would fail where today it cannot.
+What does suffer is a script of many tiny programs: starting one took about 3 ms, against 1. So a process is now
+[left unattached until it grows](small-processes.md).
 
 ## gdb
 

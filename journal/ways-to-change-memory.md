@@ -78,9 +78,23 @@ sealed page, a guard that is installed by a call that then fails, and a discard 
 
 All of these were reasoned through, and only the task-wide filter was tried.
 
+## What comes from outside the task
+
+| Route | Rule |
+| --- | --- |
+| A direct descriptor on NFS, by a Unix socket | On a host with such a mount, `recvmsg` stops, and the process's descriptors are checked before it returns. Without that, a read made at once was lost in both of two runs on Linux 6.12. |
+| The same by `pidfd_getfd` | It is checked like an `open`. |
+| The same, opened by a ring | On such a host those requests get `EACCES`. |
+| An inherited ring, which has no restriction | The program stays local. Only an exec from an unpaged process is checked. |
+| A ring by `pidfd_getfd` | `EPERM` |
+| A shared mapping of a file that the task serves by FUSE | `ENODEV`. Its `munmap` waits for the server while it holds the lock that the tracer needs, and the server's next call waits for the tracer. |
+
+Evicting only by reclaim on hosts with NFS would close every route for descriptors. But that way needs Linux 6.15 and no swap, so
+most such hosts would not page at all. Probing the address space's lock before each step would leave the gap between the probe and the step.
+
 ## What is left
 
-- A direct descriptor on NFS that arrives from outside the task, or that io_uring opens, is found by a scan twice a second,
-  and not at once. Seccomp can see neither route.
-- A ring that was made outside the task has no restriction. A ring cannot cross a Unix socket or an `exec` unless its
-  maker arranges that.
+- A direct descriptor on NFS is found only by a scan, twice a second, if it comes through a ring's `recvmsg`, if a process
+  outside the task sets its flag, or if it arrives on a host that had no such mount when the task started.
+- The tracer can still wait for an address space's lock while a FUSE or NFS server outside the task hangs. With a server inside
+  the task it can wait if a shared mapping is made writable by `mprotect`, or if a fault on a served file is on its second try.

@@ -16,7 +16,7 @@ use crate::abi::PAGE;
 use crate::overhead::Meter;
 use crate::pager::{Pager, silence};
 use crate::remote::Remote;
-use crate::trace::{Tracer, filter};
+use crate::trace::{Tracer, arrivals, filter};
 use crate::{Failure, Privilege};
 
 /// The least local memory. One instruction can need several pages at once, in each of many threads.
@@ -90,7 +90,8 @@ impl Tenant {
         uffd::can_move_pages().map_err(Failure::NoUserfaultfd)?.then_some(()).ok_or(Failure::OldKernel)?;
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoAnchor)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
-        let first = Child::spawn(command, &filter::program(), &signals).map_err(Failure::NoPtrace)?;
+        let watches_arrivals = arrivals::must_watch();
+        let first = Child::spawn(command, &filter::program(watches_arrivals), &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
         // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
         let released = unsafe { release_inherited_descriptors() };
@@ -101,7 +102,7 @@ impl Tenant {
         let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
         let for_spaces = descriptors.map_or(u64::MAX, |all| all - OWN_DESCRIPTORS.min(all / 2));
         let pager = Pager::new(remote, cap, for_spaces).map_err(Failure::step("start"))?;
-        let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread);
+        let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals);
         tracer.freeze();
         Ok(Self {
             pager,
@@ -170,7 +171,7 @@ impl Tenant {
     pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
         let began = Instant::now();
         // A frozen tenant has no next stop to be quick for, and thousands may be freezing at once.
-        let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
+        let spin = |tracer: &Tracer| if tracer.frozen || tracer.nearby.shares_core { Duration::ZERO } else { SPIN };
         let waiting = loop {
             if !self.take_stops() {
                 return Some(self.conclude());
@@ -179,7 +180,7 @@ impl Tenant {
             if std::mem::take(&mut self.tracer.progressed) {
                 self.active = Instant::now();
             }
-            if self.active.elapsed() > spin || began.elapsed() > TURN {
+            if self.active.elapsed() >= spin(&self.tracer) || began.elapsed() > TURN {
                 break waiting;
             }
             std::thread::yield_now();
@@ -189,16 +190,19 @@ impl Tenant {
             limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
         }
         let limit = match self.active.elapsed() {
-            quiet if quiet < spin => Duration::ZERO,
+            quiet if quiet < spin(&self.tracer) => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
             _ => limit,
         };
+        let mut nearby = std::mem::take(&mut self.tracer.nearby);
         let fds = [Some(self.pager.alarm.as_fd()), Some(self.signals.as_fd()), also];
         let fds = fds.into_iter().flatten().chain(self.tracer.debugger_sockets());
         let mut fds: Vec<_> = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-        let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
+        nearby.sleep(limit, |limit| poll(&mut fds, Timespec::try_from(limit).ok().as_ref()) != Ok(0));
         let [alarm, signals] = [0, 1].map(|index| !fds[index].revents().is_empty());
-        if fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty()) {
+        let has_debugger = fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty());
+        self.tracer.nearby = nearby;
+        if has_debugger {
             self.tracer.serve_debugger();
         }
 

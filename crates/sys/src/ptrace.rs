@@ -128,11 +128,12 @@ impl Tracee {
         Ok(Registers { orig_rax: number.cast_unsigned(), ..registers })
     }
 
-    /// The architecture, as audit numbers them, and the number of the call in a [`Stop::CallEntry`].
-    pub fn call(self) -> io::Result<(u32, i64)> {
+    /// The architecture, as audit numbers them, and the number of the call in a [`Stop::CallEntry`], with the data in
+    /// the verdict of the filter that stopped it.
+    pub fn call(self) -> io::Result<(u32, i64, u32)> {
         const GET_SYSCALL_INFO: libc::c_uint = 0x420E;
         const AT_SECCOMP_STOP: u32 = 3;
-        let mut words = [0_u32; 8];
+        let mut words = [0_u32; 22];
         // SAFETY: the request fills no more of a `ptrace_syscall_info` than the size given.
         check(unsafe {
             libc::syscall(libc::SYS_ptrace, u64::from(GET_SYSCALL_INFO), self.0, size_of_val(&words), &raw mut words)
@@ -141,7 +142,7 @@ impl Tracee {
         if words[0] & 0xFF != AT_SECCOMP_STOP {
             return Err(rustix::io::Errno::SRCH.into());
         }
-        Ok((words[1], words[6].into()))
+        Ok((words[1], words[6].into(), words[20]))
     }
 
     /// Writes the registers.

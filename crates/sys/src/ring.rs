@@ -9,7 +9,10 @@ use crate::raw::check;
 pub const ENABLE: u32 = 12;
 const REGISTER_PROBE: u32 = 8;
 const REGISTER_RESTRICTIONS: u32 = 11;
-const REQUEST_MADVISE: u8 = 25;
+/// The request `IORING_OP_MADVISE`.
+pub const ADVICE: &[u8] = &[25];
+/// The requests `IORING_OP_OPENAT` and `IORING_OP_OPENAT2`.
+pub const OPENS: &[u8] = &[18, 28];
 
 const ALLOW_REGISTRATION: u16 = 0;
 const ALLOW_REQUEST: u16 = 1;
@@ -17,13 +20,13 @@ const ALLOW_FLAGS: u16 = 2;
 /// More `io_uring_register` operations than any kernel has.
 const REGISTRATIONS_MAX: u8 = 64;
 
-/// Allows everything but `IORING_OP_MADVISE` on a ring that is still disabled.
-pub fn forbid_advice(ring: &OwnedFd) -> io::Result<()> {
+/// Allows everything but these requests on a ring that is still disabled.
+pub fn forbid(ring: &OwnedFd, forbidden: &[u8]) -> io::Result<()> {
     let mut probe = [0_u8; 16];
     // SAFETY: `probe` is an `io_uring_probe` with room for no operations, as the count says.
     check(unsafe { libc::syscall(libc::SYS_io_uring_register, ring.as_raw_fd(), REGISTER_PROBE, &raw mut probe, 0) })?;
     let rule = |kind: u16, value: u8| [u64::from(kind) | u64::from(value) << 16, 0];
-    let requests = (0..=probe[0]).filter(|request| *request != REQUEST_MADVISE);
+    let requests = (0..=probe[0]).filter(|request| !forbidden.contains(request));
     let mut rules: Vec<_> = requests.map(|request| rule(ALLOW_REQUEST, request)).collect();
     rules.push(rule(ALLOW_FLAGS, u8::MAX));
     let fixed = rules.len();

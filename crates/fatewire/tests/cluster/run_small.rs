@@ -27,3 +27,15 @@ fn a_program_that_inherits_a_ring_from_outside_keeps_its_memory_local() {
     );
     assert!(ended.status.success() && ended.stderr.contains("inherited an io_uring"), "{ended:?}");
 }
+
+/// `scripts/guest` provides a file system that does not pin its buffers. Elsewhere this shows that one that does is safe.
+#[test]
+fn a_direct_read_through_a_descriptor_from_outside_is_not_lost() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "arrivals", &[]);
+    let folder = std::env::var("FATEWIRE_TEST_NFS").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+    let file = tempfile::NamedTempFile::new_in(folder).unwrap();
+    let mut command = cluster.program(&program);
+    command.arg("send").arg(file.path()).args([FATEWIRE, "run", "--local", "2MiB", "--", &program]);
+    assert_eq!(output(&mut command).ok(), "right\n");
+}

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::advice::exit_guard;
+use super::arrivals::enter_receive;
 use super::discard::Discard;
 use super::mappings::{adopt, exit_mremap};
 use super::rings::enter_taking_descriptor;
@@ -45,6 +46,8 @@ pub enum Call {
     },
     /// A call that may open a file for direct I/O.
     Open,
+    /// A call that may receive such a descriptor.
+    Receive,
     /// A call that reads or writes through `/proc/PID/mem`.
     MemoryFile,
     Fork,
@@ -72,7 +75,7 @@ pub(super) fn refuse(id: Tracee, registers: &Registers, error: i32) -> Handled {
 impl Call {
     /// Whether the space's other threads must wait with their traced calls until this one ends.
     fn is_exclusive(&self) -> bool {
-        !matches!(self, Self::Clone { .. } | Self::Exec | Self::Open | Self::MemoryFile)
+        !matches!(self, Self::Clone { .. } | Self::Exec | Self::Open | Self::Receive | Self::MemoryFile)
     }
 }
 
@@ -98,6 +101,7 @@ impl Tracer {
             libc::SYS_process_madvise => self.enter_process_madvise(id, &space, &mut registers)?,
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => Some(Call::Open),
             libc::SYS_pidfd_getfd => enter_taking_descriptor(id, &registers)?,
+            libc::SYS_recvmsg | libc::SYS_recvmmsg => enter_receive(id, &registers),
             libc::SYS_fcntl => self.check_direct_descriptor(id, registers.rdi).map(|()| None)?,
             libc::SYS_lseek | libc::SYS_pread64 | libc::SYS_pwrite64 => self.enter_memory_file(id, &registers)?,
             libc::SYS_preadv | libc::SYS_pwritev | libc::SYS_preadv2 | libc::SYS_pwritev2 => {
@@ -174,6 +178,13 @@ impl Tracer {
 
         match (&call, result) {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
+            (Call::Receive, _) => {
+                result.map_or(Ok(()), |_| self.check_all_descriptors(id))?;
+                self.release(id);
+                // A call that has been cut short is finished at the stop that this brings.
+                id.interrupt()?;
+                return self.resume(id, Resume::Run(0));
+            }
             (Call::Open, Some(fd)) => self.check_opened_descriptor(id, fd)?,
             _ => {}
         }

@@ -26,7 +26,7 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// passed from one process to another.
 const CLEAN_SCANS: u8 = 2;
 
-/// The scans that notice when such a descriptor has been closed, or has come from outside the task.
+/// The scans that notice when such a descriptor has been closed, or has come by a way that is not watched.
 #[derive(Default)]
 pub(super) struct Scans {
     /// The scan under way, which says whether it found any and how long it took.
@@ -38,13 +38,21 @@ pub(super) struct Scans {
 impl Tracer {
     /// Stops eviction if the descriptor, which has or is about to get `O_DIRECT`, is on such a file system.
     pub(super) fn check_direct_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
-        if !pins_buffers(id, &fd.to_string()) {
-            self.bar_eviction();
-            if self.images.values().any(|image| image.space.table().census().moving > 0) {
-                return Err(Hitch::Wait);
-            }
+        if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.bar_and_await_evictions() }
+    }
+
+    /// The same for every descriptor of a thread that may have just received some.
+    pub(super) fn check_all_descriptors(&mut self, id: Tracee) -> Handled {
+        if has_unpinned_direct_descriptor(id) { self.bar_and_await_evictions() } else { Ok(()) }
+    }
+
+    fn bar_and_await_evictions(&mut self) -> Handled {
+        self.bar_eviction();
+        if self.images.values().any(|image| image.space.table().census().moving > 0) {
+            Err(Hitch::Wait)
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 
     /// The same for a descriptor that has just been opened, perhaps without that flag.
@@ -52,9 +60,9 @@ impl Tracer {
         if is_direct(id, &fd.to_string()) { self.check_direct_descriptor(id, fd) } else { Ok(()) }
     }
 
-    /// Looks at the descriptors that the first process has inherited.
-    pub(super) fn check_inherited_descriptors(&mut self, first: Tracee) {
-        if has_unpinned_direct_descriptor(first) {
+    /// Looks at the descriptors of a process that has had no page evicted yet.
+    pub(super) fn check_inherited_descriptors(&mut self, id: Tracee) {
+        if has_unpinned_direct_descriptor(id) {
             self.bar_eviction();
         }
     }

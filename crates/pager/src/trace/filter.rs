@@ -8,6 +8,8 @@ use crate::abi::UNTRACED;
 pub const MADV_GUARD_INSTALL: i32 = 102;
 pub const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
 pub const X32_CALLS: u32 = 0x4000_0000;
+/// The data in this filter's verdicts, which tells its stops from those that a tenant's filter asks for.
+pub const TAG: u32 = 0xFA7E;
 
 // Offsets in `seccomp_data`.
 const NUMBER: u32 = 0;
@@ -81,6 +83,8 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_clone, &[]),
         (SYS_clone3, &[]),
         (SYS_set_tid_address, &[]),
+        (SYS_sched_getaffinity, &[]),
+        (SYS_sched_setaffinity, &[]),
         (SYS_execve, &[]),
         (SYS_execveat, &[]),
         (SYS_exit, &[]),
@@ -94,6 +98,9 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_kill, &[Is(argument(1), -1, SIGKILL)]),
     ]
 };
+
+/// These stop too if descriptors are watched as they arrive.
+const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
 
 const LOAD: u16 = 0x20;
 const AND: u16 = 0x54;
@@ -111,8 +118,8 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
 }
 
 /// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
-pub fn program() -> Vec<Instruction> {
-    let unknown = step(RETURN, libc::SECCOMP_RET_TRACE);
+pub fn program(watches_arrivals: bool) -> Vec<Instruction> {
+    let unknown = step(RETURN, libc::SECCOMP_RET_TRACE | TAG);
     let mut program = vec![
         // The 32-bit calls have other numbers, and would get past the rows. So they all stop.
         step(LOAD, ARCHITECTURE),
@@ -130,9 +137,9 @@ pub fn program() -> Vec<Instruction> {
     for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {
         program.push(branch(IF_EQUAL, operation.cast_unsigned(), FUTEX_WRITES.len() - index, 0));
     }
-    program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE)]);
+    program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE | TAG)]);
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
-    for (number, tests) in TRACED {
+    for (number, tests) in TRACED.iter().chain(RECEIVING.iter().filter(|_| watches_arrivals)) {
         let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
         let number = u32::try_from(*number).expect("call numbers are small");
         program.extend([step(LOAD, NUMBER), branch(IF_EQUAL, number, 0, left(0))]);
@@ -145,7 +152,7 @@ pub fn program() -> Vec<Instruction> {
                 branch(IF_EQUAL, value.cast_unsigned(), so, not),
             ]);
         }
-        program.push(step(RETURN, libc::SECCOMP_RET_TRACE));
+        program.push(step(RETURN, libc::SECCOMP_RET_TRACE | TAG));
     }
     program.push(step(RETURN, libc::SECCOMP_RET_ALLOW));
     program

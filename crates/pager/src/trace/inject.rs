@@ -361,6 +361,9 @@ impl Tracer {
         let heap_end = layout.heap_end.map_or_else(|| proc::heap_start(id), Ok).map_err(to("find a program's heap"))?;
         let space = self.pager.add_space(uffd, origin.into(), Table::default()).map_err(Hitch::Fatal)?;
         let place = self.add_image(space, heap_end).space.place;
+        if self.watches_arrivals {
+            self.check_inherited_descriptors(id);
+        }
         let has_run = self.thread(id).small.is_some();
         self.outgrow(id, place);
         let space = &self.images[&place].space;

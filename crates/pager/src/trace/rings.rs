@@ -57,7 +57,7 @@ impl Tracer {
     /// may belong to whoever enabled it.
     pub(super) fn exit_ring_setup(&mut self, id: Tracee, registers: Registers, flags: u64) -> Handled {
         id.swap_word(registers.rsi + FLAGS_OFFSET, flags)?;
-        if registers.rax.cast_signed() >= 0 && forbid_advice(id, registers.rax) {
+        if registers.rax.cast_signed() >= 0 && self.restrict(id, registers.rax) {
             return self.enable_ring(id, registers);
         }
         self.release(id);
@@ -71,10 +71,16 @@ impl Tracer {
                 let space = Arc::clone(&image.space);
                 self.stop_reclaiming(id, &space)?;
             }
-        } else if registers.rsi != u64::from(ring::ENABLE) || !forbid_advice(id, registers.rdi) {
+        } else if registers.rsi != u64::from(ring::ENABLE) || !self.restrict(id, registers.rdi) {
             refuse(id, registers, libc::EBADFD)?;
         }
         Ok(())
+    }
+
+    /// Fails for a ring that is enabled already, or that has restrictions of its own.
+    fn restrict(&self, id: Tracee, fd: u64) -> bool {
+        let opens = if self.watches_arrivals { ring::OPENS } else { &[] };
+        take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, opens].concat())).is_ok()
     }
 
     /// A ring writes to the pages that it has pinned without marking them dirty, so reclaiming one could lose a write.
@@ -101,9 +107,4 @@ pub(super) fn has_ring(id: Tracee) -> bool {
 
 fn is_ring(link: impl AsRef<Path>) -> bool {
     fs::read_link(link).is_ok_and(|name| name.as_os_str() == "anon_inode:[io_uring]")
-}
-
-/// Fails for a ring that is enabled already, or that has restrictions of its own.
-fn forbid_advice(id: Tracee, fd: u64) -> bool {
-    take_descriptor(id, fd).and_then(|ring| ring::forbid_advice(&ring)).is_ok()
 }
