@@ -171,7 +171,7 @@ impl Tenant {
     pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
         let began = Instant::now();
         // A frozen tenant has no next stop to be quick for, and thousands may be freezing at once.
-        let spin = |tracer: &Tracer| if tracer.frozen || tracer.nearby.shares_core { Duration::ZERO } else { SPIN };
+        let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
         let waiting = loop {
             if !self.take_stops() {
                 return Some(self.conclude());
@@ -180,7 +180,7 @@ impl Tenant {
             if std::mem::take(&mut self.tracer.progressed) {
                 self.active = Instant::now();
             }
-            if self.active.elapsed() >= spin(&self.tracer) || began.elapsed() > TURN {
+            if self.active.elapsed() > spin || began.elapsed() > TURN {
                 break waiting;
             }
             std::thread::yield_now();
@@ -190,19 +190,16 @@ impl Tenant {
             limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
         }
         let limit = match self.active.elapsed() {
-            quiet if quiet < spin(&self.tracer) => Duration::ZERO,
+            quiet if quiet < spin => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
             _ => limit,
         };
-        let mut nearby = std::mem::take(&mut self.tracer.nearby);
         let fds = [Some(self.pager.alarm.as_fd()), Some(self.signals.as_fd()), also];
         let fds = fds.into_iter().flatten().chain(self.tracer.debugger_sockets());
         let mut fds: Vec<_> = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-        nearby.sleep(limit, |limit| poll(&mut fds, Timespec::try_from(limit).ok().as_ref()) != Ok(0));
+        let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
         let [alarm, signals] = [0, 1].map(|index| !fds[index].revents().is_empty());
-        let has_debugger = fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty());
-        self.tracer.nearby = nearby;
-        if has_debugger {
+        if fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty()) {
             self.tracer.serve_debugger();
         }
 

@@ -3,7 +3,6 @@
 #include "check.h"
 
 #include "advise.h"
-#include <sched.h>
 #include <sys/resource.h>
 
 enum { CAP = 16 * MIB, PIECE = 64 << 10 };
@@ -146,28 +145,6 @@ static void a_process_grows_with_no_descriptor_free(void) {
     MUST(dup(0) < 0 && errno == EMFILE);
 }
 
-static void expect_cores(cpu_set_t *cores) {
-    cpu_set_t now;
-    MUST(!mprotect(zeroed, PAGE, PROT_READ) && !sched_getaffinity(0, sizeof now, &now) && CPU_EQUAL(cores, &now));
-}
-
-static void a_small_process_keeps_the_cores_that_it_chooses(void) {
-    cpu_set_t all, one;
-    MUST(!sched_getaffinity(0, sizeof all, &all));
-    for (int round = 0; round < 100; round++) {
-        pid_t child = fork();
-        expect_cores(&all);
-        if (child == 0) {
-            CPU_ZERO(&one);
-            CPU_SET(sched_getcpu(), &one);
-            MUST(!sched_setaffinity(0, sizeof one, &one));
-            expect_cores(&one), _exit(0);
-        }
-        reap(child);
-    }
-    MUST(!is_attached(getpid()));
-}
-
 static void a_filter_that_asks_for_a_tracer_finds_none(void) {
     filter(500, SYS_getppid, SECCOMP_RET_TRACE);
     MUST(syscall(SYS_getppid) < 0 && errno == ENOSYS);
@@ -219,7 +196,7 @@ static const struct {
     SCENE(a_vfork_child_grows_for_its_parent_too), SCENE(a_first_thread_is_followed),
     SCENE(a_process_grows_with_no_descriptor_free), SCENE(an_exec_makes_a_large_process_small_again),
     SCENE(a_ring_cannot_be_taken_from_another_process),
-    SCENE(a_small_process_keeps_the_cores_that_it_chooses), SCENE(a_filter_that_asks_for_a_tracer_finds_none),
+    SCENE(a_filter_that_asks_for_a_tracer_finds_none),
     /* The list ends here. */
     SCENE(is_small), SCENE(lend_ring), SCENE(advice_comes_through_an_inherited_ring),
 };

@@ -83,8 +83,6 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_clone, &[]),
         (SYS_clone3, &[]),
         (SYS_set_tid_address, &[]),
-        (SYS_sched_getaffinity, &[]),
-        (SYS_sched_setaffinity, &[]),
         (SYS_execve, &[]),
         (SYS_execveat, &[]),
         (SYS_exit, &[]),

@@ -54,11 +54,6 @@ impl Helpers {
         }
     }
 
-    /// How many threads may be inside a wait.
-    pub fn waiter_count(&self) -> usize {
-        self.waiters.len()
-    }
-
     pub fn is_evictor(&self, id: Tracee) -> bool {
         self.evictors.contains(&id) && self.children.contains_key(&id)
     }

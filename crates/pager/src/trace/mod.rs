@@ -20,7 +20,6 @@ mod kept;
 mod kill;
 mod mappings;
 mod memory_file;
-mod nearby;
 mod reapers;
 mod remainder;
 mod rings;
@@ -72,7 +71,6 @@ pub struct Tracer {
     /// The threads that may be inside an exec, each with the first thread of its process.
     execing: HashMap<Tracee, Tracee>,
     reaper_hold: Option<reapers::Hold>,
-    pub nearby: nearby::Nearby,
     /// Whether descriptors are watched as they arrive. See [`arrivals`].
     watches_arrivals: bool,
     /// The spaces whose evictors have been killed, and when.
@@ -108,8 +106,6 @@ struct Thread {
     /// What stands for its image while its process is small.
     small: Option<Arc<small::Small>>,
     cloning: small::Cloning,
-    /// Whether its last traced call reads or sets the cores on which a thread may run.
-    asks_about_cores: bool,
     phase: Phase,
     /// How it goes on once the tenant is thawed.
     parked: Option<Resume>,
@@ -200,7 +196,6 @@ impl Thread {
             image: None,
             small: None,
             cloning: small::Cloning::default(),
-            asks_about_cores: false,
             phase,
             parked: None,
             exit_word: 0,
@@ -231,7 +226,6 @@ impl Tracer {
             small_pages: Arc::default(),
             execing: HashMap::default(),
             reaper_hold: None,
-            nearby: nearby::Nearby::default(),
             watches_arrivals,
             bereaved: Vec::new(),
             starved: HashMap::default(),
@@ -352,7 +346,6 @@ impl Tracer {
             self.leave_image(id);
             self.threads.remove(&id);
             self.first_to_go.remove(&id);
-            self.nearby.forget(id);
             return Ok(());
         }
         if stop == Stop::Exiting {
@@ -404,9 +397,7 @@ impl Tracer {
             self.thread(id).parked = Some(how);
             return Ok(());
         }
-        let may_join = self.threads.get(&id).is_some_and(|it| it.small.is_some() && !it.asks_about_cores);
-        let is_quiet = self.threads.len() <= self.helpers.waiter_count() + nearby::ACTIVE_MAX;
-        Ok(self.nearby.resume(id, how, may_join && is_quiet && how != Resume::Listen)?)
+        Ok(id.resume(how)?)
     }
 
     fn thread(&mut self, id: Tracee) -> &mut Thread {

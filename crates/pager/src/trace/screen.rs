@@ -19,7 +19,6 @@ impl Tracer {
         if tag != TAG {
             return self.answer(id, id.registers()?, -libc::ENOSYS);
         }
-        self.thread(id).asks_about_cores = matches!(number, libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity);
         let is_native = architecture == ARCHITECTURE_X86_64 && number < X32_CALLS.into();
         let small = self.thread(id).small.clone();
         let is_paged = self.thread(id).image.is_some() || small.is_some();
@@ -30,7 +29,7 @@ impl Tracer {
             // These calls have other numbers, by which the tracer cannot follow memory.
             _ if !is_native && is_paged => self.answer(id, id.registers()?, -libc::ENOSYS),
             _ if !is_native => self.enter_foreign_call(id, architecture),
-            libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id).inspect(|()| self.nearby.forget(id)),
+            libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
             libc::SYS_kill => self.enter_kill(id),
             libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {
                 self.enter_shared_mmap(id, id.registers()?)

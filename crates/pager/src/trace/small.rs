@@ -108,7 +108,7 @@ impl Tracer {
                 true
             }
             libc::SYS_mprotect | libc::SYS_execve | libc::SYS_execveat | libc::SYS_exit => true,
-            libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity | libc::SYS_recvmsg | libc::SYS_recvmmsg => true,
+            libc::SYS_recvmsg | libc::SYS_recvmmsg => true,
             _ => false,
         };
         if may_run { self.resume(id, Resume::Run(0)) } else { self.attach_before(id, call) }

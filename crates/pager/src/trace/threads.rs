@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicI64;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::calls::{Call, has, refuse};
-use super::nearby::pass_on_cores;
 use super::{Handled, Hitch, Phase, Thread, Tracer};
 use crate::space::Space;
 
@@ -75,9 +74,6 @@ impl Tracer {
         let phase = Phase::Newborn { forked };
         // It may have been killed and collected already.
         let exists = child.exists();
-        if exists && small.is_some() {
-            pass_on_cores(id, child);
-        }
         let confinement = self.thread(id).confinement;
         self.threads.insert(child, Thread { confinement, small, ..Thread::new(child, phase) });
         if self.thread(child).leads_process {
