@@ -10,8 +10,8 @@ use rustix::net::{AddressFamily, sockopt};
 use super::calls::Call;
 use super::inject::take_descriptor;
 
-/// The file systems that are known to write to a direct read's buffer through plain references.
-const UNPINNED: &[&str] = &["9p", "ceph", "lustre", "nfs", "nfs4"];
+/// The file systems that are known to write to a direct read's buffer without pinning it, or without marking it dirty.
+const UNPINNED: &[&str] = &["9p", "ceph", "cifs", "lustre", "nfs", "nfs4", "smb3"];
 
 /// Whether this host has one of them mounted.
 pub fn must_watch() -> bool {

@@ -13,10 +13,10 @@ use fatewire_sys::ptrace::Tracee;
 use super::calls::has;
 use super::{Handled, Hitch, Tracer};
 
-/// The file systems that are known to pin the buffers of direct I/O. Any other is assumed not to.
+/// The file systems that are known to pin the buffers of direct I/O, and to mark them dirty after a read. Any other is assumed not to.
 const PINNING: &[&str] = &[
-    "bcachefs", "btrfs", "cifs", "devtmpfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "overlay", "smb3",
-    "tmpfs", "vfat", "xfs",
+    "bcachefs", "btrfs", "devtmpfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "vfat",
+    "xfs",
 ];
 /// These pin from Linux 6.9.
 const FUSE: &[&str] = &["fuse", "fuseblk", "virtiofs"];
