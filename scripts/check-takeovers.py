@@ -19,7 +19,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 
-from namespaces import Host, Rack, Status, both_ways, started
+from namespaces import Host, Rack, Status, both_ways, run, started
 
 HOSTS = {
     "a": Host("switches = 1", "ctl0"),
@@ -88,7 +88,8 @@ def cast(rack: Rack, with_leader: bool) -> Cast:
         if not with_leader or leader == active:
             return Cast(rack, active, standby)
         role = "active" if leader == standby else "leader"
-        rack.ask("restart", next(part["name"] for part in status["parts"] if part["role"] == role))
+        part = next(part for part in status["parts"] if part["role"] == role)
+        run(rack.command(part["host"], "restart", part["name"]))
     sys.exit("the leader never shared the active switch's host")
 
 

@@ -3,7 +3,7 @@
 
 Three hosts hold the controller, the switches and the blades. A fourth runs `fatewire chaos --no-faults`, whose
 verdict and exit status are this script's. Links between the hosts use TLS, as they do between machines. Needs root,
-iproute2 and nftables.
+iproute2, nftables, vde-switch and vde-wirefilter.
 """
 
 import argparse
@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from namespaces import Host, Rack, both_ways, signal_host, started
+from namespaces import Host, Rack, Status, both_ways, signal_host, started
 
 SERVERS = {
     "a": Host("switches = 1, processors = 1, memory = 2, storage = 1", "ctl0"),
@@ -23,6 +23,15 @@ SERVERS = {
     "c": Host("processors = 1, memory = 2, storage = 1", "ctl2"),
 }
 CLIENT = "d"
+
+
+def active_host(status: Status) -> str | None:
+    return next((str(part["host"]) for part in status["parts"] if part["role"] == "active"), None)
+
+
+def lives(status: Status) -> dict[str, int]:
+    """The epoch of each blade and processor."""
+    return {part["name"]: part["epoch"] for part in status["parts"] if part["kind"] not in ("switch", "controller")}
 
 
 class Faults:
@@ -44,6 +53,22 @@ class Faults:
         self.linger()
         signal_host(host, signal.SIGCONT)
 
+    def slow_down(self, host: str) -> None:
+        with self.rack.delaying(host, self.dice.choice([20, 50, 100]), self.dice.choice([0, 50])):
+            self.linger()
+
+    def spare_everyone(self) -> None:
+        """Cuts the active switch's host from the client's alone. A takeover mends that, so no part may die of it."""
+        status = self.rack.wait_until("a standby", lambda it: any(part["role"] == "standby" for part in it["parts"]))
+        host = active_host(status)
+        assert host
+        with self.rack.dropping(self.dice.choice([[(host, CLIENT)], [(CLIENT, host)], both_ways([host], [CLIENT])])):
+            time.sleep(2)
+            self.rack.wait_until("a takeover", lambda it: active_host(it) not in (host, None))
+        before, after = lives(status), lives(self.rack.await_health())
+        if dead := sorted(name for name in before if before[name] != after[name]):
+            sys.exit(f"{', '.join(dead)} died of a cut between {host} and {CLIENT}, which a takeover mends")
+
     def lose(self, host: str, disk_too: bool) -> None:
         with self.rack.without_power(host, disk_too):
             self.linger()
@@ -58,6 +83,9 @@ class Faults:
             "is mute": lambda: self.cut([(host, other) for other in others]),
             f"is cut from {peer}": lambda: self.cut(both_ways([host], [peer])),
             "is cut off with the client": lambda: self.cut(both_ways([host, CLIENT], others[:-1])),
+            "is slow": lambda: self.slow_down(host),
+            f"cannot send to {peer}": lambda: self.cut([(host, peer)]),
+            "looks on as the active switch is cut from the client": self.spare_everyone,
             "pauses": lambda: self.pause(host),
             "goes dark": lambda: self.lose(host, disk_too=False),
             "is replaced": lambda: self.lose(host, disk_too=True),

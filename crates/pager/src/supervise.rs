@@ -169,7 +169,9 @@ impl Supervisor<'_> {
         let lease = gate.lease().since(time);
         let frozen_because = match gate.state() {
             _ if self.fate.is_some() => None,
-            State::Open if lease.is_zero() => Some("its processor blade has lost touch with the switch"),
+            State::Open if lease.is_zero() => {
+                Some("its processor blade has lost touch with the switch, and it is not known which is at fault")
+            }
             State::Open => None,
             State::Held(_) | State::Failed | State::Ended => Some("the rack is deciding on its fate"),
         };

@@ -131,6 +131,8 @@ pub struct Core {
     waiting: Option<String>,
     /// When a request last passed its deadline, and why.
     gave_up: (Time, String),
+    /// When a switch was replaced, and its name, until its successor has had time to answer or to say why it does not.
+    replaced: Option<(Time, String)>,
 }
 
 impl Core {
@@ -148,6 +150,7 @@ impl Core {
             next_review: now,
             waiting: None,
             gave_up: Default::default(),
+            replaced: None,
         }
     }
 
@@ -242,7 +245,7 @@ impl Core {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
         }
-        self.follow_reign(io);
+        self.follow_reign(now, io);
         self.send(now, index, io);
         Ok(())
     }
@@ -285,7 +288,7 @@ impl Core {
             self.publish(None);
             return teardown.unwrap_or(Time::NEVER);
         }
-        self.follow_reign(io);
+        self.follow_reign(now, io);
         if now >= self.next_review || self.waiting.is_some() && self.outstanding() == 0 {
             self.review(now, io, &mut done);
         }
@@ -315,8 +318,9 @@ impl Core {
 
     /// Leaves a switch as soon as the gate names another, without waiting for its links to fail.
     #[inline]
-    fn follow_reign<Mail>(&mut self, io: &mut impl Io<Mail>) {
+    fn follow_reign<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>) {
         if self.links.switch().map(|switch| switch.reign).unwrap_or_default() != self.gate.reign() {
+            self.replaced = self.links.switch().map(|switch| (now, switch.name.clone()));
             self.links.retarget(self.gate.switch().filter(|switch| switch.reign == self.gate.reign()), io);
             self.unsend(|_| true);
         }
@@ -445,6 +449,7 @@ impl Core {
     /// Ends requests that are past their deadline, and says why the oldest of the rest waits.
     fn review<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, done: &mut impl FnMut(Completion<'_>)) {
         self.next_review = now + REVIEW_INTERVAL;
+        self.replaced.take_if(|(at, _)| now.since(*at) >= PATIENCE * 2);
         let late = self.taken().filter(|(_, slot)| self.is_late(now, slot.since));
         for (index, reason) in late.map(|(index, slot)| (index, self.reason(slot))).collect::<Vec<_>>() {
             // The switch counts the slot as taken for as long as that link lives.
@@ -485,8 +490,14 @@ impl Core {
             (Some(reason), ..) => reason.clone(),
             (_, State::Held(_), _) => "the task is held until the controller decides on a suspected failure".into(),
             (_, _, None) => "the rack has no active switch".into(),
-            (_, _, Some(switch)) if self.links.any_greeted() => format!("switch {} does not answer", switch.name),
-            (_, _, Some(switch)) => format!("switch {} cannot be reached, and no other has taken over", switch.name),
+            (_, _, Some(switch)) if let Some((_, old)) = &self.replaced => {
+                format!("switch {old} was declared dead, and {} is taking over", switch.name)
+            }
+            (_, _, Some(switch)) => format!(
+                "switch {} {}, and no other has taken over; it is not known whether that switch or the network is at fault",
+                switch.name,
+                if self.links.any_greeted() { "does not answer" } else { "cannot be reached" }
+            ),
         }
     }
 }

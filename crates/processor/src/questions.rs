@@ -86,7 +86,12 @@ impl<H: Host> Processor<H> {
         } else if self.held.contains(&id) {
             Some("it is held until the controller decides on a death".into())
         } else if task.runs_program() && self.lease <= now {
-            Some("it is frozen until its processor blade hears from the switch".into())
+            Some(self.link.switch().map_or("it is frozen until the rack has an active switch".into(), |switch| {
+                format!(
+                    "it is frozen until {} gets a lease from {}, and it is not known which is at fault",
+                    self.name, switch.name
+                )
+            }))
         } else {
             task.gate.waiting().map(|text| text.replace(char::is_control, " "))
         };

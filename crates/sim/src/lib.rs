@@ -14,6 +14,7 @@ mod parts;
 mod recovery;
 mod rig;
 mod storm;
+mod takeover;
 pub mod trace;
 mod witness;
 mod world;

@@ -12,6 +12,7 @@ use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::switch::{Answer, Question, ToSwitch};
 use fatewire_wire::view::{GroupRow, PartKind, PartState, RegionState, TaskState};
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, Machine, Time, decode};
+use rand::Rng;
 use std::collections::BTreeMap;
 
 /// How often slow conditions are looked at.
@@ -115,7 +116,7 @@ impl Rig {
         (0..self.tasks.len()).find(|task| !self.task_idle(*task)).map(|task| format!("t{task} still waits"))
     }
 
-    fn order_all(&mut self, order: fn() -> Order) -> Result<(), String> {
+    pub(crate) fn order_all(&mut self, order: fn() -> Order) -> Result<(), String> {
         (0..self.tasks.len()).for_each(|task| self.order(task, order()));
         self.wait_out(0, Self::busy_task)
     }
@@ -153,6 +154,10 @@ impl Rig {
             self.lose_a_host();
             self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
             self.check_copies_apart();
+        }
+        if self.random.random_ratio(1, 4) {
+            self.ride_out_a_half_fault()?;
+            self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
         }
 
         tracing::info!("READ-BACK");

@@ -36,6 +36,8 @@ enum Incident {
     Isolate,
     Cut,
     Partition,
+    /// What one host sends, or receives, takes longer.
+    Slow,
     Reset,
     Election,
     DamageDisk,
@@ -48,7 +50,7 @@ enum Incident {
     HostCut,
 }
 
-const ALL: [Incident; 17] = {
+const ALL: [Incident; 18] = {
     use Incident::*;
     [
         Crash,
@@ -62,6 +64,7 @@ const ALL: [Incident; 17] = {
         Isolate,
         Cut,
         Partition,
+        Slow,
         Reset,
         Election,
         DamageDisk,
@@ -390,6 +393,14 @@ impl Storm {
             Incident::Partition => {
                 let (inside, outside) = all.into_iter().partition(|part| *part == victim || self.random.random());
                 Fault::Split(inside, outside)
+            }
+            Incident::Slow => {
+                let host = self.rig.host_of(if self.random.random() { switch } else { victim });
+                let mut others = if self.random.random_ratio(3, 4) { all } else { self.rig.host_of(other) };
+                others.retain(|part| !host.contains(part));
+                let delay = self.span(5 * MILLISECOND, 300 * MILLISECOND);
+                self.rig.cover("slow links");
+                self.pick(&[Fault::Slow(host.clone(), others.clone(), delay), Fault::Slow(others, host, delay)])
             }
             Incident::Reset => self.pick(&[Fault::Reset(victim, other), Fault::ResetPageLinks(victim, other)]),
             Incident::HostDown => return self.take_host_down(victim),

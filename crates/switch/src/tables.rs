@@ -7,7 +7,7 @@
 //! sequentially consistent, so either the supervisor sees the touch or the pipeline sees the hold.
 
 use crate::Map;
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::view::{RegionRow, TableSizes};
 use fatewire_wire::{Generation, MapId, SwitchEpoch, TaskId, Time};
@@ -127,6 +127,8 @@ pub struct Tables {
     lease: AtomicU64,
     stamp: AtomicU64,
     index: RwLock<Index>,
+    /// What the supervisor knows to be wrong, and whose fault that is.
+    pub(crate) trouble: ArcSwapOption<String>,
     /// The allow-list: the task that each row admits. Ids are never reused, so a fence takes no room.
     pub(crate) admitted: Box<[AtomicU64]>,
     pub(crate) held_tasks: Bits,
@@ -146,6 +148,7 @@ impl Tables {
             lease: AtomicU64::new(0),
             stamp: AtomicU64::new(0),
             index: RwLock::default(),
+            trouble: ArcSwapOption::empty(),
             admitted: (0..sizes.tasks).map(|_| AtomicU64::new(0)).collect(),
             held_tasks: Bits::new(sizes.tasks),
             fenced_tasks: Bits::new(sizes.tasks),
@@ -160,6 +163,11 @@ impl Tables {
 
     pub(crate) fn index_mut(&self) -> RwLockWriteGuard<'_, Index> {
         self.index.write().expect("a panic ends the process")
+    }
+
+    /// The reason why a request waits, with what the supervisor knows of the cause.
+    pub(crate) fn explain(&self, reason: &str) -> String {
+        self.trouble.load().as_ref().map_or_else(|| reason.to_owned(), |trouble| format!("{reason}; {trouble}"))
     }
 
     /// This switch's reign, once it has been promoted.

@@ -23,6 +23,8 @@ fn two_thousand_storms_break_no_promise_and_reach_the_hard_cases() {
         "regions moved off a busy pipeline",
         "stale proposals",
         "hosts taken down",
+        "slow links",
+        "faults that a takeover mends",
         "commits with copies on one host",
         "refusals for want of room",
         "volumes restarted from their disks",

@@ -230,7 +230,7 @@ impl Reign {
     fn health(&self, now: Time, base: &Base) -> Health {
         let mut health = Health {
             serving: base.tables.leased(now),
-            trouble: trouble::describe(base, self.lease.is_slow(base), self.second_opinion.findings(base)),
+            trouble: base.tables.trouble.load().as_deref().cloned(),
             suspects: self.doubted.iter().map(|life| life.part).collect(),
             held: self.case.held_tasks().collect(),
             ..base.health()
@@ -322,6 +322,7 @@ impl Reign {
         if base.tables.leased(now) {
             self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);
         }
+        trouble::publish(now, base, &self.lease, &self.second_opinion);
         self.scrubs.tick(base.uplink.view(), &self.groups, io);
         let calm = self.doubted.is_empty() && self.reports.values().all(|report| report.rebuilding.is_empty());
         self.balancer.tick(now, base, calm);

@@ -1,20 +1,33 @@
 //! The active switch's account of what is wrong, which names the part at fault or says that this is not known.
 
 use super::Base;
-use fatewire_wire::PartId;
+use super::lease::Lease;
+use super::second_opinion::SecondOpinion;
+use fatewire_wire::Time;
+use std::sync::Arc;
 
-/// Describes a slow lease and the silent parts, each of which comes with whether the standby hears it.
-pub fn describe(base: &Base, is_slow: bool, findings: impl Iterator<Item = (PartId, Option<bool>)>) -> Option<String> {
+/// Puts the account where the pipelines find it.
+pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) {
+    let trouble = describe(now, base, lease, second_opinion);
+    if base.tables.trouble.load().as_deref() != trouble.as_ref() {
+        base.tables.trouble.store(trouble.map(Arc::new));
+    }
+}
+
+fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) -> Option<String> {
     let view = base.uplink.view();
     let (_, me) = view.reigning()?;
-    let (me, findings): (_, Vec<_>) = (&me.name, findings.collect());
+    let (me, findings): (_, Vec<_>) = (&me.name, second_opinion.findings(base).collect());
     let names = |wanted| {
         let found = findings.iter().filter(|(_, heard)| *heard == wanted);
         let names: Vec<_> = found.filter_map(|(part, _)| Some(&*view.parts.get(part)?.name)).collect();
         (!names.is_empty()).then(|| names.join(", "))
     };
     let sentences = [
-        is_slow.then(|| {
+        lease.started(now).is_none().then(|| {
+            format!("{me} is taking over, and waits until the lease of the switch that failed must have ended")
+        }),
+        lease.is_slow(base).then(|| {
             format!(
                 "neither a standby nor a controller majority answers {me} in time, and it is not known whose fault that is"
             )

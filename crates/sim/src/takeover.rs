@@ -1,0 +1,55 @@
+//! The check that a rack at rest rides out a fault which a takeover mends: it serves again, and nobody dies.
+
+use crate::client::Order;
+use crate::{Fault, Layout, MILLISECOND, Rig, SECOND, log_uniform, nanos};
+use fatewire_check::Promise;
+use fatewire_wire::switch::{Answer, Question};
+use fatewire_wire::view::PartKind;
+use rand::prelude::*;
+
+impl Rig {
+    /// Slows the active switch's host, or cuts it off from one host's blades and processors in one direction or both.
+    fn half_fault(&mut self) -> Fault {
+        let switch = self.active_switch();
+        // Elsewhere the switch shares its host with blades or with the only replica, which no takeover would replace.
+        let is_dedicated = matches!(self.shape.layout, Layout::Dedicated(_)) && self.shape.controllers > 1;
+        let host = if is_dedicated { self.host_of(switch) } else { vec![switch] };
+        let served = [PartKind::Processor, PartKind::Memory, PartKind::Storage].map(|kind| self.parts(kind)).concat();
+        let one = *served.choose(&mut self.random).expect("a rack has blades");
+        let mut other = self.host_of(one);
+        other.retain(|part| served.contains(part));
+        match self.random.random_range(0..4) {
+            0 => Fault::Split(host, other),
+            1 => Fault::Cut(host, other),
+            2 => Fault::Cut(other, host),
+            _ => {
+                let lease = nanos(self.shape.timing.switch_lease());
+                let delay = log_uniform(&mut self.random, lease, lease + 100 * MILLISECOND);
+                let others = (0..self.parts.len()).filter(|part| !host.contains(part)).collect();
+                Fault::Slow(host, others, delay)
+            }
+        }
+    }
+
+    /// Plays one such fault, and requires one takeover, service while the fault lasts, and no other death.
+    pub(crate) fn ride_out_a_half_fault(&mut self) -> Result<(), String> {
+        let (before, fault) = (self.view().clone(), self.half_fault());
+        self.cover("faults that a takeover mends");
+        self.inject(&fault);
+        self.run_for(SECOND + 2 * nanos(self.shape.detect.silence));
+        self.order_all(|| Order::ReadAll)?;
+        let serves = matches!(self.ask(Question::Health), Some(Answer::Health(health)) if health.serving);
+        self.lift(&fault);
+
+        let view = self.view();
+        let record = &mut self.diary.borrow_mut().record;
+        record.expect(Promise::Resumes, serves, || format!("no switch serves under {fault:?}"));
+        let reigns = view.active.zip(before.active).map(|(now, before)| now.epoch.0 - before.epoch.0);
+        record.expect(Promise::Resumes, reigns == Some(1), || format!("{reigns:?} takeovers under {fault:?}"));
+        for (id, row) in before.parts.iter().filter(|(_, row)| row.kind != PartKind::Switch) {
+            let complaint = || format!("{} was declared dead under {fault:?}, which a takeover mends", row.name);
+            record.expect(Promise::Resumes, view.life(*id) == before.life(*id), complaint);
+        }
+        Ok(())
+    }
+}
