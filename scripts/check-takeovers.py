@@ -48,9 +48,6 @@ class Cast:
     active: str
     standby: str
 
-    def silence(self, host: str) -> Fault:
-        return self.rack.dropping(both_ways([host], self.rack.others(host)))
-
 
 @contextlib.contextmanager
 def together(*faults: Fault) -> Iterator[None]:
@@ -65,14 +62,14 @@ SCENES: dict[str, Callable[[Cast], Fault]] = {
     "slow-50ms": lambda it: it.rack.delaying(it.active, 50),
     "slow-100ms": lambda it: it.rack.delaying(it.active, 100),
     "slow-standby": lambda it: it.rack.delaying(it.standby, 100, 100),
-    "slow-with-no-standby": lambda it: together(it.silence(it.standby), it.rack.delaying(it.active, 50)),
+    "slow-with-no-standby": lambda it: together(it.rack.unplugged(it.standby), it.rack.delaying(it.active, 50)),
     "cut-from-processors": lambda it: it.rack.dropping(both_ways([it.active], ["d"])),
     "deaf-to-processors": lambda it: it.rack.dropping([("d", it.active)]),
     "mute-to-blades": lambda it: it.rack.dropping([(it.active, "g")]),
     "cut-from-standby": lambda it: it.rack.dropping(both_ways([it.active], [it.standby])),
     "cut-from-standby-and-processors": lambda it: it.rack.dropping(both_ways([it.active], [it.standby, "d"])),
-    "silent": lambda it: it.silence(it.active),
-    "silent-with-leader": lambda it: it.silence(it.active),
+    "silent": lambda it: it.rack.unplugged(it.active),
+    "silent-with-leader": lambda it: it.rack.unplugged(it.active),
 }
 
 

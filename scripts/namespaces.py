@@ -117,6 +117,13 @@ class Rack:
             run(inside(to, "nft", "delete", "table", "ip", "cut"))
 
     @contextlib.contextmanager
+    def unplugged(self, host: str) -> Iterator[None]:
+        """Cuts the host off from all others in the same instant."""
+        run(inside(self.hub, "ip", "link", "set", f"to-{host}", "nomaster"))
+        yield
+        run(inside(self.hub, "ip", "link", "set", f"to-{host}", "master", "hub"))
+
+    @contextlib.contextmanager
     def delaying(self, host: str, sent_ms: int, received_ms: int = 0) -> Iterator[None]:
         """Delays what the host sends and receives. Its link takes a detour, since not every kernel has netem."""
         near, far, detour = f"near-{host}", f"far-{host}", f"via-{host}"

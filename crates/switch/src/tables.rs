@@ -166,7 +166,7 @@ impl Tables {
     }
 
     /// The reason why a request waits, with what the supervisor knows of the cause.
-    pub(crate) fn explain(&self, reason: &str) -> String {
+    pub fn explain(&self, reason: &str) -> String {
         self.trouble.load().as_ref().map_or_else(|| reason.to_owned(), |trouble| format!("{reason}; {trouble}"))
     }
 

@@ -229,6 +229,31 @@ fn a_standby_that_is_deaf_for_a_while_deposes_nobody() {
 }
 
 #[test]
+fn a_switch_that_hears_only_its_own_host_s_replica_stakes_no_proposal_on_a_silence() {
+    play(|it| {
+        it.fault(Fault::Crash(*it.standby.last().unwrap()));
+        it.rig.run_for(100 * MILLISECOND);
+        it.fault(Fault::Split(it.active.clone(), it.all_but(&it.active)));
+        it.rig.run_for(2 * SECOND);
+        it.heal();
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_switch_that_is_taking_over_blames_the_one_that_failed() {
+    play(|it| {
+        it.slow_down(it.standby.clone(), 80);
+        it.slow_down(it.active.clone(), 80);
+        it.rig.require("long leases", |rig| rig.view().active.unwrap().has_long_leases());
+        it.heal();
+        it.fault(Fault::Crash(it.rig.active_switch()));
+        it.rig.run_for(500 * MILLISECOND);
+        assert!(it.trouble().contains("is taking over, and waits until the lease of the switch that failed"));
+    });
+}
+
+#[test]
 fn the_switch_says_whose_fault_a_silence_is() {
     play(|it| {
         it.fault(Fault::Pause(it.rig.part("mem0")));

@@ -41,7 +41,8 @@ pub struct Lease {
     /// The standby has yet to grant this request.
     owed: Option<Time>,
     probing: bool,
-    controller_granted_at: Option<Time>,
+    /// The latest request that a controller majority has granted, and when it did.
+    controller_granted: Option<(Time, Time)>,
 }
 
 impl Lease {
@@ -59,7 +60,7 @@ impl Lease {
             dial_at: now,
             owed: None,
             probing: false,
-            controller_granted_at: None,
+            controller_granted: None,
         }
     }
 
@@ -70,7 +71,7 @@ impl Lease {
 
     /// Whether a controller majority has answered within the last few leases.
     pub fn hears_controller(&self, now: Time, base: &Base) -> bool {
-        self.controller_granted_at.is_some_and(|at| now.since(at) < base.timing.switch_lease() * 4)
+        self.controller_granted.is_some_and(|(_, at)| now.since(at) < base.timing.switch_lease() * 4)
     }
 
     /// Whether its renewals have been coming late, or not at all.
@@ -90,8 +91,9 @@ impl Lease {
     }
 
     pub fn granted_by_controller(&mut self, now: Time, base: &Base, reign: SwitchEpoch, asked: Time) {
-        if reign == self.reign {
-            self.controller_granted_at = Some(now);
+        // Each replica's grant repeats what the majority has granted, even if only that replica still answers.
+        if reign == self.reign && self.controller_granted.is_none_or(|(latest, _)| latest < asked) {
+            self.controller_granted = Some((asked, now));
             self.take_grant(now, base, asked);
         }
     }
