@@ -1,0 +1,63 @@
+# A second opinion, and giving way
+
+## The problem
+
+Three scenes on separate machines had one cause: the active switch trusted its own view. `scripts/check-takeovers.py` plays them.
+
+- With 50 ms of delay on what its host sent, every grant came after its lease had ended. The renewals still reached the standby
+  evenly, so the standby saw a healthy switch, and nobody served.
+- Cut off from one processor host, it declared that host dead, though every other part could reach it.
+- When its host went silent, the standby waited for the second that a death needs, though a takeover kills no task.
+
+## Who gives the opinion
+
+| Option | Why, or why not |
+| --- | --- |
+| A majority of replicas says whom it hears | They hear each part only once a second. And it does not help to know that a part lives if neither switch can reach it. Not built. |
+| The standby pings every processor all the time | About a third more heartbeats in an idle rack, by count. Not built. |
+| **The standby pings them only while the active switch is in doubt** | It costs nothing at rest. Doubt begins after 0.2 s, which leaves 0.8 s for the dials. |
+
+The switches' own link can be among those that are cut, so the replicas relay whenever the standby is late. That also keeps a
+standby which is merely cut off from the switch alive, where it used to be declared dead each second.
+
+The active switch does the comparing, because only it knows the edges and so the tasks that each choice would cost.
+
+## Not flapping
+
+"Take over if you hear a part that the other does not" flaps when each switch misses a different host. "Take over if you hear all
+that it hears, and more" does not, but it lets a hundred tasks die to spare one. So both are ranked by one measure, the loss, and only
+a strictly better standby takes over. Tasks on a processor that no switch has served do not count. Otherwise tasks that were
+restarted on the lost host could outweigh those at work, and turn the choice round.
+
+## A slow switch with no better standby
+
+Giving way does nothing if the standby is down, or if the slow host is the one replica that completes a majority.
+
+| Option | Why, or why not |
+| --- | --- |
+| A longer lease for all | Every crash of a switch would cost that long. |
+| Each grantor remembers the longest lease that it gave | One that restarts must assume the longest, so takeovers soon after any start would be slow. |
+| **The rows say whether long leases are allowed** | One commit each way, and a successor reads it in the entry that promotes it. |
+
+The row is a count, and the command names the count that it changes. So a proposal that is committed late cannot shorten the wait
+for a lease that was taken after it.
+
+## A killed switch
+
+The stall is the lease, 5% more for the clocks, and about 12 ms. Starting the wait at each grantor's last grant would save 3 to 10 ms
+by arithmetic, but needs a new rule for grantors that restart. Serving a group as soon as all its blades have been claimed would save
+the whole lease, but an old switch could still read from a blade that it does not know has left the group. We built neither, and cut
+the lease from 30 to 24 ms. The control thread may now be 18 ms late before requests wait, where it had 22.
+
+## What the checkers found
+
+- **Wrong guess:** a switch that hears a processor is in touch with it. With only the switch's frames held back, the heartbeats kept coming and
+  the programs stayed frozen for ever. Each heartbeat now names the last lease that arrived.
+- A switch that was cut off together with one replica proposed every other part's death. Each grant of that one replica repeated what
+  a majority had once granted, and counted as hearing the controller. We saw it in a log of the real processes; no seed had shown it.
+- A refused promotion was retried for 3 s, so it could succeed after the reason had passed. The standby now withdraws it.
+
+## What is left
+
+- A slow link between the active switch and one host, with leases on time, causes no takeover. That host's requests are slow.
+- A link that is reset or refused counts as a crash, and gets no second opinion.
