@@ -47,7 +47,7 @@ for a lease that was taken after it.
 The stall is the lease, 5% more for the clocks, and about 12 ms. Starting the wait at each grantor's last grant would save 3 to 10 ms
 by arithmetic, but needs a new rule for grantors that restart. Serving a group as soon as all its blades have been claimed would save
 the whole lease, but an old switch could still read from a blade that it does not know has left the group. We built neither, and cut
-the lease from 30 to 24 ms. The control thread may now be 18 ms late before requests wait, where it had 22.
+the lease from 30 to 25 ms. The control thread may now be 19 ms late before requests wait, where it had 22.
 
 ## What the checkers found
 
@@ -55,6 +55,8 @@ the lease from 30 to 24 ms. The control thread may now be 18 ms late before requ
   the programs stayed frozen for ever. Each heartbeat now names the last lease that arrived.
 - A switch that was cut off together with one replica proposed every other part's death. Each grant of that one replica repeated what
   a majority had once granted, and counted as hearing the controller. We saw it in a log of the real processes; no seed had shown it.
+- With that mended, the same switch killed whichever parts were heard last when the partition healed, since a majority had answered first.
+  After an isolation it now gives every part as long again, up to 2 s, and then a whole silence timeout.
 - A refused promotion was retried for 3 s, so it could succeed after the reason had passed. The standby now withdraws it.
 
 ## What is left

@@ -39,6 +39,8 @@ pub struct Renewal {
     pub asked: Time,
     /// How it is doing.
     pub condition: Condition,
+    /// How many blades and processors it does not hear.
+    pub unheard: usize,
 }
 
 /// How the active switch is doing.
@@ -48,7 +50,7 @@ pub enum Condition {
     Well,
     /// Some part has gone quiet, and it wants the standby's opinion.
     InDoubt,
-    /// Its renewals come late or not at all, so a standby whose own would come in time should take over.
+    /// Its renewals come late or not at all, so a standby should take over if its own would come in time and it hears as much.
     Slow,
     /// The standby hears more than it does, and should take over.
     CutOff,

@@ -39,7 +39,7 @@ impl Timing {
 
     /// How long the active switch may serve after asking for a renewal. A takeover waits this out.
     pub fn switch_lease(self) -> Duration {
-        Duration::from_millis(24) + self.round_trip * 8
+        Duration::from_millis(25) + self.round_trip * 8
     }
 
     /// The same for a switch whose renewals come too late for that, and that has no better standby.

@@ -33,4 +33,5 @@ mod services;
 mod stops;
 mod storage;
 mod taint;
+mod takeovers;
 mod tasks;

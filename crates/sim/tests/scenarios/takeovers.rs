@@ -140,6 +140,15 @@ fn a_slow_switch_with_no_better_standby_serves_under_long_leases_for_as_long_as_
 }
 
 #[test]
+fn a_slow_switch_stays_if_its_standby_would_lose_tasks() {
+    play(|it| {
+        it.split(it.standby.clone(), "proc0");
+        it.slow_down(it.active.clone(), 60);
+        it.settles_after(0);
+    });
+}
+
+#[test]
 fn a_successor_waits_out_a_long_lease() {
     play(|it| {
         it.slow_down(it.standby.clone(), 80);

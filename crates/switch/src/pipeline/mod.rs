@@ -289,7 +289,13 @@ impl Pipeline {
                     Wait::Tables(reason) => reason.to_owned(),
                     Wait::Group(id) | Wait::Turn(id, _) => self.groups[&id].excuse(),
                 };
-                self.shared.ports.tell(parked.origin, &parked.request, Status::Waiting, &reason, io);
+                self.shared.ports.tell(
+                    parked.origin,
+                    &parked.request,
+                    Status::Waiting,
+                    &self.shared.tables.explain(&reason),
+                    io,
+                );
             }
             self.park(&wait, parked, VecDeque::push_back);
         }

@@ -22,7 +22,16 @@ const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A switch calls itself slow once no grant has come within half a lease for this many leases.
 const LEASES_UNTIL_SLOW: u32 = 5;
 
+/// A switch that has had no grant at all for this long was probably cut off itself.
+const ISOLATION_MIN: Duration = Duration::from_millis(400);
+
+/// Its other links may take as long again to recover, and it allows them up to this much.
+const RECOVERY_MAX: Duration = Duration::from_secs(2);
+
 pub struct Lease {
+    /// When any grant last came, and when links should have recovered from the last isolation, on the detector's clock.
+    granted_at: Time,
+    recovered_at: Option<Time>,
     length: LeaseLength,
     /// When a grant last came within half a lease, on the detector's clock.
     timely_at: Time,
@@ -48,6 +57,8 @@ pub struct Lease {
 impl Lease {
     pub fn new(now: Time, base: &Base, reign: SwitchEpoch) -> Self {
         Self {
+            granted_at: base.watch.clock(),
+            recovered_at: None,
             length: LeaseLength::default(),
             timely_at: base.watch.clock(),
             relay_at: now,
@@ -79,12 +90,22 @@ impl Lease {
         base.watch.clock().since(self.timely_at) >= base.timing.switch_lease() * LEASES_UNTIL_SLOW
     }
 
+    /// Whether a silence of this length could still be this switch's own recent isolation.
+    pub fn may_explain(&self, base: &Base, silence: Duration) -> bool {
+        self.recovered_at.is_some_and(|at| base.watch.clock() < at + silence)
+    }
+
     fn take_grant(&mut self, now: Time, base: &Base, asked: Time) {
         let timely = now.since(asked) <= base.timing.switch_lease() / 2;
         if timely {
             self.timely_at = base.watch.clock();
         }
         if self.granted < Some(asked) {
+            let clock = base.watch.clock();
+            let gap = clock.since(std::mem::replace(&mut self.granted_at, clock));
+            if gap >= ISOLATION_MIN + base.timing.slack() {
+                self.recovered_at = Some(clock + gap.min(RECOVERY_MAX));
+            }
             self.granted = Some(asked);
             self.length.granted(now, timely);
         }
@@ -148,7 +169,7 @@ impl Lease {
         now: Time,
         base: &mut Base,
         probe: bool,
-        condition: Condition,
+        second_opinion: &SecondOpinion,
         io: &mut impl Io<Mail>,
     ) -> Time {
         let active = base.uplink.view().active.expect("this switch is the active one");
@@ -161,8 +182,13 @@ impl Lease {
         if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
             self.find_standby(now, base, io);
-            let condition = if self.is_slow(base) { Condition::Slow } else { condition };
-            let renewal = ToSwitch::Renew(Renewal { switch: self.reign, asked: now, condition });
+            let condition = if self.is_slow(base) { Condition::Slow } else { second_opinion.condition() };
+            let renewal = ToSwitch::Renew(Renewal {
+                switch: self.reign,
+                asked: now,
+                condition,
+                unheard: second_opinion.unheard(),
+            });
             let standby_is_late = self.standby.is_none() || self.owed.is_some();
             if probe || standby_is_late {
                 base.uplink.ask_lease(now, self.reign, io);

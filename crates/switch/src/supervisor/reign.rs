@@ -261,7 +261,11 @@ impl Reign {
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
         self.second_opinion.weigh(base, &self.processors);
-        seeds.parts.retain(|life, verdict| *verdict != Verdict::Silent || !self.second_opinion.defers(base, *life));
+        let is_doubtful = |life: &Incarnation| {
+            let silence = base.uplink.view().parts[&life.part].detect.silence;
+            self.second_opinion.defers(base, *life) || self.lease.may_explain(base, silence)
+        };
+        seeds.parts.retain(|life, verdict| *verdict != Verdict::Silent || !is_doubtful(life));
         // Each crash may bring a program that has a whole lease in which to freeze, so a stream of them could put a
         // declaration off for ever. They wait for the next.
         if self.processors.are_awaited() && self.case.is_unproposed() {
@@ -310,7 +314,7 @@ impl Reign {
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
-        let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), self.second_opinion.condition(), io);
+        let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), &self.second_opinion, io);
         if let Some(at) = self.lease.started(now) {
             self.processors.reign_started(at);
             self.groups.propose(now, base);

@@ -108,6 +108,11 @@ impl SecondOpinion {
         }
     }
 
+    /// How many blades and processors this switch does not hear.
+    pub fn unheard(&self) -> usize {
+        self.unheard.len()
+    }
+
     /// Whether this part's silence must not count as its death yet.
     pub fn defers(&self, base: &Base, life: Incarnation) -> bool {
         let patience = base.uplink.view().parts[&life.part].detect.silence * SILENCES_TO_WAIT + base.timing.slack();

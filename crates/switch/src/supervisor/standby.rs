@@ -79,7 +79,7 @@ impl Standby {
         renewal: Renewal,
         io: &mut impl Io<Mail>,
     ) {
-        let Renewal { switch, asked, condition } = renewal;
+        let Renewal { switch, asked, condition, .. } = renewal;
         let active = base.uplink.view().reigning().filter(|(active, row)| active.epoch == switch && row.name == name);
         let Some((active, _)) = active else { return };
         let clock = base.watch.clock();
@@ -162,11 +162,18 @@ impl Standby {
         // Quick answers from the replicas show that the silence or the slowness is not this switch's own.
         let is_quick = base.uplink.majority_is_quick(now);
         let reported = contact.map(|contact| (contact.renewal.condition, base.watch.clock().since(contact.since)));
+        // A slow switch can still serve under long leases, which beats losing parts that only it hears.
+        let hears_as_much = || {
+            let parts = base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch).count();
+            contact.is_some_and(|contact| parts - base.watch.answering(view).count() <= contact.renewal.unheard)
+        };
         match reported {
             _ if drained => {}
             _ if row.drained && hears_blades => return Some(Reason::Drained),
             Some((Condition::CutOff, _)) if is_quick => return Some(Reason::CutOff),
-            Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_blades => return Some(Reason::Slow),
+            Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_as_much() => {
+                return Some(Reason::Slow);
+            }
             _ => {}
         }
         let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.hung_up(active.switch.part);
