@@ -149,6 +149,12 @@ impl RollCall for Cores {
 }
 
 impl Rig {
+    /// The simulator's time that passes while this part's clock advances by `span`.
+    pub fn timed_by(&self, part: PartIndex, span: Nanos) -> Nanos {
+        let clock = self.world.clock(self.parts[part].site);
+        clock.reaches(fatewire_wire::Time(clock.read(0).0 + span))
+    }
+
     /// Has the switches' hosts lose a core, or get it back. Whatever slept on it must be paused too.
     pub fn set_core_away(&mut self, away: bool) {
         self.cores.away.set(away);

@@ -230,7 +230,8 @@ fn a_silent_part_costs_its_timeout_and_little_more() {
                 it.rig.run_for(offset * MILLISECOND);
                 it.fault(Fault::Pause(if switch { it.s0 } else { it.a }));
                 it.stuck(it.t0, Write, 0);
-                it.rig.run_for(SECOND + extra * MILLISECOND);
+                let timeout = it.rig.timed_by(if switch { it.s1 } else { it.s0 }, SECOND);
+                it.rig.run_for(timeout + extra * MILLISECOND);
                 assert!(it.rig.task_idle(it.t0));
             });
         }
