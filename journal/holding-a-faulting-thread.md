@@ -29,6 +29,20 @@ The figures are from a C prototype with no rack, in µs a fault.
 - **A fill releases whoever is held in its range,** as `UFFDIO_COPY` wakes sleepers. A thread that catches up with its read-ahead needs no second mechanism.
 - **It is attached late,** at a space's 64th fault and in the background, so small processes pay nothing.
 
+## Its own gain
+
+Commit `a4454ff` with and without holding, alternately, on an otherwise idle 32-core machine, at 25% local. Without it the
+servers poll the userfaultfd, which is also what a `run` without the privilege gets.
+
+| Times native, three runs | Not held | Held |
+| --- | --- | --- |
+| Redis | 8.7, 9.0, 10.4 | 3.6, 2.7, 3.3 |
+| Go | 15.1, 15.2, 16.2 | 8.9, 9.0, 8.8 |
+| Java | Over 20 | Over 20 |
+
+With nothing being evicted, a miss took 23 µs at the median for one thread and 21 for four, of which about 7 are outside the rack.
+So the allocations and locks of the miss path were left as they were: a profile put them at well under a microsecond.
+
 ## What we got wrong
 
 - **The hold by itself made things worse.** Redis at 25% went from 13.6 to 18.7 s, and Go only from 13.8 to 11.3. The program
@@ -40,3 +54,12 @@ The figures are from a C prototype with no rack, in µs a fault.
   address space, which took 14% of Go's time.
 - **We first judged a crowd by how long a yield took.** With `sched_autogroup`, a yield gives nothing to another session, and time that
   the hypervisor takes looks the same. A server now reads how long it has waited on a run queue.
+
+## What is left
+
+- **Threaded programs are bound by eviction.** Go's threads miss 65,000 times a second, and its one evictor is busy for 70 to 80% of
+  the time. A quarter of that is spent waiting for held cores to take a TLB flush. The spin could move to an `fentry` program on
+  `handle_userfault`, where interrupts are on, with the perf event only posting the address. That is untried. It hooks the whole
+  host, and the kernel allows 38 programs on one function.
+- **A crowd gains little.** Eight tenants on eight cores took 10.4 times native, and 11.6 with polling off, when the cores were half idle and each
+  miss was a chain of six wake-ups. Only a tenant, its server and its lane on one core would avoid those. These were single runs.
