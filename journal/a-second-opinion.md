@@ -49,6 +49,23 @@ by arithmetic, but needs a new rule for grantors that restart. Serving a group a
 the whole lease, but an old switch could still read from a blade that it does not know has left the group. We built neither, and cut
 the lease from 30 to 25 ms. The control thread may now be 19 ms late before requests wait, where it had 22.
 
+With a lease of 24 ms, at 2 M operations a second on 16 cores, a kill cost 58, 38, 49 and 46 ms in a development build. The first release,
+alternated with it, took 50, 74, 47 and 72. The p99 fell by 5 ms, as the lease did. So the 40 ms are not shown.
+
+## The scenes
+
+These are the longest stalls in milliseconds from `scripts/check-takeovers.py`, once each, at 400 operations a second on cores that other
+work oversubscribed five times. With no fault the same script gave 10 to 101.
+
+| The active switch's host | First release | Now |
+| --- | --- | --- |
+| Sends 50 or 100 ms late | No service | 528, 165 |
+| Sends 50 ms late, and the standby's host is gone | No service | 860 |
+| Is cut off from a processor host, or deaf to it | Its task dies | 579, 562 |
+| Cannot send to a blade host | 998, and four blades die | 558 |
+| Is cut off from a processor host and the standby | 1,099 | 696 |
+| Goes silent, without or with the leader | 1,250 | 180, 258 |
+
 ## What the checkers found
 
 - **Wrong guess:** a switch that hears a processor is in touch with it. With only the switch's frames held back, the heartbeats kept coming and

@@ -106,6 +106,8 @@ impl<I: Io<Mail>> Turn<'_, I> {
     }
 
     pub fn answer(&mut self, caller: &Caller, status: Status, body: &[u8]) {
+        let explained = (status == Status::Waiting).then(|| self.shared.tables.explain(&String::from_utf8_lossy(body)));
+        let body = explained.as_ref().map_or(body, String::as_bytes);
         self.shared.ports.reply(caller.origin, caller.reply(status), Body::Own(body), self.io);
     }
 }
