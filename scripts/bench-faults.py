@@ -1,18 +1,25 @@
 #!/usr/bin/env python3
-"""Measures what a failure costs the survivors, on a fresh rack under a fixed offered load.
+"""Measures what failures cost the survivors, on a fresh rack under a fixed offered load, for two binaries in turn.
 
-  stalls   kills and pauses a memory blade, the active switch and the controller leader; gives the longest stall
-  rebuild  drains a memory blade, and kills one; gives the rate of the rebuild, and p99 with and without it
-  balance  starts two tenants on one pipeline; gives their rates and latencies, left there and parted by the rack
+  stalls   kills or pauses a memory blade, the active switch or the leader; gives the longest request, and the longest
+           read of a client that only reads
+  cache    the same faults and load, with memcached at 50% local beside it; gives the cache's p99 and longest request
+  rebuild  drains a memory blade, and kills one; gives the rebuild's rate, and p99 during it over p99 before
+  notices  kills a blade that many library tasks map, and one that programs do; gives the times to the last notice
   busy     keeps every core oversubscribed; counts deaths, all of which would be false
+  balance  starts two tenants on one pipeline; gives their rates and latencies, left there and parted by the rack
 
-`--rate 0` offers as much as the rack will take. Beside each stall stands the machine's own: the longest that any core
+With no mode it runs all but `balance`. `check-takeovers.py` has the faults of a switch's whole host.
+
+`--rate 0` offers as much as the rack will take. The figure `machine` is the machine's own stall: the longest that any core
 kept a real-time thread waiting meanwhile, which no process on it could have avoided. That needs root, or is left out.
 
-Prints one JSON line. Exits non-zero if a client got a wrong answer or an error, and then keeps the rack's events and logs.
+It ends with a table of each figure's median and worst run. It exits non-zero if a client got a wrong answer or an error,
+and then keeps the rack's events and logs.
 """
 
 import argparse
+import contextlib
 import functools
 import json
 import multiprocessing
@@ -20,20 +27,47 @@ import os
 import re
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from auditor.nbd import PAGE, Disk
+from tenancy.jobs import Cache, Failed, call
+from tenancy.runs import is_listening
+
 CORES = len(os.sched_getaffinity(0))
-PAUSE_SECONDS = 2
 WARM_UP_SECONDS = 0.55
 WITNESS_SLEEP_SECONDS = 0.002
 
+# A pause outlasts the silence after which a part is declared dead.
+PAUSE_SECONDS = 1.5
+
+# What each fault signals, and for how many seconds the load is measured around it.
+FAULTS: dict[str, tuple[list[str], signal.Signals, float]] = {
+    "no fault": ([], signal.SIGKILL, 1),
+    "blade killed": (["memory"], signal.SIGKILL, 1),
+    "switch killed": (["active"], signal.SIGKILL, 1),
+    "leader killed": (["leader"], signal.SIGKILL, 1),
+    "blade silent": (["memory"], signal.SIGSTOP, 2),
+    "switch silent": (["active"], signal.SIGSTOP, 2),
+    "switch+leader silent": (["active", "leader"], signal.SIGSTOP, 2),
+}
+
+# The cache holds about 200 MiB, and gets this many requests a second.
+CACHE_SCALE = 0.3
+CACHE_LOCAL = "100MiB"
+CACHE_RATE = 10_000
+
 Json = dict[str, Any]
+
+# A mode gives rows: what happened, and its figures by name. More is better only for a name that ends in "/s".
+Rows = Iterator[tuple[str, dict[str, float]]]
 
 
 class Witnesses:
@@ -43,8 +77,13 @@ class Witnesses:
         context = multiprocessing.get_context("fork")
         cores = sorted(os.sched_getaffinity(0)) if os.geteuid() == 0 else []
         self.latest = context.RawArray("d", len(cores))
-        for index, core in enumerate(cores):
-            context.Process(target=self.watch, args=(index, core), daemon=True).start()
+        self.processes = [context.Process(target=self.watch, args=place, daemon=True) for place in enumerate(cores)]
+        for process in self.processes:
+            process.start()
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.kill()
 
     def watch(self, index: int, core: int) -> None:
         os.sched_setaffinity(0, {core})
@@ -71,6 +110,13 @@ class Rack:
         self.load = ["bench", "pages", "--json", f"--size={size}", *([f"--rate={rate}"] if rate else [])]
         self.load += [f"--clients={clients}", f"--depth={min(128, 4096 // clients or 1)}"] if clients else []
         self.witnesses: Witnesses | None = None
+        self.loaded: Json = {}
+
+    @contextlib.contextmanager
+    def witnessed(self) -> Iterator[None]:
+        with contextlib.closing(Witnesses()) as self.witnesses:
+            yield
+        self.witnesses = None
 
     def run(self, *args: str) -> str:
         return subprocess.run([*self.command, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
@@ -83,21 +129,35 @@ class Rack:
         events = map(json.loads, self.run("events", "--json").splitlines())
         return [event for event in events if event["event"] == kind]
 
-    def victim(self, what: str) -> Json:
-        """The part with this role, or the memory blade that most tasks use."""
-        status = self.status()
-        used = [blade for task in status["tasks"] if task["state"] == "running" for blade in task["blades"]]
+    @contextlib.contextmanager
+    def following(self) -> Iterator[Iterator[Json]]:
+        """The rack's events as they come."""
+        with subprocess.Popen([*self.command, "events", "--json", "--follow"], stdout=subprocess.PIPE) as follower:
+            assert follower.stdout is not None
+            try:
+                yield map(json.loads, follower.stdout)
+            finally:
+                follower.kill()
+
+    def victim(self, what: str, user: str = "") -> Json:
+        """The part with this role, or the memory blade that most tasks use, of those whose names begin with `user`."""
+        status = self.loaded
+        tasks = [task for task in status["tasks"] if task["state"] == "running" and task["name"].startswith(user)]
+        used = [blade for task in tasks for blade in task["blades"]]
         parts: list[Json] = [part for part in status["parts"] if what in (part["role"], part["kind"])]
         return max(parts, key=lambda part: used.count(part["name"]))
 
-    def under_load(self, seconds: int, disturb: Callable[[], object]) -> Json:
+    def under_load(self, seconds: float, disturb: Callable[[], object], *options: str) -> Json:
         """Calls `disturb` as soon as the load is being measured. With no `seconds`, the load ends when that returns."""
-        argv = [*self.command, *self.load, f"--seconds={seconds or 600}"]
+        argv = [*self.command, *self.load, *options, f"--seconds={(seconds or 600) * 1000:.0f}ms"]
         with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
             assert bench.stderr is not None
             if not (line := bench.stderr.readline()).startswith("measuring"):
                 sys.exit(f"the load did not start: {line}")
-            time.sleep(WARM_UP_SECONDS)
+            # A command takes a core from the load, so the status is read while that warms up.
+            warm = time.monotonic() + WARM_UP_SECONDS
+            self.loaded = self.status()
+            time.sleep(max(0, warm - time.monotonic()))
             end = time.monotonic() + seconds
             if self.witnesses:
                 self.witnesses.take_ms()
@@ -112,79 +172,147 @@ class Rack:
         figures: Json = json.loads(output)
         return {**figures, "machine_ms": machine_ms}
 
+    def inflict(self, fault: str, user: str = "") -> None:
+        roles, number, _ = FAULTS[fault]
+        pids = [self.victim(role, user)["pid"] for role in roles]
+        time.sleep(0.2)
+        for pid in pids:
+            os.kill(pid, number)
+        if number == signal.SIGSTOP:
+            time.sleep(PAUSE_SECONDS)
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
     def heal(self) -> None:
         while dead := [part for part in self.status()["parts"] if part["state"] != "live"]:
             for part in dead:
                 if not os.path.exists(f"/proc/{part['pid']}/exe"):
                     self.run("start", part["name"])
-            time.sleep(0.2)
+            time.sleep(0.1)
 
 
-def stalls(rack: Rack, args: argparse.Namespace) -> Json:
-    def fault(what: str, pause: bool) -> None:
-        pid = rack.victim(what)["pid"]
-        time.sleep(0.3)
-        os.kill(pid, signal.SIGSTOP if pause else signal.SIGKILL)
-        if pause:
-            time.sleep(PAUSE_SECONDS)
-            os.kill(pid, signal.SIGCONT)
+def machine(figures: Json) -> dict[str, float]:
+    return {} if figures["machine_ms"] is None else {"machine": figures["machine_ms"]}
 
-    cases: dict[str, Callable[[], object]] = {
-        "nothing": lambda: None,
-        "memory_crash": lambda: fault("memory", pause=False),
-        "switch_crash": lambda: fault("active", pause=False),
-        "leader_crash": lambda: fault("leader", pause=False),
-        "memory_pause": lambda: fault("memory", pause=True),
-        "switch_pause": lambda: fault("active", pause=True),
-        "leader_pause": lambda: fault("leader", pause=True),
-    }
-    shown = ["longest_stall_ms", "machine_ms", "p99_us", "ops_per_s"]
-    found: dict[str, dict[str, list[float | None]]] = {}
-    rack.witnesses = Witnesses()
-    for _ in range(args.repeats):
-        for name in filter(lambda name: re.search(args.only, name), cases):
-            figures = rack.under_load(3 if name.endswith("pause") else 2, cases[name])
-            for key in shown:
-                found.setdefault(name, {}).setdefault(key, []).append(figures[key] and round(figures[key], 1))
+
+def faults(args: argparse.Namespace) -> list[str]:
+    return [fault for fault in FAULTS if re.search(args.only, fault)]
+
+
+def stalls(rack: Rack, args: argparse.Namespace) -> Rows:
+    # The reader's region lies on every blade, and each page that it reads holds its own number.
+    pages = range(0, 1 << 16, 1 << 8)
+    rack.run("region", "create", "read", f"--size={pages.stop * PAGE}", "--spread")
+    disk = Disk(rack.run("export", "read", "--name=reader").strip())
+    for page in pages:
+        disk.write(page, page.to_bytes(PAGE, "little"))
+
+    def read_across(fault: str, waits: list[float]) -> None:
+        inflicting, end = threading.Thread(target=rack.inflict, args=(fault,)), time.monotonic() + FAULTS[fault][2]
+        inflicting.start()
+        while (began := time.monotonic()) < end:
+            page = pages[len(waits) * 37 % len(pages)]
+            if disk.read(page) != page.to_bytes(PAGE, "little"):
+                sys.exit(f"page {page} was read wrong")
+            waits.append(time.monotonic() - began)
+            time.sleep(0.002)
+        inflicting.join()
+
+    with rack.witnessed():
+        for fault in faults(args):
+            waits: list[float] = []
+            silent_blade = fault == "blade silent"
+            act = functools.partial(read_across, fault, waits) if silent_blade else functools.partial(rack.inflict, fault)
+            figures = rack.under_load(FAULTS[fault][2], act)
+            reads = {"read": max(waits) * 1e3} if waits else {}
+            yield f"{fault}, ms", {"longest": figures["longest_stall_ms"], **reads, **machine(figures)}
             rack.heal()
-    return found
+    rack.run("stop", "reader")
+    rack.run("region", "delete", "read")
 
 
-def rebuild(rack: Rack, args: argparse.Namespace) -> Json:
+def cache(rack: Rack, args: argparse.Namespace) -> Rows:
+    folder = Path(rack.command[-1], "cache")
+    folder.mkdir()
+    server = Cache("memcached", folder, CACHE_SCALE)
+    # The load keeps to half of the cores. With a polling client on each, the cache would fall behind with no fault.
+    fewer = [] if args.clients else [f"--clients={max(1, CORES // 2)}"]
+
+    def across(fault: str) -> Json:
+        """The cache's requests begin while the load fills its pages, and a signal begins and ends their measurement."""
+
+        def inflict() -> None:
+            end = time.monotonic() + FAULTS[fault][2]
+            client.send_signal(signal.SIGUSR1)
+            rack.inflict(fault, "cache")
+            time.sleep(max(0, end - time.monotonic()))
+            client.send_signal(signal.SIGUSR1)
+
+        # The client checks each value against the writes that it has made itself, so it starts from fresh ones.
+        call(folder, *server.load)
+        argv = list(map(str, [*server.load, CACHE_RATE * 120, CACHE_RATE]))
+        with subprocess.Popen(argv, cwd=folder, stdout=subprocess.PIPE) as client:
+            rack.under_load(FAULTS[fault][2], inflict, *fewer)
+            output = client.communicate()[0]
+        if client.returncode:
+            sys.exit("the cache's client failed")
+        latencies: Json = json.loads(output.splitlines()[-1])
+        return latencies
+
+    command = [*rack.command, "run", "--name=cache", f"--local={CACHE_LOCAL}", "--", *server.command]
+    with subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL) as running:
+        try:
+            while running.poll() is None and not is_listening(folder / "socket"):
+                time.sleep(0.01)
+            for fault in faults(args):
+                latencies = across(fault)
+                yield f"cache, {fault}, ms", {"p99": latencies["p99_us"] / 1e3, "longest": latencies["max_us"] / 1e3}
+                rack.heal()
+        finally:
+            running.terminate()
+
+
+def rebuild(rack: Rack, args: argparse.Namespace) -> Rows:
     blade: Json = {}
 
-    def lose_blade(case: str) -> None:
+    def lose_blade(case: str, events: Iterator[Json]) -> None:
+        began = time.time_ns()
         blade.update(rack.victim("memory"))
-        seen = len(rack.events("rebuilt"))
-        if case == "crash":
+        if case == "killed":
             os.kill(blade["pid"], signal.SIGKILL)
         else:
             # `drain` would wait by asking for the whole status again and again, which costs the tenants too.
             rack.run("drain", "--no-wait", blade["name"])
-        while len(rack.events("rebuilt")) == seen:
-            time.sleep(0.1)
+        next(event for event in events if event["event"] == "rebuilt" and event["unix_ns"] > began)
 
-    runs = []
-    for case in filter(lambda case: re.search(args.only, case), ["drain", "crash"] * args.repeats):
+    for case in filter(lambda case: re.search(args.only, case), ["drained", "killed"]):
         before = rack.under_load(1, lambda: None)["p99_us"]
-        during = rack.under_load(0, functools.partial(lose_blade, case))["p99_us"]
-        gib = blade["placed_bytes"] / 2**30
+        with rack.following() as events:
+            during = rack.under_load(0, functools.partial(lose_blade, case, events))["p99_us"]
         seconds = (rack.events("rebuilt")[-1]["unix_ns"] - rack.events("rebuilding")[-1]["unix_ns"]) / 1e9
-        moved = {"gib": round(gib, 2), "seconds": round(seconds, 2), "gib_per_s": round(gib / seconds, 2)}
-        runs.append({"case": case, **moved, "p99_us_before": round(before), "p99_us_during": round(during)})
-        if case == "drain":
+        rate = blade["placed_bytes"] / 2**30 / seconds
+        yield f"rebuild, {case}", {"GiB/s": rate, "p99 ms": during / 1e3, "ratio": during / before}
+        if case == "drained":
             rack.run("undrain", blade["name"])
         rack.heal()
-    return {"rebuilds": runs}
 
 
-def balance(rack: Rack, args: argparse.Namespace) -> Json:
+def notices(rack: Rack, args: argparse.Namespace) -> Rows:
+    for case, options in {"library": [], "programs": ["--programs"]}.items():
+        if re.search(args.only, case):
+            report = json.loads(rack.run("bench", "fate", "--json", f"--tasks={args.tasks}", *options))
+            times = {"declared": report["declared_to_last_notice_ms"], "killed": report["kill_to_last_notice_ms"]}
+            yield f"last notice, {case}, ms since", times
+            rack.heal()
+
+
+def balance(rack: Rack, args: argparse.Namespace) -> Rows:
     spec = os.path.join(rack.command[-1], "bench.toml")
     with open(spec, "w") as file:
         file.write('[class.fixed]\nplacement = "fixed"\n')
     rack.run("fate", "apply", spec)
 
-    def pair(fate: str, second: list[str]) -> Json:
+    def pair(fate: str, second: list[str]) -> dict[str, float]:
         """Regions take the pipelines in turn, so a short run in between brings the second round to the first."""
         load = [*rack.command, "bench", "pages", "--json", "--clients=1", "--size=64MiB", f"--fate={fate}"]
         load += ["--warm-up=5", "--seconds=2"]
@@ -199,56 +327,91 @@ def balance(rack: Rack, args: argparse.Namespace) -> Json:
             sys.exit(f"the load failed: {one}")
         figures = json.loads(other)
         total = json.loads(one)["ops_per_s"] + figures["ops_per_s"]
-        return {"total_ops_per_s": total, "p50_us": round(figures["p50_us"]), "p99_us": round(figures["p99_us"])}
+        return {"all ops/s": total, "p50 us": figures["p50_us"], "p99 us": figures["p99_us"]}
 
-    found: dict[str, list[Json]] = {}
-    for _ in range(args.repeats):
-        for name, second in {"quiet": ["--rate=5000"], "busy": []}.items():
-            for fate in ["fixed", "mirrored"]:
-                found.setdefault(f"{name}_neighbour_{fate}", []).append(pair(fate, second))
-    return {**found, "moves": len(rack.events("balanced"))}
+    for name, second in {"quiet": ["--rate=5000"], "busy": []}.items():
+        for fate in ["fixed", "mirrored"]:
+            yield f"{name} neighbour, {fate}", pair(fate, second)
 
 
-def busy(rack: Rack, args: argparse.Namespace) -> Json:
-    rack.witnesses = Witnesses()
+def busy(rack: Rack, args: argparse.Namespace) -> Rows:
+    before = len(rack.events("declared"))
     hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(args.hogs)]
     try:
-        figures = rack.under_load(args.seconds, lambda: None)
+        with rack.witnessed():
+            figures = rack.under_load(args.seconds, lambda: None)
     finally:
         for hog in hogs:
             hog.kill()
             hog.wait()
-    deaths = [event["cause"] for event in rack.events("declared")]
-    shown = {key: figures[key] for key in ["ops_per_s", "longest_stall_ms", "machine_ms"]}
-    return {"seconds": args.seconds, "false_deaths": deaths, **shown}
+    deaths = [event["cause"] for event in rack.events("declared")[before:]]
+    if deaths:
+        print("false deaths:", *deaths, sep="\n  ", file=sys.stderr)
+    yield "every core busy", {"deaths": len(deaths), "longest ms": figures["longest_stall_ms"], **machine(figures)}
 
 
-def main() -> None:
-    modes = {"stalls": stalls, "rebuild": rebuild, "balance": balance, "busy": busy}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("mode", choices=modes)
-    parser.add_argument("--binary", default="fatewire")
-    parser.add_argument("--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second")
-    parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
-    parser.add_argument("--clients", type=int, default=0, help="tasks that share the load, if not one for each core")
-    parser.add_argument("--up", action="append", default=[], help="one more argument for `up`, as --up=--links=shared")
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--only", default="", help="a pattern for the cases of `stalls` or `rebuild`, such as crash")
-    parser.add_argument("--seconds", type=int, default=1800, help="how long `busy` lasts")
-    parser.add_argument("--hogs", type=int, default=4 * CORES, help="spinning processes that `busy` starts")
-    args = parser.parse_args()
+MODES = {mode.__name__: mode for mode in (stalls, cache, rebuild, notices, busy, balance)}
+
+
+def measure(binary: str, args: argparse.Namespace) -> Rows:
+    """Runs each mode once, on a fresh rack."""
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
-        rack = Rack(args.binary, folder, args.rate, args.size, args.clients)
+        rack = Rack(os.path.abspath(shutil.which(binary) or binary), folder, args.rate, args.size, args.clients)
         rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}", *args.up)
         try:
-            print(json.dumps(modes[args.mode](rack, args)))
-        except SystemExit:
+            for mode in args.modes or [mode for mode in MODES if mode != "balance"]:
+                yield from MODES[mode](rack, args)
+        except (SystemExit, Failed, subprocess.CalledProcessError):
             kept = shutil.copytree(Path(folder, "logs"), tempfile.mkdtemp(prefix="fatewire-logs-"), dirs_exist_ok=True)
             Path(kept, "events").write_text(rack.run("events"))
             print(f"the rack's events and logs are in {kept}", file=sys.stderr)
             raise
         finally:
             rack.run("down")
+
+
+def number(value: float) -> str:
+    return f"{value:.0f}" if value >= 10 else f"{value:.2g}"
+
+
+def summary(name: str, values: list[float]) -> str:
+    return f"{number(statistics.median(values))}/{number((min if name.endswith('/s') else max)(values))}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("modes", nargs="*", metavar="MODE")
+    parser.add_argument("--binary", default="fatewire")
+    parser.add_argument("--other", help="a binary to compare it with")
+    parser.add_argument("--rate", type=int, default=2_000_000 * CORES // 32, help="operations a second")
+    parser.add_argument("--size", default=f"{256 * CORES}MiB", help="memory under load")
+    parser.add_argument("--clients", type=int, default=0, help="tasks that share the load, if not one for each core")
+    parser.add_argument("--up", action="append", default=[], help="one more argument for `up`, as --up=--links=shared")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--only", default="", help="a pattern for the cases of a mode, such as killed")
+    parser.add_argument("--tasks", type=int, default=3000 * CORES // 32, help="the processes that `notices` starts")
+    parser.add_argument("--seconds", type=int, default=5, help="how long `busy` lasts")
+    parser.add_argument("--hogs", type=int, default=4 * CORES, help="spinning processes that `busy` starts")
+    args = parser.parse_args()
+    if unknown := set(args.modes) - set(MODES):
+        parser.error(f"there is no mode {min(unknown)}; choose among {', '.join(MODES)}")
+    binaries = [args.binary, *filter(None, [args.other])]
+    table: dict[str, dict[str, list[list[float]]]] = {}
+    try:
+        for _ in range(args.repeats):
+            for index, binary in enumerate(binaries):
+                for row, figures in measure(binary, args):
+                    print(binary, row, {name: number(it) for name, it in figures.items()}, file=sys.stderr, flush=True)
+                    for name, value in figures.items():
+                        table.setdefault(row, {}).setdefault(name, [[] for _ in binaries])[index].append(value)
+    finally:
+        other = ", the other binary's in brackets" if args.other else ""
+        print(f"median/worst of {args.repeats} at {args.rate} operations a second on {CORES} cores{other}")
+        for row, cells in table.items():
+            words = []
+            for name, (own, *others) in cells.items():
+                words += [name, summary(name, own), *(f"[{summary(name, runs)}]" for runs in others if runs)]
+            print(f"{row}:", *words)
 
 
 if __name__ == "__main__":

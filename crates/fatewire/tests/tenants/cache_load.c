@@ -28,8 +28,8 @@ static void end_period(int signal) {
 
 static void report(float *period, long count, double per_second) {
     qsort(period, count, sizeof *period, ascending);
-    printf("{\"per_s\": %.0f, \"p50_us\": %.0f, \"p99_us\": %.0f, \"p999_us\": %.0f}\n", per_second, period[count / 2],
-           period[count * 99 / 100], period[count * 999 / 1000]);
+    printf("{\"per_s\": %.0f, \"p50_us\": %.0f, \"p99_us\": %.0f, \"p999_us\": %.0f, \"max_us\": %.0f}\n", per_second,
+           period[count / 2], period[count * 99 / 100], period[count * 999 / 1000], period[count - 1]);
 }
 
 /* Appends a key's present value and a line end. */
