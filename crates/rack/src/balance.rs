@@ -1,4 +1,5 @@
 //! Carrying out the switch's wish to move a region away from busy neighbours, unless that would overrule someone.
+//! A volume's copy leaves a slow disk in the same way.
 //!
 //! The switch knows the load, and the controller knows names, classes and room. So the switch chooses, and this refuses.
 
@@ -56,6 +57,9 @@ impl Rack {
     pub(crate) fn balance(&mut self, Shift { region, neighbours, way }: Shift) -> Step {
         let since = self.state.pins.since.unwrap_or(u64::MAX);
         let Some(info) = self.state.regions.get(&region) else { return invalid("the region has gone") };
+        if let (Way::SlowDisk { from, to }, Shelf::Volume) = (&way, info.shelf) {
+            return self.leave_slow_disk(region, *from, to);
+        }
         // A volume waits for its disks, and its pipeline remembers what a restarted disk must have.
         if info.shelf == Shelf::Volume || info.spread || self.state.class(&info.class).placement != Placement::Packed {
             return invalid(format!("{} stays where it was placed", info.title()));
@@ -71,6 +75,32 @@ impl Rack {
             _ => return invalid(format!("{} was placed by name", info.title())),
         };
         let text = format!("moves to {to} from {from}, where others made {neighbours} requests a second");
+        self.log_about_region(EventKind::Balanced, region, &text);
+        Ok(())
+    }
+
+    /// Moves the volume's copies off a slow disk, as far as `offered` blades have room. Like a death, this overrules a
+    /// placement by name. A group that lacks a copy is left alone, and the slow copy stays until the new one is whole.
+    fn leave_slow_disk(&mut self, region: RegionId, from: PartId, offered: &[PartId]) -> Step {
+        let there = self.groups_of(region).filter(|(_, row)| row.members.iter().any(|life| life.part == from));
+        let groups: Vec<_> = there.map(|(id, _)| id).filter(|id| self.check_movable(*id).is_ok()).collect();
+        let mut targets = BTreeSet::new();
+        for id in groups.into_iter().take(GROUPS_MAX) {
+            let row = &self.view().groups[&id];
+            let beside: Vec<_> = row.copies().map(|life| life.part).filter(|part| *part != from).collect();
+            let wish = Wish { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &[] };
+            if let Some(to) = Ring::of(self, Shelf::Volume.blades()).pick_in_place_of(from, offered, &wish) {
+                self.move_to_blade(id, from, to);
+                targets.insert(self.state.part_title(to));
+            }
+        }
+        if targets.is_empty() {
+            return invalid(
+                "the copies cannot move now, or no quicker blade has room on a host apart from the mirror's",
+            );
+        }
+        let (to, from) = (Vec::from_iter(targets).join(" and "), self.state.part_title(from));
+        let text = format!("moves to {to} from {from}, which has stayed much slower than the other copy");
         self.log_about_region(EventKind::Balanced, region, &text);
         Ok(())
     }

@@ -106,12 +106,29 @@ pub(crate) struct Exposed {
     pub vouched: Vec<MapId>,
 }
 
+/// For how long a member has owed some answer, and for how much of that it was late.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lag {
+    pub owing: Duration,
+    pub late: Duration,
+}
+
+/// What a group has done between two reports.
+#[derive(Clone, Debug)]
+pub(crate) struct Activity {
+    pub group: GroupId,
+    /// The requests that it started.
+    pub requests: u64,
+    /// Each member's lag, if the group is a volume's and is not being rebuilt.
+    pub lags: Vec<(Incarnation, Lag)>,
+}
+
 /// A pipeline's state, sent a few times a second while it has work.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Report {
     pub counters: Counters,
-    /// What each group has started since the last report.
-    pub requests: Vec<(GroupId, u64)>,
+    /// The groups that have had requests since the last report.
+    pub requests: Vec<Activity>,
     pub blade_operations: Vec<(PartId, u64)>,
     /// Blades that owe this pipeline an answer, and for how long it has been asking.
     pub unanswered: Vec<(Incarnation, Duration)>,

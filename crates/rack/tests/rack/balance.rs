@@ -104,6 +104,27 @@ fn a_copy_does_not_move_to_its_mirror_s_host_or_into_the_room_for_rebuilding() {
 }
 
 #[test]
+fn a_copy_leaves_a_slow_disk_only_once_another_is_whole_and_never_while_it_is_the_last() {
+    let mut rig = Rig::shaped(Shape::default());
+    rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
+    let off = |rig: &Rig, from: &str, to: &[&str]| {
+        shift(rig, Way::SlowDisk { from: rig.life(from).part, to: to.iter().map(|it| rig.life(it).part).collect() })
+    };
+    rig.refused(off(&rig, "d0", &["d1"]), "no quicker blade");
+    rig.ok(off(&rig, "d0", &["d1", "d2"]));
+    let members = |rig: &Rig| rig.rack.view().groups[&newest(rig)[0].group].members.clone();
+    assert_eq!(members(&rig), ["d0", "d1"].map(|name| rig.life(name)));
+    rig.finish_rebuilds();
+    assert_eq!(members(&rig), ["d1", "d2"].map(|name| rig.life(name)));
+
+    rig.ok(off(&rig, "d1", &["d0"]));
+    rig.kill(&["d2"]);
+    rig.refused(off(&rig, "d1", &["d0"]), "cannot move now");
+    rig.finish_rebuilds();
+    assert_eq!(members(&rig), ["d1", "d0"].map(|name| rig.life(name)), "the slow copy was the only current one");
+}
+
+#[test]
 fn volumes_and_fixed_or_spread_regions_stay() {
     let mut rig = Rig::shaped(Shape::default());
     let mut spec = fatewire_spec::builtin();

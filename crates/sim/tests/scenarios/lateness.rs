@@ -4,7 +4,8 @@ use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::TaskIndex;
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskWish};
+use fatewire_wire::Incarnation;
 
 /// Reads a page, and requires the answer within this many milliseconds.
 #[track_caller]
@@ -81,5 +82,41 @@ fn writes_go_on_as_soon_as_a_silent_copy_answers() {
         assert!(it.rig.run_until(5 * MILLISECOND, |rig| rig.task_idle(it.t0)));
         it.rig.run_for(2 * SECOND);
         assert!(!it.is_dead(it.b));
+    });
+}
+
+/// Makes these blades slow to answer, and writes for a while.
+fn write_slowly(it: &mut Scene, slow: &[PartIndex], seconds: u64) {
+    let fault = it.fault(Fault::Slow(slow.to_vec(), vec![it.s0, it.s1], 200 * MILLISECOND));
+    let end = it.rig.now() + seconds * SECOND;
+    while it.rig.now() < end {
+        it.complete(it.t0, Write, 0);
+        it.rig.run_for(10 * MILLISECOND);
+    }
+    it.lift(&fault);
+}
+
+fn members(it: &Scene) -> Vec<Incarnation> {
+    it.rig.view().groups.values().next().unwrap().members.clone()
+}
+
+#[test]
+fn a_copy_that_stays_slow_is_replaced_and_none_goes_back_to_its_blade() {
+    play_on(Class::MIRRORED, true, |it| {
+        let first = members(it);
+        write_slowly(it, &[it.b], 12);
+        let second = members(it);
+        assert!(second != first && second.len() == 2 && !it.is_dead(it.b));
+        write_slowly(it, &[it.c], 12);
+        assert_eq!(members(it), second);
+    });
+}
+
+#[test]
+fn no_copy_moves_while_both_are_slow() {
+    play_on(Class::MIRRORED, true, |it| {
+        let first = members(it);
+        write_slowly(it, &[it.a, it.b], 12);
+        assert_eq!(members(it), first);
     });
 }

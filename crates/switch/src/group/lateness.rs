@@ -7,13 +7,13 @@
 //! Lateness is counted in checks and not in time, which leaves out this thread's own stalls.
 
 use super::{Group, Replica};
-use crate::mail::Mail;
+use crate::mail::{Lag, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::{Incarnation, Io, Time};
 use std::time::Duration;
 
 /// The time between checks, while a group has requests. An answer is late at the third check that it misses.
-pub const CHECK_INTERVAL: Duration = Duration::from_millis(15);
+const CHECK_INTERVAL: Duration = Duration::from_millis(15);
 
 /// For how long reads avoid a replica after its last late answer.
 const AVOIDANCE: Duration = Duration::from_secs(1);
@@ -35,6 +35,7 @@ pub struct Punctuality {
     /// It has answered something since the last check.
     has_answered: bool,
     avoided_until: Time,
+    lag: Lag,
 }
 
 impl Punctuality {
@@ -43,9 +44,14 @@ impl Punctuality {
         self.health = self.health.max(Health::Late);
     }
 
-    fn judge(&mut self, now: Time, is_late: bool) {
+    fn judge(&mut self, now: Time, owes: bool, is_late: bool) {
         let has_answered = std::mem::take(&mut self.has_answered);
-        if is_late || self.health == Health::Silent {
+        let is_late = is_late || self.health == Health::Silent;
+        if owes || is_late {
+            self.lag.owing += CHECK_INTERVAL;
+        }
+        if is_late {
+            self.lag.late += CHECK_INTERVAL;
             self.health = if has_answered { Health::Late } else { Health::Silent };
             self.avoided_until = now + AVOIDANCE;
         } else if now >= self.avoided_until {
@@ -85,6 +91,13 @@ impl Group {
         self.replicas.iter().any(is_silent) && self.replicas.iter().any(|it| it.whole && !is_silent(it))
     }
 
+    /// How each member of a volume has lagged since the last call. The source of a rebuild has reason to.
+    pub(super) fn take_lags(&mut self) -> Vec<(Incarnation, Lag)> {
+        let counts = self.durable() && self.rebuild.is_none();
+        let lags = self.replicas.iter_mut().map(|replica| (replica.life, std::mem::take(&mut replica.punctuality.lag)));
+        lags.filter(|_| counts).collect()
+    }
+
     /// Notes that a replica has sent an answer, even one that nobody waits for any more.
     pub(super) fn heard(&mut self, from: Incarnation) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.life == from) {
@@ -102,10 +115,13 @@ impl Group {
         let present = Asked { ticket: turn.serial(), sequenced: stream.sequenced, syncing: stream.syncing };
         self.checks.asked = [last, present];
         for replica in &mut self.replicas {
-            let is_late = replica.applied < due.sequenced
-                || replica.synced < due.syncing
-                || stream.oldest_read_at(replica.life).is_some_and(|ticket| ticket < due.ticket);
-            replica.punctuality.judge(turn.now, is_late);
+            let oldest_read = stream.oldest_read_at(replica.life);
+            let [owes, is_late] = [present, due].map(|asked| {
+                replica.applied < asked.sequenced
+                    || replica.synced < asked.syncing
+                    || oldest_read.is_some_and(|ticket| ticket < asked.ticket)
+            });
+            replica.punctuality.judge(turn.now, owes, is_late);
         }
         if self.replicas.iter().any(|replica| replica.punctuality.health != Health::Prompt) {
             self.hedge_reads(turn);

@@ -23,7 +23,7 @@ mod sequence;
 mod transfer;
 mod validate;
 
-use crate::mail::{Assignment, Commit, Holder, Letter, Mail, Report};
+use crate::mail::{Activity, Assignment, Commit, Holder, Letter, Mail, Report};
 use crate::pipeline::{Parked, ROUNDS_PER_EXCUSE, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::ledger::Ledger;
@@ -309,8 +309,9 @@ impl Group {
         for replica in self.replicas.iter_mut().filter(|replica| waiting || replica.operations > 0) {
             turn.shared.blades.used(replica.life, std::mem::take(&mut replica.operations));
         }
-        if self.requests > 0 {
-            report.requests.push((self.id, std::mem::take(&mut self.requests)));
+        if self.requests > 0 || busy && self.serving() {
+            let (requests, lags) = (std::mem::take(&mut self.requests), self.take_lags());
+            report.requests.push(Activity { group: self.id, requests, lags });
         } else if !busy {
             self.stream.trim();
         }

@@ -4,8 +4,11 @@
 //! the squares of the loads, so under steady demand they come to an end. For demand that follows the moves, a region
 //! rests after each, twice as long every time. The controller may refuse, which counts as a move.
 
+mod disks;
+
 use super::Base;
 use crate::Map;
+use crate::mail::Activity;
 use fatewire_wire::command::{Command, Shift, Way};
 use fatewire_wire::view::{PartKind, PartState, View};
 use fatewire_wire::{GroupId, PartId, PipelineId, RegionId, SwitchEpoch, Time};
@@ -118,6 +121,7 @@ pub struct Balancer {
     requests: Map<GroupId, u64>,
     pipelines: Scale<PipelineId>,
     blades: Scale<PartId>,
+    disks: disks::Disks,
 }
 
 impl Balancer {
@@ -130,11 +134,15 @@ impl Balancer {
             requests: Map::default(),
             pipelines: Scale::new(window, busy, patience),
             blades: Scale::new(window, busy * BLADE_HEAT, patience * BLADE_PATIENCE),
+            disks: disks::Disks::default(),
         }
     }
 
-    pub fn count(&mut self, requests: &[(GroupId, u64)]) {
-        requests.iter().for_each(|(group, count)| *self.requests.entry(*group).or_default() += count);
+    pub fn count(&mut self, activities: &[Activity]) {
+        for activity in activities {
+            *self.requests.entry(activity.group).or_default() += activity.requests;
+            self.disks.count(activity);
+        }
     }
 
     /// Closes the window if it is over. Load that was measured while the rack was not `calm` says little.
@@ -146,6 +154,10 @@ impl Balancer {
         let requests = Some(std::mem::take(&mut self.requests)).filter(|_| calm).unwrap_or_default();
         if let Some(shift) = self.choose(now, base.uplink.view(), &requests) {
             tracing::info!(?shift, "asking to move a region away from busy neighbours");
+            base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
+        }
+        for shift in self.disks.choose(now, self.settings.window, base.uplink.view()) {
+            tracing::warn!(?shift, "asking to move a volume's copy off a slow disk");
             base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
         }
     }

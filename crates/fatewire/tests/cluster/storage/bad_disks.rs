@@ -1,4 +1,4 @@
-//! A blade whose disk has a bad sector, or no room left.
+//! A blade whose disk has a bad sector, has no room left, or is slow.
 
 use super::*;
 use crate::harness::Output;
@@ -136,4 +136,28 @@ fn pages_that_hold_data_or_zeros_can_be_overwritten_on_full_disks() {
         volume.await_mirrored();
     }
     volume.verify_copies(BLADES[0]);
+}
+
+#[test]
+fn a_copy_on_a_disk_that_stays_slow_is_replaced() {
+    let cluster = Cluster::up_with(&["--storage", "3", "--processors", "1", "--memory", "2"]);
+    let volume = Volume::create(&cluster);
+    let blades = || cluster.status().regions.remove(0).blades;
+    let [slow, mirror] = blades().try_into().unwrap();
+    let (library, switch) = (build(&cluster, "slow_disk", &["-shared", "-fPIC"]), cluster.scratch("slow"));
+    cluster.kill(&slow);
+    let mut start = cluster.command(&["start", &slow, "--wait", "120"]);
+    output(start.env("LD_PRELOAD", library).env("SLOW_DISK", &switch)).ok();
+    volume.await_mirrored();
+    assert!(blades().contains(&slow), "the copy was rebuilt elsewhere before its blade returned");
+
+    let errors = volume.under_load(|| {
+        File::create(&switch).unwrap();
+        wait_until("the slow copy to go", || !blades().contains(&slow));
+        volume.await_progress();
+    });
+    assert!(errors.is_empty(), "{errors:?}");
+    assert_eq!(cluster.part(&slow).state, PartHealth::Live);
+    cluster.kill(&mirror);
+    volume.verify();
 }

@@ -1,0 +1,97 @@
+//! Noticing that a copy of a volume stays much slower than its mirror, and asking to move it.
+//!
+//! A copy is judged only against the other copies of the same pages, so nothing moves when all disks are slow. A blade
+//! that a copy has had to leave is offered no other slow copy for a long time, so no copy goes back and forth.
+
+use crate::mail::{Activity, Lag};
+use fatewire_wire::command::{Shift, Way};
+use fatewire_wire::view::{PartKind, View};
+use fatewire_wire::{GroupId, Incarnation, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A copy is slow in a window if it is late for this fraction of it, and for this many times as long as its quickest
+/// mirror owed any answer.
+const LATE_FRACTION: u32 = 3;
+const SLOWER: u32 = 4;
+
+/// A copy moves once it has been slow in this many more windows than it has been in use and not slow.
+const PATIENCE: u32 = 6;
+
+/// For how long a blade that was found slow is offered no copy, unless it restarts.
+const DISTRUST: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Disks {
+    /// The groups that were used in this window, and how their members kept them waiting.
+    window: BTreeMap<GroupId, BTreeMap<Incarnation, Lag>>,
+    scores: BTreeMap<(GroupId, Incarnation), u32>,
+    distrusted_until: BTreeMap<Incarnation, Time>,
+}
+
+impl Disks {
+    pub fn count(&mut self, activity: &Activity) {
+        for (life, lag) in &activity.lags {
+            let sum = self.window.entry(activity.group).or_default().entry(*life).or_default();
+            (sum.late, sum.owing) = (sum.late + lag.late, sum.owing + lag.owing);
+        }
+    }
+
+    /// Closes a window of this `length`, and returns the copies that are due to move.
+    fn judge(&mut self, length: Duration) -> Vec<(GroupId, Incarnation)> {
+        for (group, lags) in std::mem::take(&mut self.window) {
+            for (life, lag) in &lags {
+                let quickest = lags.iter().filter(|(other, _)| *other != life).map(|(_, it)| it.owing).min();
+                let is_slow = lag.late >= length / LATE_FRACTION && quickest.is_some_and(|it| lag.late >= it * SLOWER);
+                let score = self.scores.entry((group, *life)).or_default();
+                *score = if is_slow { *score + 1 } else { score.saturating_sub(1) };
+            }
+        }
+        let due = self.scores.extract_if(.., |_, score| !(1..PATIENCE).contains(score));
+        due.filter(|(_, score)| *score > 0).map(|(copy, _)| copy).collect()
+    }
+
+    /// Closes a window, and returns the moves that are due.
+    pub fn choose(&mut self, now: Time, length: Duration, view: &View) -> Vec<Shift> {
+        self.scores.retain(|(group, life), _| view.groups.get(group).is_some_and(|row| row.members.contains(life)));
+        self.distrusted_until.retain(|_, until| now < *until);
+        let due = self.judge(length).into_iter();
+        let slow: BTreeSet<_> = due.filter_map(|(group, life)| Some((view.groups.get(&group)?.region, life))).collect();
+        self.distrusted_until.extend(slow.iter().map(|(_, life)| (*life, now + DISTRUST)));
+        let disks = view.parts.iter().filter(|(_, row)| row.kind == PartKind::Storage);
+        let trusted = disks.filter_map(|(id, _)| view.life(*id)).filter(|it| !self.distrusted_until.contains_key(it));
+        let to: Vec<_> = trusted.map(|life| life.part).collect();
+        let shift = |(region, from): (_, Incarnation)| Shift {
+            region,
+            neighbours: 0,
+            way: Way::SlowDisk { from: from.part, to: to.clone() },
+        };
+        slow.into_iter().map(shift).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::{Epoch, PartId};
+
+    /// The first window after which a copy is due to move, if `waits` gives the milliseconds for which each is late.
+    fn first_move(waits: impl Fn(u32) -> [u64; 2]) -> Option<(u32, PartId)> {
+        let mut disks = Disks::default();
+        (1..1000).find_map(|window| {
+            let lag = |(part, late)| (Incarnation { part: PartId(part), epoch: Epoch(1) }, Lag { late, owing: late });
+            let lags = (0..).zip(waits(window).map(Duration::from_millis)).map(lag).collect();
+            disks.count(&Activity { group: GroupId(1), requests: 1, lags });
+            disks.judge(Duration::from_secs(1)).first().map(|(_, life)| (window, life.part))
+        })
+    }
+
+    #[test]
+    fn only_a_copy_that_stays_much_slower_than_its_mirror_moves() {
+        assert_eq!(first_move(|_| [15, 900]), Some((PATIENCE, PartId(1))));
+        assert_eq!(first_move(|_| [700, 1000]), None, "both are slow");
+        assert_eq!(first_move(|_| [0, 200]), None, "it is seldom late");
+        assert_eq!(first_move(|window| [0, if window % 10 < 4 { 1000 } else { 0 }]), None, "it stalls and recovers");
+        assert_eq!(first_move(|window| if window % 2 == 0 { [0, 1000] } else { [1000, 0] }), None, "they take turns");
+    }
+}
