@@ -13,7 +13,7 @@ use fatewire_wire::{Incarnation, Io, Time};
 use std::time::Duration;
 
 /// The time between checks, while a group has requests. An answer is late at the third check that it misses.
-const CHECK_INTERVAL: Duration = Duration::from_millis(15);
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// For how long reads avoid a replica after its last late answer.
 const AVOIDANCE: Duration = Duration::from_secs(1);
@@ -23,6 +23,7 @@ const AVOIDANCE: Duration = Duration::from_secs(1);
 pub enum Health {
     /// It is late, and has sent nothing since the check before that was noticed.
     Silent,
+    /// Its blade has been late within [`AVOIDANCE`], for this group or another.
     Late,
     #[default]
     Prompt,
@@ -34,7 +35,6 @@ pub struct Punctuality {
     pub health: Health,
     /// It has answered something since the last check.
     has_answered: bool,
-    avoided_until: Time,
     lag: Lag,
 }
 
@@ -44,7 +44,8 @@ impl Punctuality {
         self.health = self.health.max(Health::Late);
     }
 
-    fn judge(&mut self, now: Time, owes: bool, is_late: bool) {
+    /// Takes in what a check has found, and returns whether the replica is late.
+    fn judge(&mut self, owes: bool, is_late: bool) -> bool {
         let has_answered = std::mem::take(&mut self.has_answered);
         let is_late = is_late || self.health == Health::Silent;
         if owes || is_late {
@@ -53,10 +54,8 @@ impl Punctuality {
         if is_late {
             self.lag.late += CHECK_INTERVAL;
             self.health = if has_answered { Health::Late } else { Health::Silent };
-            self.avoided_until = now + AVOIDANCE;
-        } else if now >= self.avoided_until {
-            self.health = Health::Prompt;
         }
+        is_late
     }
 }
 
@@ -82,6 +81,17 @@ impl Group {
         if self.checks.next.is_none() && self.replicas.len() > 1 {
             let at = *self.checks.next.insert(turn.now + CHECK_INTERVAL);
             turn.wake_at(at, self.id);
+            self.follow_avoidance(turn);
+        }
+    }
+
+    /// Avoids the blades that any group of the pipeline has found late, so that no reader waits for each to find out.
+    fn follow_avoidance(&mut self, turn: &Turn<'_, impl Io<Mail>>) {
+        for Replica { life, punctuality, .. } in &mut self.replicas {
+            if punctuality.health != Health::Silent {
+                let is_avoided = turn.shared.blades.is_avoided(*life, turn.now);
+                punctuality.health = if is_avoided { Health::Late } else { Health::Prompt };
+            }
         }
     }
 
@@ -121,8 +131,11 @@ impl Group {
                     || replica.synced < asked.syncing
                     || oldest_read.is_some_and(|ticket| ticket < asked.ticket)
             });
-            replica.punctuality.judge(turn.now, owes, is_late);
+            if replica.punctuality.judge(owes, is_late) {
+                turn.shared.blades.avoid(replica.life, turn.now + AVOIDANCE);
+            }
         }
+        self.follow_avoidance(turn);
         if self.replicas.iter().any(|replica| replica.punctuality.health != Health::Prompt) {
             self.hedge_reads(turn);
         }

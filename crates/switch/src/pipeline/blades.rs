@@ -4,7 +4,7 @@ use super::ROUND;
 use crate::Map;
 use crate::mail::{Holder, Mail, Report};
 use fatewire_wire::blade::ToBlade;
-use fatewire_wire::{Incarnation, Io, LinkId, PartId, SwitchEpoch};
+use fatewire_wire::{Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -14,6 +14,8 @@ struct Blade {
     used: bool,
     /// Rounds for which a ping has gone unanswered. Counting rounds, not time, leaves out this thread's own stalls.
     unanswered: Option<u32>,
+    /// Some group has found it late, so every group's reads avoid it until this time.
+    avoided_until: Time,
 }
 
 #[derive(Default)]
@@ -49,6 +51,14 @@ impl Blades {
     pub fn used(&mut self, life: Incarnation, operations: u64) {
         self.blades.entry(life).or_default().used = true;
         *self.operations.entry(life.part).or_default() += operations;
+    }
+
+    pub fn avoid(&mut self, life: Incarnation, until: Time) {
+        self.blades.entry(life).or_default().avoided_until = until;
+    }
+
+    pub fn is_avoided(&self, life: Incarnation, now: Time) -> bool {
+        self.blades.get(&life).is_some_and(|blade| now < blade.avoided_until)
     }
 
     pub fn answered(&mut self, life: Incarnation) {

@@ -142,7 +142,7 @@ fn pages_that_hold_data_or_zeros_can_be_overwritten_on_full_disks() {
 fn a_copy_on_a_disk_that_stays_slow_is_replaced() {
     let cluster = Cluster::up_with(&["--storage", "3", "--processors", "1", "--memory", "2"]);
     let volume = Volume::create(&cluster);
-    let blades = || cluster.status().regions.remove(0).blades;
+    let blades = || cluster.status().volumes.remove(0).blades;
     let [slow, mirror] = blades().try_into().unwrap();
     let (library, switch) = (build(&cluster, "slow_disk", &["-shared", "-fPIC"]), cluster.scratch("slow"));
     cluster.kill(&slow);
