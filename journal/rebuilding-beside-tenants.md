@@ -72,8 +72,31 @@ going out. The delay counts from the death and not for each group, since a blade
 
 A rebuilt copy lies in small pages for good. We have not measured what that does to the peak rate, or to a killed blade's teardown.
 
-**The rate is a third of the target, and this design cannot reach it.** A blade's groups are on four pipelines, whose cores have
-about half their time to spare, and a page costs 3 to 8 µs there. Cold memory costs 6 to 14 µs a page more, on other cores. To go
-faster the pages must leave those four cores, straight from blade to blade. The rule for racing writes would be: a chunk carries the
-source's position, and the newcomer skips pages that it has since seen written whole, and asks again for those written in part. It
-also needs blades that dial each other, and today's path kept for older blades and for blades that cannot. That is not built.
+## With pages in shared memory
+
+On sockets the rate was a third of the target, and we thought that only copying straight from blade to blade could reach it. Rings
+changed the sums. At 2 GiB/s each of a blade's four pipelines moves 131,000 pages a second, so it has 7.6 µs for a page, of which its
+tenants leave about half. A page is copied six times on its way, which we estimated at 2 µs. A profile at 0.76 GiB/s showed the
+touchers taking a tenth of one core, and the copying cores still polling. So most of a page's 15 to 20 µs was the rest itself.
+
+One drain for each figure, on 16 cores of a shared machine at 1 M operations a second, with a p99 of about 0.4 ms beforehand:
+
+| Pages in a piece | Rest for each page | GiB/s | p99, ms |
+| --- | --- | --- | --- |
+| 16 | 2 µs, and 0.6 for each request of a burst | 0.69, 1.15, 0.88, 0.88 | 9.2, 6.5, 2.6, 2.7 |
+| 16 · 32 | None | 1.40 · 1.49 | 112 · 27 |
+| 22 | 0.1 µs for each request | 0.94, 1.34, 0.71, 2.17, 1.49 | 629, 95, 63, 2.8, 6.6 |
+| 32 | 0.2 µs for each request | 1.81, 1.30, 1.73 | 2.7, 138, 4.3 |
+
+A weak rest is fast until a tenant falls behind, and then never lets it catch up. So ordinary bursts, of up to 12, now cost no rest,
+and longer ones cost 1 µs for each further request, in pieces of 22. `scripts/bench-faults.py rebuild`, alternating:
+
+| Pace | GiB/s | p99, ms |
+| --- | --- | --- |
+| The first row above | 1.1, 1.5, 1.1, 1.3, 1.5, 1.4 | 2.2, 365, 2.1, 5.6, 2.0, 9.4 |
+| Chosen | 0.56, 2.2, 1.8, 2.2, 2.6, 2.0 | 1057, 3.4, 3.1, 3.3, 47, 2.3 |
+
+In the run at 0.56, p99 was about 900 ms before the rebuild too. Compilers were seen on those cores during a similar run.
+
+**Tenants' p99 is still five to eight times its quiet figure at either pace**, where the target is two, and we have not found why.
+The script's own `status` and `events` commands took part of a core during each measurement, and no longer do.

@@ -24,7 +24,7 @@ const LAG_POLL: Duration = Duration::from_millis(1);
 const IMPORTS_MAX: u8 = 2;
 
 /// Beside tenants, a chunk is cut into this many, and one is under way at a time. A request may wait for a whole one.
-const PIECES: u32 = 4;
+const PIECES: u32 = 3;
 
 /// Blades that never answer sooner than this are on another host. Their work costs the tenants here no core, and pieces
 /// would only add round trips.

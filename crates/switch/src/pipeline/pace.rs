@@ -11,9 +11,11 @@ use std::time::Duration;
 /// For how long after a request the pipeline counts as having tenants.
 const MEMORY: Duration = Duration::from_millis(100);
 
-/// The rest for each page copied: this much, and more for each request of the longest burst since the last chunk.
-const REST: Duration = Duration::from_micros(2);
-const REST_PER_REQUEST: Duration = Duration::from_nanos(600);
+/// Bursts of up to this many requests are ordinary, and cost a rebuild no rest.
+const ORDINARY_BURST: u32 = 12;
+
+/// The rest for each page copied, for each further request of the longest burst since the last chunk.
+const REST_PER_REQUEST: Duration = Duration::from_micros(1);
 
 /// The longest rest, so that busy tenants do not leave a group a copy short for long.
 const REST_MAX: Duration = Duration::from_millis(2);
@@ -70,7 +72,8 @@ impl Pace {
     }
 
     pub fn chunk_imported(&mut self, now: Time, pages: u32) {
-        let rest = (REST + REST_PER_REQUEST * std::mem::take(&mut self.burst)).saturating_mul(pages);
+        let rest =
+            (REST_PER_REQUEST * std::mem::take(&mut self.burst).saturating_sub(ORDINARY_BURST)).saturating_mul(pages);
         self.next_chunk = if self.has_tenants(now) { now + rest.min(REST_MAX) } else { now };
     }
 }
@@ -93,9 +96,10 @@ mod tests {
     #[test]
     fn the_rest_follows_the_longest_burst_and_ends_with_the_tenants() {
         let soon = Duration::ZERO;
-        assert!(rest(&[1], soon) > Duration::ZERO);
-        assert_eq!(rest(&[1; 50], soon), rest(&[1], soon));
-        assert!(rest(&[1, 50, 1], soon) > 5 * rest(&[1], soon));
+        assert_eq!(rest(&[ORDINARY_BURST; 50], soon), Duration::ZERO);
+        assert!(rest(&[20], soon) > Duration::ZERO);
+        assert_eq!(rest(&[20; 50], soon), rest(&[20], soon));
+        assert!(rest(&[20, 60, 20], soon) > 5 * rest(&[20], soon));
         assert_eq!(rest(&[100_000], soon), REST_MAX);
         assert_eq!([rest(&[], soon), rest(&[50], MEMORY)], [Duration::ZERO; 2]);
     }
