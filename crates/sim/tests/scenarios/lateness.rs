@@ -63,7 +63,7 @@ fn a_read_that_is_sent_again_shows_no_write_that_one_copy_lacks() {
 #[test]
 fn a_late_answer_counts_when_the_other_copy_is_later_still() {
     play(|it| {
-        let slow = [it.a, it.b].map(|blade| it.delay(blade, it.s0));
+        let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
         it.stuck(it.t1, Read, 0);
         it.rig.run_for(200 * MILLISECOND);
         it.lift(&slow[0]);
@@ -74,7 +74,7 @@ fn a_late_answer_counts_when_the_other_copy_is_later_still() {
 #[test]
 fn writes_go_on_as_soon_as_a_silent_copy_answers() {
     play(|it| {
-        let slow = it.delay(it.s0, it.b);
+        let slow = it.fault(Fault::Pause(it.b));
         read_within(it, 60, it.t1, 1);
         it.stuck(it.t0, Write, 0);
         it.rig.run_for(100 * MILLISECOND);
