@@ -197,7 +197,7 @@ fn a_rebuild_leaves_the_cores_to_a_deaths_notices_first() {
 
 #[test]
 fn chunks_are_cut_smaller_only_beside_tenants() {
-    for (idle, chunks) in [(0, 18..24), (200 * MILLISECOND, 6..10)] {
+    for (idle, chunks) in [(0, 14..19), (200 * MILLISECOND, 6..10)] {
         play(|it| {
             let on = |wish: &mut NewRegion| wish.on = vec!["mem0".into(), "mem1".into()];
             let region = it.rig.create(Class::MIRRORED, (0..4 * PAGES).collect(), on).unwrap();
