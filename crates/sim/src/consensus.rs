@@ -121,9 +121,14 @@ impl Consensus {
     pub fn order(&mut self, command: Command) -> RequestId {
         self.orders += 1;
         let id = RequestId { client: 0, serial: self.orders };
+        self.order_again(id, command);
+        id
+    }
+
+    /// Queues the operator's command under the id that it had before.
+    pub fn order_again(&mut self, id: RequestId, command: Command) {
         self.open.push_back(Entry { ready: 0, id, sender: Identity::Operator, command, asker: None });
         self.disturb();
-        id
     }
 
     /// Makes the leader stand down, as after a few late heartbeats.

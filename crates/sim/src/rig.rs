@@ -6,13 +6,15 @@ use crate::diary::Diary;
 use crate::parts::{Cores, Part, PartIndex, Shape};
 use crate::witness::Witness;
 use crate::world::{Launch, ProcessId, Shared, Step, World, share};
-use crate::{RACK, SECOND, trace};
+use crate::{MILLISECOND, RACK, SECOND, trace};
 use fatewire_check::Promise;
 use fatewire_check::oracle::{Class, DependsOn};
 use fatewire_check::record::{Mapping, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
 use fatewire_processor::{ClientId, Local};
 use fatewire_rack::{Rack, Settings};
-use fatewire_wire::command::{Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, RegionName, TaskKind};
+use fatewire_wire::command::{
+    Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, Refusal, RegionName, TaskKind,
+};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::{PartKind, View};
@@ -260,10 +262,20 @@ impl Rig {
     }
 
     /// Gives the operator's command, and waits for its outcome.
+    ///
+    /// A reset may have to wait for a survey. The operator then asks again, for as long as the real client does.
     pub fn command(&mut self, command: Command) -> Outcome {
-        let id = self.consensus.order(command);
-        self.require("a command", |rig| rig.outcomes.contains_key(&id));
-        self.outcomes.remove(&id).expect("just seen")
+        let (id, began) = (self.consensus.order(command.clone()), self.now());
+        loop {
+            self.require("a command", |rig| rig.outcomes.contains_key(&id));
+            let outcome = self.outcomes.remove(&id).expect("just seen");
+            let waits = matches!((&command, &outcome), (Command::Reset(_), Err(Refusal::Busy(_))));
+            if !waits || std::time::Duration::from_nanos(self.now() - began) > self.shape.timing.command_deadline() {
+                return outcome;
+            }
+            self.run_for(15 * MILLISECOND);
+            self.consensus.order_again(id, command.clone());
+        }
     }
 
     /// Creates a region or volume of which clients use `pages`, unless the rack has no room.

@@ -5,7 +5,7 @@ use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
 use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::command::Command;
 
 fn play(script: impl Fn(&mut Scene)) {
     play_on(Class::TAINTED, false, |it| {
@@ -102,9 +102,8 @@ fn a_reset_ends_the_links_further_down() {
     play(|it| {
         let first = derive(it, it.region);
         let second = derive(it, first);
-        let outcome = it.rig.command(Command::Reset(it.rig.region_name(it.region)));
-        assert!(matches!(outcome, Err(Refusal::Busy(_))), "the answer did not wait for the survey: {outcome:?}");
-        it.rig.run_for(20 * MILLISECOND);
+        it.rig.command(Command::Reset(it.rig.region_name(it.region))).unwrap();
+        assert!(it.rig.view().links.is_empty(), "the answer did not wait for the survey");
         let writer = it.rig.start_task(TaskWish::on(it.p0, &[first]));
         it.rig.request(writer, Write, first, 0);
         it.answered(writer);
