@@ -134,7 +134,7 @@ impl Budget {
 
     /// How many pages to evict at a time. A reclaimer and its port hold about four copies of a batch.
     pub fn batch(&self) -> usize {
-        usize::try_from(self.cap / 128).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
+        usize::try_from((self.cap / 128).min(128).max(self.cap / 1024)).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
     }
 
     /// The most reads that one server may have in flight, which bounds its buffers.

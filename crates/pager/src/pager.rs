@@ -31,6 +31,8 @@ const SPACES_MAX: u32 = 8192;
 const DESCRIPTORS_PER_SPACE: u64 = 5;
 const SERVERS_MAX: usize = 16;
 pub const RECLAIMERS_MAX: usize = 8;
+/// This many reclaimers keep one evictor busy. More would only take their buffers from the cap.
+const RECLAIMERS_PER_EVICTOR: usize = 3;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
@@ -197,7 +199,10 @@ impl Pager {
         let excess = self.budget.excess();
         if excess > 0 {
             let enough = 1 + usize::try_from(excess).unwrap_or(0) / self.budget.batch();
-            self.recruit_reclaimer(enough);
+            if self.reclaimers.awake() < enough {
+                let spaces = crew::read(&self.spaces).len();
+                self.recruit_reclaimer(enough.min(RECLAIMERS_PER_EVICTOR + spaces.saturating_sub(1)));
+            }
         }
     }
 
