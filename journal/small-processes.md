@@ -37,7 +37,7 @@ Each figure below is one run on eight quiet cores, over a native run of the same
 | | `./configure && make` | 2,400 tiny processes, eight at a time | `run -- true` |
 | --- | --- | --- | --- |
 | Attaching at every exec | 1.81 | 5.6 | 18.9 ms |
-| Attaching once it grows, which ships | 1.28 | 2.5, 2.6, 2.9, 3.0 | |
+| Attaching once it grows, which ships | 1.28, 1.34, 1.34 | 2.5, 2.6, 2.9, 3.0 | 17.2 ms |
 | That, and sharing the tracer's core | 1.21 | 4.5, 6.6 | |
 | The same, only while at most four threads are not waiting for a child | 1.27 | 3.2, 3.4 | 17.6 ms |
 
@@ -45,9 +45,9 @@ The target of 1.2 is not met. What is left is the stops, for which the bare trac
 
 ## What failed
 
-We woke each small process on the tracer's core, pinned for just that moment, and had the tracer sleep there (`nearby.rs` in COMMIT).
+We woke each small process on the tracer's core, pinned for just that moment, and had the tracer sleep there (`nearby.rs` in `0b266c1`).
 The bare tracer had promised 1.0. But short parallel processes piled up on the one core before any looked busy, and the rule that
-mended that took away the gain. We did not find out why the real tracer gains so much less than the bare one. It makes
+mended most of that left a gain of 1 to 5%, measured in different turns. We did not find out why the real tracer gains so much less than the bare one. It makes
 more calls for each stop, and all of them are on the tenant's own core. A parent could also fork while it was pinned, and pass the pin on.
 
 ## What we did not build
