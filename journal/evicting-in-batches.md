@@ -65,5 +65,5 @@ the pager's own memory, which counts against the cap: each reclaimer has a port,
 ## What is left
 
 - Java is still bound by eviction. It evicts 1.8 to 2 million pages for 800,000 faults, and its overhead takes a quarter of its cap.
-- Direct reads on CIFS pin their pages and never mark them dirty, so that file system must not count as safe.
+- Direct reads on CIFS pin their pages and never mark them dirty, so such a descriptor stops eviction, as on NFS. Moving would be safe.
 - A ring that was made outside the task could discard memory with no call that the tracer sees. Its remote pages would keep their contents.

@@ -29,8 +29,8 @@ sealed page, a guard that is installed by a call that then fails, and a discard 
 
 | Advice | `madvise` | `process_madvise` on itself | `IORING_OP_MADVISE` |
 | --- | --- | --- | --- |
-| `DONTNEED`, `DONTNEED_LOCKED` | Its event | Its event | `EACCES` |
-| `FREE`, whose event claims a discard | Becomes `DONTNEED` | Becomes `COLD` | `EACCES` |
+| `DONTNEED`, `DONTNEED_LOCKED` | Traced. After a failure `smaps` says how far it got. | The same, for each range | `EACCES` |
+| `FREE`, which may drop a page at any later time | Becomes `DONTNEED` | Becomes `COLD` | `EACCES` |
 | `WIPEONFORK`, `DONTFORK` | Each child's `smaps` is read | The same | `EACCES` |
 | `GUARD_INSTALL`, which has no event | Its pages leave the table, so nothing is read ahead into them. After a failure the page map says how far it got. | `EINVAL`, as before Linux 6.13 | `EACCES` |
 | `COLD`, `PAGEOUT`, `WILLNEED`, `POPULATE_*`, `HUGEPAGE`, `COLLAPSE`, `MERGEABLE`, `DONTDUMP` | They change no contents | The same | `EACCES` |
@@ -50,7 +50,7 @@ sealed page, a guard that is installed by a call that then fails, and a discard 
 
 | Route | Rule |
 | --- | --- |
-| Pins: direct I/O on local file systems, io_uring buffers, RDMA, `process_vm_writev` | `UFFDIO_MOVE` refuses a pinned page. |
+| Pins: direct I/O on local file systems, io_uring buffers, RDMA, `process_vm_writev` | `UFFDIO_MOVE` refuses a pinned page, and so does [reclaim](evicting-in-batches.md). |
 | Plain references that the kernel writes through: direct reads on NFS and CephFS, and on FUSE in Linux 6.8 | Nothing is evicted while the task has such a descriptor. Only listed file systems are trusted to pin. |
 | Plain references that the kernel only reads: `vmsplice`, `MSG_ZEROCOPY` | The kernel keeps the old page, and the program may not change the buffer until it is done. |
 
@@ -74,7 +74,6 @@ sealed page, a guard that is installed by a call that then fails, and a discard 
 | io_uring | One filter for the whole task | The kernel that we tried answers `EINVAL`, and the oldest supported one has no such thing. |
 | Plain references | Strip `O_DIRECT` | On NFS that changes what other clients see. |
 | Plain references | Wait for the read to end before copying the page | The same read may be waiting for that page. |
-| Plain references | Let `MADV_FREE` and `MADV_PAGEOUT` test the reference count | It needs a way to put a page back, and pages in another core's LRU batch look busy. |
 
 All of these were reasoned through, and only the task-wide filter was tried.
 
