@@ -67,3 +67,5 @@ the pager's own memory, which counts against the cap: each reclaimer has a port,
 - Java is still bound by eviction. It evicts 1.8 to 2 million pages for 800,000 faults, and its overhead takes a quarter of its cap.
 - Direct reads on CIFS pin their pages and never mark them dirty, so such a descriptor stops eviction, as on NFS. Moving would be safe.
 - A ring that was made outside the task could discard memory with no call that the tracer sees. Its remote pages would keep their contents.
+- A discard of one page took 89 and 119 µs, against 15 and 17 with the event. One stop would do for a range with no remote page, if the
+  evictor were kept away from it until the call had ended.
