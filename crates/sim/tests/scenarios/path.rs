@@ -38,7 +38,8 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
 fn a_dead_task_s_write_absorbs_no_later_one() {
     play(|it| {
         it.delay(it.s1, it.b);
-        let slow = it.delay(it.s0, it.b);
+        // With only one copy silent, the later write would not be sequenced.
+        let slow = it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]));
         it.stuck(it.t0, Write, 0);
         it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
@@ -54,7 +55,8 @@ fn a_dead_task_s_discard_undoes_no_later_write() {
     play(|it| {
         let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Read, 0);
         it.delay(it.s1, it.b);
-        let slow = it.delay(it.s0, it.b);
+        // With only one copy silent, the later write would not be sequenced.
+        let slow = it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]));
         it.stuck(it.t1, Write, 0);
         it.stuck(it.t0, Discard(1), 0);
         it.fault(Fault::Crash(it.p0));
