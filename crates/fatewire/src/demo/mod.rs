@@ -107,7 +107,8 @@ impl Stage<'_> {
             self.say(&format!("   {:6}  on {blades}; {}", role.name, role.wish))?;
         }
 
-        let (copies, others) = (&task(&status, CACHE)?.blades, &task(&status, WORKER)?.blades);
+        let began_on = task(&status, CACHE)?.private.as_ref().and_then(|private| private.extents.first());
+        let (copies, others) = (&began_on.context("cache has no memory")?.blades, &task(&status, WORKER)?.blades);
         let first = copies.iter().find(|blade| others.contains(blade)).context("the tasks share no blade")?;
         self.say(&format!("\n3. Who would die with {first}?"))?;
         self.show(&["what-if", first])?;

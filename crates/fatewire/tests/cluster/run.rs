@@ -129,7 +129,10 @@ fn status_shows_where_a_tasks_memory_is() {
     let cluster = Cluster::up_with(SMALL);
     let run = start_churn(&cluster, &build(&cluster, "churn", &[]), "shown", &[]);
     let task = cluster.wait_task("shown", |task| task.remote_bytes >= 3 << 20 && task.local_bytes <= 5 << 18);
-    assert!(task.local_bytes > 0 && task.blades.len() == 2, "{task:?}");
+    let extents = &task.private.as_ref().unwrap().extents;
+    let blades: std::collections::BTreeSet<_> = extents.iter().flat_map(|extent| &extent.blades).collect();
+    assert!(task.local_bytes > 0 && extents.iter().all(|extent| extent.blades.len() == 2), "{task:?}");
+    assert!(blades.len() >= 2 && task.blades.iter().eq(blades), "{task:?}");
     signal(task.pid.unwrap(), Signal::TERM);
     assert!(run.finish().ok().ends_with("right\n"));
 }

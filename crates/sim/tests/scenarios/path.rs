@@ -37,14 +37,13 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
 #[test]
 fn a_dead_task_s_write_absorbs_no_later_one() {
     play(|it| {
-        it.delay(it.s1, it.b);
         // With only one copy silent, the later write would not be sequenced.
-        let slow = it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]));
+        let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
         it.stuck(it.t0, Write, 0);
         it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
         it.stuck(it.t1, Write, 0);
-        it.lift(&slow);
+        slow.iter().for_each(|pause| it.lift(pause));
         it.answered(it.t1);
         it.complete(it.t1, Read, 0);
     });
@@ -54,15 +53,14 @@ fn a_dead_task_s_write_absorbs_no_later_one() {
 fn a_dead_task_s_discard_undoes_no_later_write() {
     play(|it| {
         let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Read, 0);
-        it.delay(it.s1, it.b);
         // With only one copy silent, the later write would not be sequenced.
-        let slow = it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]));
+        let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
         it.stuck(it.t1, Write, 0);
         it.stuck(it.t0, Discard(1), 0);
         it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
         it.stuck(late, Write, 0);
-        it.lift(&slow);
+        slow.iter().for_each(|pause| it.lift(pause));
         it.answered(late);
         it.complete(late, Read, 0);
     });
