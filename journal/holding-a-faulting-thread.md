@@ -43,6 +43,18 @@ servers poll the userfaultfd, which is also what a `run` without the privilege g
 With nothing being evicted, a miss took 23 µs at the median for one thread and 21 for four, of which about 7 are outside the rack.
 So the allocations and locks of the miss path were left as they were: a profile put them at well under a microsecond.
 
+## Settings that we tried
+
+Single runs at 25% local on 16 cores, beside other work, in seconds and processor seconds.
+
+| Setting | Go | memcached | Verdict |
+| --- | --- | --- | --- |
+| As shipped, with two lanes | 6.6, 80 | 9.3, 115 | |
+| One lane | 5.9, 64 | 7.6, 87 | Better, but a second stripe is what lets eviction go on past a silent blade. A task now takes a lane for each 16 cores, not 8. |
+| One server | 7.6, 80 | 11.8, 125 | Worse: a third of the faults were not claimed in time. |
+| Fills of 8 pages, not 32 | 6.5, 79 | 7.9, 99 | Within the noise |
+| Read-ahead that remembers 32 faults, not 256 | 5.6, 70 | 8.6, 109 | Within the noise |
+
 ## What we got wrong
 
 - **The hold by itself made things worse.** Redis at 25% went from 13.6 to 18.7 s, and Go only from 13.8 to 11.3. The program

@@ -18,8 +18,8 @@ const SPARE_PAGES_MIN: usize = RECLAIMERS_MAX * BATCH_PAGES;
 const _: () = assert!(SPARE_PAGES_MIN <= GROWTH_PAGES_MIN as usize / 2, "growth is due before it is urgent");
 /// The lanes for a lone thread's faults: enough to halve the wait behind writes, and few enough to stay warm.
 const LANES_MIN: u16 = 2;
-/// A lane in use keeps its core busy, so most cores must be left to the tenant.
-const CORES_PER_LANE: usize = 8;
+/// A lane in use polls on up to three cores, so most cores must be left to the tenant.
+const CORES_PER_LANE: usize = 16;
 /// How long a refusal is believed. The tenant's other tasks may give room back.
 const REFUSAL_STANDS: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(50);
