@@ -179,6 +179,20 @@ fn a_switch_that_is_cut_off_from_one_host_gives_way_and_nobody_dies() {
 }
 
 #[test]
+fn no_death_is_proposed_while_a_better_standby_waits_for_its_promotion() {
+    play(|it| {
+        // The replicas still grant leases, and can commit nothing.
+        let replicas = it.rig.parts(PartKind::Controller);
+        let no_commits = Fault::Split(replicas.clone(), replicas);
+        it.rig.inject(&no_commits);
+        it.split(it.active.clone(), "proc0");
+        assert_eq!(it.rig.run_until_sent(2 * SECOND, "Declare"), None);
+        it.rig.lift(&no_commits);
+        it.settles_after(1);
+    });
+}
+
+#[test]
 fn switches_that_cannot_hear_each_other_compare_through_the_replicas() {
     play(|it| {
         it.fault(Fault::Split(vec![it.rig.active_switch()], it.standby.clone()));
