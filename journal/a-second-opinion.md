@@ -50,7 +50,11 @@ the whole lease, but an old switch could still read from a blade that it does no
 the lease from 30 to 25 ms. The control thread may now be 19 ms late before requests wait, where it had 22.
 
 With a lease of 24 ms, at 2 M operations a second on 16 cores, a kill cost 58, 38, 49 and 46 ms in a development build. The first release,
-alternated with it, took 50, 74, 47 and 72. The p99 fell by 5 ms, as the lease did. So the 40 ms are not shown.
+alternated with it, took 50, 74, 47 and 72. The p99 fell by 5 ms, as the lease did. Ten later kills with the lease of 25 ms, not alternated,
+cost 34 to 44 ms with a median of 37. Two were over 40.
+
+Ten minutes at 5,000 operations a second, on cores that were oversubscribed about five times, brought no takeover and no death. One request
+took 6.8 s in that run, and we do not know why.
 
 ## The scenes
 
