@@ -64,9 +64,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         ..args.task.options(global, TaskKind::Run, maps.names())
     };
     let task = Task::open(&global.dir, &options)?;
-    fatewire_sys::tenant::without_signals(|| maps.show(&task))
+    let mapped_devices = fatewire_sys::tenant::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let job = Job { command: &args.command, local_bytes: args.local };
+    let job = Job { command: &args.command, local_bytes: args.local, mapped_devices: &mapped_devices };
     let ending =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let exit = match crate::tasks::ending::record(global, &task, ending)? {

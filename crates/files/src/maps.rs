@@ -2,6 +2,7 @@
 
 use crate::{Error, Remote, run, show};
 use fatewire_client::Task;
+use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
@@ -57,15 +58,20 @@ impl Maps {
         self.0.iter().map(|map| map.name.clone()).collect()
     }
 
-    /// Shows the files, and serves them on threads of their own until the process ends.
-    pub fn show(self, task: &Task) -> Result<(), Error> {
+    /// Shows the files, and serves them on threads of their own until the process ends. Returns their device numbers.
+    pub fn show(self, task: &Task) -> Result<Vec<u64>, Error> {
+        let mut devices = Vec::new();
         for (map, mapping) in self.0.iter().zip(task.maps()) {
             show(Remote::new(task, mapping), &map.path)?;
             // Until somebody asks, the kernel takes the owner for root, whom a user namespace lacks, and refuses writes.
             if !rustix::process::geteuid().is_root() {
                 run(Command::new("test").arg("-e").arg(&map.path))?;
             }
+            // With these flags the kernel does not ask the server.
+            let file = statx(CWD, &map.path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
+            let file = file.map_err(|error| Error::Path(map.path.clone(), error.into()))?;
+            devices.push(makedev(file.stx_dev_major, file.stx_dev_minor));
         }
-        Ok(())
+        Ok(devices)
     }
 }

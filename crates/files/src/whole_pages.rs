@@ -3,6 +3,8 @@
 //! FUSE cuts a call after 256 pages of the caller's memory, which may be anywhere in a page of the file, and a request
 //! does not say whether another follows. So when one ends within a page, this looks at the caller's system call. If
 //! that goes on, the rest of the page is read or written at once, and the next requests use the result.
+//!
+//! That is sound only while the caller waits in its call. The pager refuses asynchronous calls that would come to this.
 
 use crate::Device;
 use crate::call::Call;

@@ -30,6 +30,8 @@ pub struct Job<'a> {
     pub command: &'a [OsString],
     /// The most of its private anonymous memory that may be local.
     pub local_bytes: u64,
+    /// The device numbers of its mapped files, on which asynchronous I/O is restricted.
+    pub mapped_devices: &'a [u64],
 }
 
 /// How a job ended.
@@ -57,7 +59,8 @@ impl Job<'_> {
         let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
-        let tenant = Tenant::start(self.command, self.local_bytes, remote, privilege::find(task)?)?;
+        let tenant =
+            Tenant::start(self.command, self.local_bytes, self.mapped_devices, remote, privilege::find(task)?)?;
         Ok(Supervisor {
             task,
             say,

@@ -84,6 +84,7 @@ impl Tenant {
     pub fn start(
         command: &[OsString],
         local_bytes: u64,
+        mapped_devices: &[u64],
         remote: Arc<dyn Remote>,
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
@@ -91,7 +92,8 @@ impl Tenant {
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoAnchor)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let watches_arrivals = arrivals::must_watch();
-        let first = Child::spawn(command, &filter::program(watches_arrivals), &signals).map_err(Failure::NoPtrace)?;
+        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty());
+        let first = Child::spawn(command, &filter, &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
         // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
         let released = unsafe { release_inherited_descriptors() };
@@ -102,7 +104,8 @@ impl Tenant {
         let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
         let for_spaces = descriptors.map_or(u64::MAX, |all| all - OWN_DESCRIPTORS.min(all / 2));
         let pager = Pager::new(remote, cap, for_spaces).map_err(Failure::step("start"))?;
-        let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals);
+        let mut tracer =
+            Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped_devices.to_vec());
         tracer.freeze();
         Ok(Self {
             pager,

@@ -303,6 +303,19 @@ fn a_page_of_a_mapped_file_stays_whole_where_the_kernel_cuts_a_call() {
 }
 
 #[test]
+fn an_asynchronous_call_on_a_mapped_file_is_done_right_or_refused() {
+    let cluster = with("region", "4MiB");
+    let program = crate::tenant::build(&cluster, "asynchronous", &[]);
+    let scenes = output(&mut cluster.program(&program)).ok();
+    assert!(scenes.lines().count() > 5);
+    let play =
+        |scene| cluster.run(&["run", "--local", "2MiB", "--map", "data:file", "--", &program, scene, "file", "other"]);
+    let wrong: Vec<_> =
+        scenes.lines().map(|scene| (scene, play(scene))).filter(|(_, it)| it.stdout != "right\n").collect();
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
 fn maps_are_refused_by_name_on_a_kernel_that_does_not_pin_their_buffers() {
     let cluster = with("region", "4MiB");
     let old = |args: &[&str]| output(cluster.program("setarch").args(["--uname-2.6", FATEWIRE]).args(args));

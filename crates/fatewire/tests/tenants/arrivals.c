@@ -47,6 +47,10 @@ static int receive_and_read(void) {
     /* Where a ring could open such a descriptor unseen, it may open nothing. */
     int opened = ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_OPENAT, .fd = AT_FDCWD, .addr = (uintptr_t)"/"});
     MUST(!getenv("FATEWIRE_TEST_NFS") || opened == -EACCES);
+    /* Nor may it receive one. The request names no socket, so elsewhere it fails for that reason. */
+    struct msghdr message = {0};
+    int received = ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_RECVMSG, .fd = -1, .addr = (uintptr_t)&message});
+    MUST(received == (opened == -EACCES ? -EACCES : -EBADF));
     return puts("right"), 0;
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use foldhash::HashMap;
 
 use super::advice::exit_guard;
 use super::arrivals::enter_receive;
@@ -50,6 +51,10 @@ pub enum Call {
     Receive,
     /// A call that reads or writes through `/proc/PID/mem`.
     MemoryFile,
+    /// An `io_submit` whose batch has been shortened, with the count that the tenant gave.
+    Submit {
+        count: u64,
+    },
     Fork,
     /// An `execve`, which comes back only if it fails.
     Exec,
@@ -170,6 +175,9 @@ impl Tracer {
     pub(super) fn exit_call(&mut self, id: Tracee) -> Handled {
         let Phase::Calling(call) = &self.thread(id).phase else { return self.resume(id, Resume::Run(0)) };
         let call = call.clone();
+        if let Call::Submit { count } = call {
+            return self.exit_submit(id, count);
+        }
         let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
         let space = Arc::clone(&image.space);
         let mut registers = id.registers()?;
@@ -279,6 +287,7 @@ impl Tracer {
     pub(super) fn release(&mut self, id: Tracee) {
         let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
         self.accesses.remove(&id);
+        self.thread(id).peeked = HashMap::default();
         let Some(image) = self.image(id) else { return };
         if image.owner.take_if(|owner| *owner == id).is_none() {
             return;

@@ -100,6 +100,9 @@ const TRACED: &[(i64, &[Test])] = {
 /// These stop too if descriptors are watched as they arrive.
 const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
 
+/// These stop too if the task has mapped files.
+const SUBMITTING: &[(i64, &[Test])] = &[(libc::SYS_io_submit, &[]), (libc::SYS_io_uring_enter, &[])];
+
 const LOAD: u16 = 0x20;
 const AND: u16 = 0x54;
 const IF_EQUAL: u16 = 0x15;
@@ -116,7 +119,7 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
 }
 
 /// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
-pub fn program(watches_arrivals: bool) -> Vec<Instruction> {
+pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     let unknown = step(RETURN, libc::SECCOMP_RET_TRACE | TAG);
     let mut program = vec![
         // The 32-bit calls have other numbers, and would get past the rows. So they all stop.
@@ -137,7 +140,8 @@ pub fn program(watches_arrivals: bool) -> Vec<Instruction> {
     }
     program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE | TAG)]);
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
-    for (number, tests) in TRACED.iter().chain(RECEIVING.iter().filter(|_| watches_arrivals)) {
+    let optional = RECEIVING.iter().filter(|_| watches_arrivals).chain(SUBMITTING.iter().filter(|_| has_maps));
+    for (number, tests) in TRACED.iter().chain(optional) {
         let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
         let number = u32::try_from(*number).expect("call numbers are small");
         program.extend([step(LOAD, NUMBER), branch(IF_EQUAL, number, 0, left(0))]);

@@ -5,6 +5,7 @@
 
 mod advice;
 pub mod arrivals;
+mod asynchronous;
 mod calls;
 mod confinement;
 mod crowds;
@@ -73,6 +74,8 @@ pub struct Tracer {
     reaper_hold: Option<reapers::Hold>,
     /// Whether descriptors are watched as they arrive. See [`arrivals`].
     watches_arrivals: bool,
+    /// The device numbers of the task's mapped files. See [`asynchronous`].
+    mapped_devices: Vec<u64>,
     /// The spaces whose evictors have been killed, and when.
     bereaved: Vec<(u32, Instant)>,
     /// The spaces whose discarding threads are held back for the pager's sake, and since when.
@@ -113,6 +116,8 @@ struct Thread {
     exit_word: u64,
     /// The pages kept local on its behalf.
     kept: Vec<u64>,
+    /// The words that have been read from its memory while its call is being checked, by their addresses.
+    peeked: HashMap<u64, u64>,
     confinement: confinement::Confinement,
     broadcast: Option<Box<kill::Broadcast>>,
     /// Since when its stop has waited for pages that may never come.
@@ -200,6 +205,7 @@ impl Thread {
             parked: None,
             exit_word: 0,
             kept: Vec::new(),
+            peeked: HashMap::default(),
             confinement: confinement::Confinement::default(),
             broadcast: None,
             waits_since: None,
@@ -215,7 +221,13 @@ impl Thread {
 }
 
 impl Tracer {
-    pub fn new(pager: Arc<Pager>, privilege: Box<dyn Privilege>, first: Tracee, watches_arrivals: bool) -> Self {
+    pub fn new(
+        pager: Arc<Pager>,
+        privilege: Box<dyn Privilege>,
+        first: Tracee,
+        watches_arrivals: bool,
+        mapped_devices: Vec<u64>,
+    ) -> Self {
         Self {
             pager,
             privilege,
@@ -227,6 +239,7 @@ impl Tracer {
             execing: HashMap::default(),
             reaper_hold: None,
             watches_arrivals,
+            mapped_devices,
             bereaved: Vec::new(),
             starved: HashMap::default(),
             accesses: HashMap::default(),

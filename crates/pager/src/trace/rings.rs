@@ -79,8 +79,8 @@ impl Tracer {
 
     /// Fails for a ring that is enabled already, or that has restrictions of its own.
     fn restrict(&self, id: Tracee, fd: u64) -> bool {
-        let opens = if self.watches_arrivals { ring::OPENS } else { &[] };
-        take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, opens].concat())).is_ok()
+        let arrivals = if self.watches_arrivals { ring::ARRIVALS } else { &[] };
+        take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, arrivals].concat())).is_ok()
     }
 
     /// A ring writes to the pages that it has pinned without marking them dirty, so reclaiming one could lose a write.

@@ -2,6 +2,7 @@
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
+use super::asynchronous::is_uncheckable;
 use super::calls::has;
 use super::filter::{ARCHITECTURE_X86_64, TAG, X32_CALLS};
 use super::signals::again;
@@ -26,10 +27,14 @@ impl Tracer {
             self.note_exec(id);
         }
         match number {
+            _ if !self.mapped_devices.is_empty() && is_uncheckable(architecture, number) => {
+                self.answer(id, id.registers()?, -libc::ENOSYS)
+            }
             // These calls have other numbers, by which the tracer cannot follow memory.
             _ if !is_native && is_paged => self.answer(id, id.registers()?, -libc::ENOSYS),
             _ if !is_native => self.enter_foreign_call(id, architecture),
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
+            libc::SYS_io_submit => self.enter_submit(id),
             libc::SYS_kill => self.enter_kill(id),
             libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {
                 self.enter_shared_mmap(id, id.registers()?)
