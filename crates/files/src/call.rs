@@ -1,5 +1,6 @@
 //! The read or write system call that a thread is waiting in, as `/proc` shows it.
 
+use fatewire_sys::mount::device_number;
 use fatewire_sys::ptrace::Tracee;
 use std::fs;
 use std::ops::Range;
@@ -10,6 +11,15 @@ const SLEEP_WAIT: Duration = Duration::from_secs(5);
 
 /// The kernel takes no more buffers than this in one call.
 const BUFFERS_MAX: usize = 1024;
+
+/// Who has sent a request, and for what.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub thread: u32,
+    /// The device number of the file.
+    pub file: u64,
+    pub writes: bool,
+}
 
 /// A `read`, a `write`, or one of their variants with a position or several buffers.
 #[derive(Debug, PartialEq, Eq)]
@@ -23,8 +33,10 @@ pub struct Call {
 
 impl Call {
     /// The call of a thread that waits for a reply from this process, if it is of that kind and may be looked at.
-    pub fn of(thread: u32) -> Option<Self> {
-        let thread = i32::try_from(thread).ok()?;
+    ///
+    /// After an asynchronous request the thread may be in any other call, so the file and the direction must match.
+    pub fn of(caller: Caller) -> Option<Self> {
+        let thread = i32::try_from(caller.thread).ok()?;
         let line = sleeping_call(thread)?;
         let mut words = line.split_whitespace();
         let number: i64 = words.next()?.parse().ok()?;
@@ -39,6 +51,12 @@ impl Call {
             }
             _ => return None,
         };
+        let writes = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_pwritev2];
+        if writes.contains(&number) != caller.writes
+            || device_number(format!("/proc/{thread}/fd/{descriptor}")).ok()? != caller.file
+        {
+            return None;
+        }
         let buffers = if vectored { read_vector(thread, address, count)? } else { vec![(address, count)] };
         Some(Self { thread, start: position.or_else(|| file_position(thread, descriptor))?, buffers })
     }

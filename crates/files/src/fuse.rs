@@ -2,6 +2,7 @@
 
 use crate::whole_pages::WholePages;
 use crate::{Device, Error};
+use fatewire_sys::mount::device_number;
 use fuser::{
     Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, LockOwner,
     OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyStatfs, ReplyWrite, Request, Session, SessionACL,
@@ -33,15 +34,16 @@ pub fn show(device: Arc<impl Device>, path: &Path) -> Result<JoinHandle<io::Resu
         _ if !fs::metadata(path).is_ok_and(|found| found.is_file()) => return Err(Error::NotAFile(path.into())),
         _ => {}
     }
-    start(OneFile(device, WholePages::default()), path).map_err(Error::Fuse)
+    start(device, path).map_err(Error::Fuse)
 }
 
-fn start(file: impl Filesystem, path: &Path) -> io::Result<JoinHandle<io::Result<()>>> {
+fn start(device: Arc<impl Device>, path: &Path) -> io::Result<JoinHandle<io::Result<()>>> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse")?;
     let (fd, user, group) = (fuse.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
     // Whoever can reach the path may use the file, since a program may change its user after it starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
     mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
+    let file = OneFile(device, WholePages::new(device_number(path)?));
     let mut config = Config::default();
     config.n_threads = Some(THREADS_PER_FILE);
     let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;

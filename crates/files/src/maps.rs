@@ -2,7 +2,7 @@
 
 use crate::{Error, Remote, run, show};
 use fatewire_client::Task;
-use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
+use fatewire_sys::mount::device_number;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
@@ -67,10 +67,7 @@ impl Maps {
             if !rustix::process::geteuid().is_root() {
                 run(Command::new("test").arg("-e").arg(&map.path))?;
             }
-            // With these flags the kernel does not ask the server.
-            let file = statx(CWD, &map.path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
-            let file = file.map_err(|error| Error::Path(map.path.clone(), error.into()))?;
-            devices.push(makedev(file.stx_dev_major, file.stx_dev_minor));
+            devices.push(device_number(&map.path).map_err(|error| Error::Path(map.path.clone(), error))?);
         }
         Ok(devices)
     }

@@ -7,7 +7,7 @@
 //! That is sound only while the caller waits in its call. The pager refuses asynchronous calls that would come to this.
 
 use crate::Device;
-use crate::call::Call;
+use crate::call::{Call, Caller};
 use fatewire_client::PAGE_SIZE;
 use std::collections::BTreeMap;
 use std::io;
@@ -39,13 +39,13 @@ enum Rest {
 }
 
 impl Rest {
-    fn after(device: &impl Device, thread: u32, offset: u64, bytes: usize) -> Self {
+    fn after(device: &impl Device, caller: Caller, offset: u64, bytes: usize) -> Self {
         let end = offset + bytes as u64;
         let page_end = end.next_multiple_of(PAGE).min(device.bytes());
         if bytes < REQUEST_PAGES || end >= page_end {
             return Self::Nothing;
         }
-        match Call::of(thread).map(|call| (call.range(), call)) {
+        match Call::of(caller).map(|call| (call.range(), call)) {
             Some((range, _)) if range.start <= offset && range.end == end => Self::Nothing,
             Some((range, call)) if range.start <= offset && range.end > end => {
                 Self::Known(call, end..page_end.min(range.end))
@@ -57,18 +57,26 @@ impl Rest {
 }
 
 /// Serves the reads and writes of one file.
-#[derive(Default)]
-pub struct WholePages(Mutex<BTreeMap<u32, Ahead>>);
+pub struct WholePages {
+    /// The device number of the file.
+    file: u64,
+    ahead: Mutex<BTreeMap<u32, Ahead>>,
+}
 
 impl WholePages {
+    pub fn new(file: u64) -> Self {
+        Self { file, ahead: Mutex::default() }
+    }
+
     /// Serves a thread's request for bytes within the file. The result may be shorter.
     pub fn read(&self, device: &impl Device, thread: u32, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
-        let mut data = self.take(thread, offset, bytes);
+        let caller = Caller { thread, file: self.file, writes: false };
+        let mut data = self.take(caller, offset, bytes);
         let done = data.len();
         if done == bytes {
             return Ok(data);
         }
-        let rest = Rest::after(device, thread, offset, bytes);
+        let rest = Rest::after(device, caller, offset, bytes);
         let length = match &rest {
             Rest::Nothing => bytes,
             Rest::Known(_, range) => bytes + range.clone().count(),
@@ -84,13 +92,14 @@ impl WholePages {
 
     /// Serves a thread's write within the file, and returns how many of its bytes were written.
     pub fn write(&self, device: &impl Device, thread: u32, offset: u64, data: &[u8]) -> io::Result<usize> {
-        let written = self.take(thread, offset, data.len());
+        let caller = Caller { thread, file: self.file, writes: true };
+        let written = self.take(caller, offset, data.len());
         let done = if data.starts_with(&written) { written.len() } else { 0 };
         if done == data.len() {
             return Ok(done);
         }
         let (start, mut end) = (offset + done as u64, data.len());
-        match Rest::after(device, thread, offset, data.len()) {
+        match Rest::after(device, caller, offset, data.len()) {
             Rest::Nothing => {}
             Rest::Unknown(excess) => end -= excess,
             // If the rest cannot be read, the kernel cannot read it either, and the call ends with this request.
@@ -106,7 +115,7 @@ impl WholePages {
     }
 
     fn threads(&self) -> MutexGuard<'_, BTreeMap<u32, Ahead>> {
-        self.0.lock().expect("a panic ends the process")
+        self.ahead.lock().expect("a panic ends the process")
     }
 
     fn keep(&self, thread: u32, ahead: Ahead) {
@@ -114,12 +123,12 @@ impl WholePages {
     }
 
     /// Takes up to `bytes` that were handled ahead of this request, if it continues the same call.
-    fn take(&self, thread: u32, offset: u64, bytes: usize) -> Vec<u8> {
-        let ahead = self.threads().remove(&thread);
-        let continues = |ahead: &Ahead| ahead.offset == offset && Call::of(thread).as_ref() == Some(&ahead.call);
+    fn take(&self, caller: Caller, offset: u64, bytes: usize) -> Vec<u8> {
+        let ahead = self.threads().remove(&caller.thread);
+        let continues = |ahead: &Ahead| ahead.offset == offset && Call::of(caller).as_ref() == Some(&ahead.call);
         let Some(Ahead { call, mut data, .. }) = ahead.filter(continues) else { return Vec::new() };
         if data.len() > bytes {
-            self.keep(thread, Ahead { call, offset: offset + bytes as u64, data: data.split_off(bytes) });
+            self.keep(caller.thread, Ahead { call, offset: offset + bytes as u64, data: data.split_off(bytes) });
         }
         data
     }

@@ -1,11 +1,19 @@
-//! Mount namespaces, and stopping a mounted file system.
+//! Mount namespaces, and identifying or stopping a mounted file system.
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 use rustix::ioctl::{Setter, ioctl, opcode};
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::{fs, io};
+
+/// The device number of a file's file system. The kernel answers without asking that file system's server.
+pub fn device_number(path: impl AsRef<Path>) -> io::Result<u64> {
+    let file = statx(CWD, path.as_ref(), AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok(makedev(file.stx_dev_major, file.stx_dev_minor))
+}
 
 /// Gives this process mounts of its own, which the host's later mounts still reach. Call it before starting a thread.
 ///

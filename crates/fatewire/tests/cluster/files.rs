@@ -316,6 +316,19 @@ fn an_asynchronous_call_on_a_mapped_file_is_done_right_or_refused() {
 }
 
 #[test]
+fn the_server_of_a_mapped_file_takes_no_bytes_from_an_unrelated_call() {
+    let cluster = with("region", "4MiB");
+    let program = crate::tenant::build(&cluster, "asynchronous", &[]);
+    // The pager does not check the requests of a process outside the task.
+    let _task = start_mapped(&cluster, &["--map", "data:file"], &["sh", "-c", "echo $$ > pid; exec sleep 600"]);
+    let script = format!(
+        "until [ -s pid ]; do sleep 0.05; done
+        {program} a_later_call_adds_nothing_to_a_write/AIO /proc/$(cat pid)/cwd/file other"
+    );
+    assert_eq!(shell(&cluster, &script).ok(), "right\n");
+}
+
+#[test]
 fn maps_are_refused_by_name_on_a_kernel_that_does_not_pin_their_buffers() {
     let cluster = with("region", "4MiB");
     let old = |args: &[&str]| output(cluster.program("setarch").args(["--uname-2.6", FATEWIRE]).args(args));

@@ -44,7 +44,10 @@ static long transfer(int fd, int writes, struct iovec *pieces, int count, size_t
 /* The file holds `done` bytes of this value, and then zeros. */
 static void expect_written(int value, long done) {
     char *got = map(BYTES, 0);
-    MUST(done >= 0 && pread(file, got, BYTES, 0) == BYTES);
+    MUST(pread(file, got, BYTES, 0) == BYTES);
+    for (long i = 1; i < BYTES; i++)
+        if (i % PAGE && i != done && got[i] != got[i - 1]) WRONG("a write that gave %ld tore a page at byte %ld", done, i);
+    MUST(done >= 0);
     for (long i = 0; i < BYTES; i++)
         if (got[i] != (i < done ? value : 0)) WRONG("byte %ld is %d after a write of %ld bytes", i, got[i], done);
 }

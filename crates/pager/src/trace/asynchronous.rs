@@ -4,12 +4,12 @@
 //! system call. A thread that makes an asynchronous call is not waiting in it. So an AIO request on a mapped file is
 //! refused if FUSE could end a piece of it within a page. A ring's requests cannot be seen, so the task has no rings.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
+use fatewire_sys::mount::device_number;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use foldhash::HashMap;
-use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
-use rustix::io::Errno;
 
 use super::calls::{Call, may_inspect, span};
 use super::filter::{ARCHITECTURE_X86_64, X32_CALLS};
@@ -106,11 +106,10 @@ impl Tracer {
         }
     }
 
-    /// The kernel answers this without asking the file system.
     fn is_mapped_file(&self, id: Tracee, fd: u64) -> Result<bool, Obstacle> {
-        match statx(CWD, format!("/proc/{}/fd/{fd}", id.0), AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
-            Ok(file) => Ok(self.mapped_devices.contains(&makedev(file.stx_dev_major, file.stx_dev_minor))),
-            Err(Errno::NOENT) => Err(Obstacle::Refused(libc::EBADF)),
+        match device_number(format!("/proc/{}/fd/{fd}", id.0)) {
+            Ok(device) => Ok(self.mapped_devices.contains(&device)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(Obstacle::Refused(libc::EBADF)),
             // A mapped file always answers a tracer that may inspect the thread.
             Err(_) if may_inspect(id) => Ok(false),
             Err(_) => Err(Obstacle::Refused(libc::EPERM)),
