@@ -19,10 +19,30 @@ three times within one page. A request does not say whether more of its call fol
 If the call goes on, the rest of the page is read, or taken from the caller's buffers and written, in the same page operation. The
 next request of the same call uses that result. Nothing is acknowledged before it is on the blades.
 
-A call through io_uring or AIO cannot be looked at. If its request is long enough to have been cut from one buffer, it is answered
-short. If it was cut for its number of buffers, the page is not atomic, and the manual says so.
+If a call cannot be looked at, and its request is long enough to have been cut from one buffer, it is answered short.
 
-## An attempt to close that gap
+## Asynchronous calls
+
+We first trusted that short answer for io_uring and AIO too. `tests/tenants/asynchronous.c` showed three wrong results:
+
+| Call | Result |
+| --- | --- |
+| A write of 2 MiB from a buffer 16 bytes into its page | The later pieces are in flight and are written. The call gives `EIO`, and the page at the cut is torn for good. |
+| 1,024 buffers for one page | A reader sees it half written. |
+| A write of 512 bytes, and then a `read` of a pipe | The server took the `read` for the write's call, and wrote its buffer to the rest of the page. It now compares the file and the direction. |
+
+| Option | Verdict |
+| --- | --- |
+| Forbid only vectored requests on rings | One skewed buffer tears a page too. |
+| Forbid every read and write on rings | A restriction cannot name a file, and programs do not fall back from `EACCES`. |
+| No rings in a task with maps (chosen) | Programs expect `ENOSYS` from older kernels. |
+| No AIO in such a task | It would refuse aligned requests, and those on other files, which are safe. |
+| Check each `io_submit` in the tracer (chosen) | It costs a stop for each call in such a task. A request on a mapped file passes if every piece must end with a page, so the server never needs to look. |
+
+A 32-bit program's `writev` with many buffers, the same from a process that forbids inspection, and an asynchronous call from outside
+the task can still tear a page.
+
+## An attempt in the server
 
 A test with 1,024 buffers for one page tears it at once. `a494841` refused the second request of such a call, so that the call would
 return short, and we removed it again:
@@ -32,9 +52,6 @@ return short, and we removed it again:
 | A call's requests one at a time, so FUSE's asynchronous direct I/O turned off | On Linux 7.3, io_uring then asks again for the rest of a short read, but from the call's first offset. The program gets a full count and misplaced bytes, which is worse than a torn page. |
 | A sign that a write continues a call: `write_bytes` in `/proc/TID/io` | It stays zero for these files. |
 | The same for AIO: no call in the thread's `io_submit` begins at that offset | This worked, but only with asynchronous direct I/O off. |
-
-What would be exact is to refuse vectored requests on the rings of a task that has maps, and an `io_submit` with so many buffers.
-The first cannot be limited to one file or to long vectors, so it would break every vectored request, on sockets too.
 
 ## Linux 6.8
 
