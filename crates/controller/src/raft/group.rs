@@ -234,6 +234,12 @@ impl Group {
             Ok(permit) => permit,
             Err(why) => return Ok(Err(Refusal::Busy(why))),
         };
+        // A command in the log may take effect after its sender was refused. So a leader that has missed a round of
+        // heartbeats, as it has by the time that `status` is stale, first makes sure of its majority.
+        let heard = self.leading()?.metrics().borrow_watched().last_quorum_acked;
+        if self.peers.count() > 1 && heard.is_some_and(|at| at.elapsed() > 2 * HEARTBEAT + self.peers.timing.slack()) {
+            self.confirm().await?;
+        }
         // The leader may have changed while the command waited for its turn.
         let raft = self.leading()?;
         if self.reader.wishes().rules < RULES {
