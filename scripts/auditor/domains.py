@@ -152,10 +152,10 @@ class Graph:
         guess = rack.what_if(*(["--task"] if cause == "crash" else []), *dead)
         switch = [rack.having("active")] if failover == "during" else []
 
-        stop = threading.Event()
+        stop, core_waits = threading.Event(), dict[str, int]()
         idle = {name: Disk(next(iter(self.uris[name].values()))) for name in tasks}
         with (
-            watching({name: disk.socket for name, disk in idle.items()}) as closed,
+            watching({name: disk.socket for name, disk in idle.items()}, core_waits) as closed,
             ThreadPoolExecutor(4 * TASKS) as threads,
         ):
             try:
@@ -200,12 +200,19 @@ class Graph:
             ledger.check("7", found == (name in broken,) * 2, f"{story}: {name} (declared, broken) = {found}")
         ops = [op for future in busy for op in future.result()]
         ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+        delivered = rack.deliveries()
         for name, at in declared.items():
             ledger.check("4", name in closed, f"{story}: {name} got no notice")
             ledger.check("interface", name in rack.call("why", name).stdout, f"`why {name}` does not explain")
             if not (cause == "paused processor" and tasks[name].processor in dead):
                 ledger.notices_ms.append(delay := (closed.get(name, math.inf) - at) / 1e6)
-                ledger.check("4t", delay <= 50, f"{story}: {name} heard after {delay:.0f} ms")
+                timing = (
+                    f"{name} heard after {delay:.0f} ms; the rack delivered the notice after "
+                    f"{(delivered.get(name, math.nan) - at) / 1e6:.0f} ms, and the task waited "
+                    f"{core_waits.get(name, math.nan) / 1e6:.0f} ms for a core"
+                )
+                rack.log(timing)
+                ledger.check("4t", delay <= 50, f"{story}: {timing}")
             del tasks[name]
         lost = {name for name, region in regions.items() if any(copies <= dead for copies in region.extents)}
         self.mend(broke, lost)

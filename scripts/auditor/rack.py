@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -62,6 +63,17 @@ class Rack:
     def log(self, text: str) -> None:
         with (self.folder / "audit.log").open("a") as file:
             print(time.time_ns(), text, file=file)
+
+    def deliveries(self) -> dict[str, int]:
+        """When the processor blades' logs say that they gave each failed task its notice."""
+        times = {}
+        for log in Path(self.command[-1], "logs").glob("*proc*.log"):
+            for line in log.read_text().splitlines():
+                if '"delivered notices"' in line and line.endswith("}"):
+                    fields = json.loads(line)
+                    at = int(datetime.fromisoformat(fields["timestamp"]).timestamp() * 1e9)
+                    times |= dict.fromkeys(fields["tasks"].split(), at)
+        return times
 
     def call(self, *args: str, key: Path | None = None) -> subprocess.CompletedProcess[str]:
         """Runs a command as the operator, or with a tenant's key."""

@@ -29,7 +29,13 @@ pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, 
         let excused =
             task.noticed != NEVER && [Some(&task.processor), None].iter().any(|who| out(record, *who, waiting));
         tally.expect(Promise::PromptNotice, excused || wait <= limits.notice, || {
-            format!("{} was declared dead at {}, and heard at {}", task.name, Clock(declared.end), Clock(task.noticed))
+            let [declared, delivered, heard] = [declared.end, task.delivered, task.noticed].map(Clock);
+            format!(
+                "{} was declared dead at {declared}, and heard at {heard}; the rack delivered the notice at {delivered}, \
+                 and the task waited {} ms for a core",
+                task.name,
+                task.core_wait / 1_000_000
+            )
         });
         if !excused && task.noticed != NEVER {
             longest = longest.max(wait);

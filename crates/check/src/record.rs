@@ -143,6 +143,10 @@ pub struct Task {
     pub crashed: Nanos,
     /// When it was told that it had failed.
     pub noticed: Nanos,
+    /// When its processor blade says that it delivered that notice. This explains a late notice, and excuses none.
+    pub delivered: Nanos,
+    /// For how long the thread that heard the notice waited for a core, in the round of requests that it ended.
+    pub core_wait: Nanos,
 }
 
 impl Task {
@@ -160,6 +164,8 @@ impl Task {
             closed: Span::NEVER,
             crashed: NEVER,
             noticed: NEVER,
+            delivered: NEVER,
+            core_wait: 0,
         }
     }
 

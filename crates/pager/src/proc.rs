@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
 
 use fatewire_sys::ptrace::Tracee;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
@@ -313,25 +312,4 @@ impl PidView {
 fn eldest(process: Tracee, depth: usize) -> Option<Tracee> {
     let ancestors = std::iter::successors(Some(process), |id| parent(*id));
     ancestors.take_while(|id| depth > 1 && namespace_ids(*id).len() >= depth).last()
-}
-
-/// The time for which a thread of the pager's has been ready to run and had no core.
-pub struct CoreWaits {
-    statistics: Option<fs::File>,
-    nanos: u64,
-}
-
-impl CoreWaits {
-    pub fn of_this_thread() -> Self {
-        Self { statistics: fs::File::open("/proc/thread-self/schedstat").ok(), nanos: 0 }
-    }
-
-    /// The time since the last call, or zero on a kernel that does not count it.
-    pub fn take(&mut self) -> Duration {
-        let mut text = [0; 64];
-        let length = self.statistics.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);
-        let total = String::from_utf8_lossy(&text[..length]).split(' ').nth(1).and_then(|nanos| nanos.parse().ok());
-        let before = std::mem::replace(&mut self.nanos, total.unwrap_or(0));
-        Duration::from_nanos(self.nanos.saturating_sub(before))
-    }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use fatewire_sys::priority::{self, Priority};
+use fatewire_sys::priority::{self, CoreWaits, Priority};
 use fatewire_sys::uffd::FillError;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
@@ -22,7 +22,7 @@ use crate::pager::{Pager, REQUESTS, ring, silence};
 use crate::polling::Polling;
 use crate::space::{CROWD, Fault, Space};
 use crate::table::{Entry, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, fork, growth, holds, proc, readahead};
+use crate::{Failure, PAGE_BYTES, ZEROS, fork, growth, holds, readahead};
 
 /// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
 const FAULTS_AT_ONCE: usize = 32;
@@ -55,7 +55,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
         passed_over: None,
         listened: now,
         yielded: now,
-        core_waits: proc::CoreWaits::of_this_thread(),
+        core_waits: CoreWaits::of_this_thread(),
         load: (now, Duration::ZERO),
     };
     while !pager.servers.is_disbanded() {
@@ -91,7 +91,7 @@ struct Server<'a> {
     passed_over: Option<usize>,
     listened: Instant,
     yielded: Instant,
-    core_waits: proc::CoreWaits,
+    core_waits: CoreWaits,
     /// When the present period began, and for how much of it the server has been busy.
     load: (Instant, Duration),
 }

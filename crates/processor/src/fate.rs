@@ -96,6 +96,7 @@ impl<H: Host> Processor<H> {
         }
         task.gate.set_teardown(teardown);
         task.gate.fail(&cause);
+        self.notified.extend([&task.name, " "]);
         (task.stage, task.forgotten) = (Stage::Failed(cause), false);
         self.unfrozen.remove(&id);
         self.services.task_ended(id, true);
@@ -146,6 +147,10 @@ impl<H: Host> Processor<H> {
     pub(crate) fn ring(&mut self) {
         for client in self.to_ring.drain(..).filter_map(|id| self.tasks.get(&id)?.client) {
             self.host.send(client, FromProcessor::Ring);
+        }
+        // The line's time tells a notice that the rack delivered late from one whose task was late to read it.
+        if !self.notified.is_empty() {
+            tracing::info!(tasks = std::mem::take(&mut self.notified).trim_end(), "delivered notices");
         }
     }
 

@@ -74,6 +74,8 @@ pub struct Processor<H> {
     /// No task's timer runs out before this.
     pub(crate) tasks_due: Time,
     pub(crate) to_ring: Vec<TaskId>,
+    /// The names of the tasks whose notices go out with the next ring, each followed by a space.
+    pub(crate) notified: String,
     pub(crate) clients: BTreeMap<ClientId, TaskId>,
     /// Clients that are owed an answer.
     pub(crate) callers: BTreeSet<ClientId>,
@@ -115,6 +117,7 @@ impl<H: Host> Processor<H> {
             volumes: Volumes::default(),
             tasks_due: Time::NEVER,
             to_ring: Vec::new(),
+            notified: String::new(),
             clients: BTreeMap::new(),
             callers: BTreeSet::new(),
             closers: BTreeSet::new(),

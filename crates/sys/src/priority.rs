@@ -1,7 +1,9 @@
 //! How the kernel schedules a thread. Threads and processes that it starts inherit none of it.
 
 use rustix::process::Pid;
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 /// A thread's claim on its core.
@@ -44,5 +46,27 @@ pub fn set_for(thread: Pid, priority: Priority) -> io::Result<()> {
     match unsafe { libc::syscall(libc::SYS_sched_setattr, thread.as_raw_pid(), &raw const attributes, 0) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// The time for which a thread has been ready to run and had no core.
+pub struct CoreWaits {
+    statistics: Option<File>,
+    nanos: u64,
+}
+
+impl CoreWaits {
+    /// Follows the calling thread, from its start.
+    pub fn of_this_thread() -> Self {
+        Self { statistics: File::open("/proc/thread-self/schedstat").ok(), nanos: 0 }
+    }
+
+    /// The time since the last call, or zero on a kernel that does not count it.
+    pub fn take(&mut self) -> Duration {
+        let mut text = [0; 64];
+        let length = self.statistics.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);
+        let total = String::from_utf8_lossy(&text[..length]).split(' ').nth(1).and_then(|nanos| nanos.parse().ok());
+        let before = std::mem::replace(&mut self.nanos, total.unwrap_or(0));
+        Duration::from_nanos(self.nanos.saturating_sub(before))
     }
 }

@@ -4,6 +4,7 @@ mod faults;
 mod hosts;
 mod library;
 mod nbd;
+mod notices;
 mod program;
 mod scene;
 mod stage;
@@ -65,6 +66,8 @@ struct Report<'a> {
     declarations: usize,
     /// Absent where the clocks or the faults are not known well enough to time a notice.
     longest_notice_ms: Option<f64>,
+    /// Each notice that a working task heard, slowest first. There are none where they cannot be timed.
+    notices: Vec<notices::Notice>,
     /// Faults injected, and other things of note, by kind.
     counts: BTreeMap<&'static str, u64>,
 }
@@ -112,6 +115,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let timed = watcher.finish() && !args.no_faults;
 
     let mut record = scene.record();
+    notices::note_deliveries(&scene, &mut record);
     if args.no_faults {
         // Any processor may have been cut off at any time.
         let always = |name: &String| Outage { processor: Some(name.clone()), during: Span::open(0) };
@@ -134,6 +138,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         tasks: record.tasks.len(),
         declarations: record.deaths.len(),
         longest_notice_ms: timed.then(|| Duration::from_nanos(longest_notice).as_secs_f64() * 1e3),
+        notices: if timed { notices::list(&record) } else { Vec::new() },
         counts: scene.counts(),
     };
     drop(record);

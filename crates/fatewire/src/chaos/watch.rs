@@ -55,7 +55,7 @@ struct Follower {
 }
 
 /// The wall clock less ours, from the quickest of a few readings.
-fn wall_offset() -> Nanos {
+pub fn wall_offset() -> Nanos {
     let read = |_| {
         let (before, wall) = (now(), SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default());
         (now() - before, super::nanos(wall).wrapping_sub(before))

@@ -1,9 +1,10 @@
 //! The load: threads that each run one task after another, and write down what each asked and was told.
 
 use super::scene::{OPERATIONS_MAX, PAGES, Scene};
-use super::{library, nbd, now, program};
+use super::{library, nanos, nbd, now, program};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Mapping, NEVER, Nanos, Op, Outcome, Region, RegionIndex, Span, Task, TaskIndex};
+use fatewire_sys::priority::CoreWaits;
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -166,13 +167,16 @@ fn live(scene: &Scene, kind: Kind, pace: Duration, random: &mut StdRng) {
     let end = Instant::now() + Duration::from_millis(random.random_range(500..20_000));
     // A task leaves some of its mappings untouched for a while, so that mapping and touching differ.
     let (mut used, mut unflushed) = (wish.maps.len().min(1), BTreeSet::new());
+    let mut core_waits = CoreWaits::of_this_thread();
     while Instant::now() < end && !scene.closing.load(Relaxed) {
+        core_waits.take();
         used = wish.maps.len().min(used + usize::from(random.random_ratio(1, 1000)));
         let count = if used == 0 { 0 } else { random.random_range(1..=BATCH_MAX) };
         let ops = (0..count).map(|_| request(scene, &wish, wish.maps[random.random_range(0..used)], random)).collect();
         let pause = Duration::from_micros(random.random_range(0..2000)).max(pace * count * 2);
         if let Err(Noticed(at)) = perform(scene, &mut *client, ops, &mut unflushed).and_then(|_| client.rest(pause)) {
-            return note(scene, &wish, |task, _| task.noticed = at);
+            let core_wait = nanos(core_waits.take());
+            return note(scene, &wish, |task, _| (task.noticed, task.core_wait) = (at, core_wait));
         }
     }
     if scene.closing.load(Relaxed) || random.random_ratio(2, 3) {

@@ -286,8 +286,13 @@ fn chaos(options: &str) -> Vec<String> {
 #[test]
 fn a_short_run_of_chaos_breaks_no_promise_and_leaves_the_rack_empty() {
     let cluster = Cluster::up();
-    let kept = kept(&crate::harness::output(cluster.command(&[]).args(chaos("--seed 1 --seconds 30"))).ok());
+    let report = crate::harness::output(cluster.command(&[]).args(chaos("--seed 1 --seconds 30"))).ok();
+    let kept = kept(&report);
     assert!([1, 2, 3, 4, 5, 7, 8, 10].iter().all(|promise| kept.contains(promise)), "{kept:?}");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    let is_explained = |notice: &Value| notice["delivered_ms"].is_f64() && notice["core_wait_ms"].is_f64();
+    let notices = report["notices"].as_array().unwrap();
+    assert!(report["longest_notice_ms"].is_null() || notices.iter().any(is_explained), "{notices:?}");
     let status = cluster.status();
     assert!(status.regions.is_empty() && status.parts.iter().all(|part| part.state == PartHealth::Live));
 }
