@@ -51,7 +51,7 @@ pub struct Scene {
     pub writers: usize,
     pub programs: usize,
     writes_per_second: u64,
-    others: Vec<String>,
+    others: Vec<PartStatus>,
     /// Starts every name, and is new for each run.
     prefix: String,
     regions: Vec<RegionName>,
@@ -78,7 +78,7 @@ impl Scene {
             if args.programs { (args.tasks.div_ceil(RELAY_SHARE), args.tasks) } else { (args.tasks, 0) };
         Ok(Self {
             victim: victim.clone(),
-            others: blades.iter().map(|part| part.name.clone()).filter(|name| *name != victim.name).collect(),
+            others: blades.iter().copied().filter(|part| part.name != victim.name).cloned().collect(),
             config,
             rack,
             writers,
@@ -120,9 +120,14 @@ impl Scene {
     }
 
     pub fn create_regions(&mut self, client: &mut Client) -> anyhow::Result<()> {
-        let other = |index: usize| self.others[index % self.others.len()].clone();
-        let touched = |index| vec![self.victim.name.clone(), other(index)];
-        let untouched = |index| vec![other(index), other(index + 1)];
+        let other = |index: usize| &self.others[index % self.others.len()];
+        // The rack would part two copies that share a host, and might move one of them to the doomed blade.
+        let pair = |first: &PartStatus, index: usize| {
+            let apart = (index..index + self.others.len()).map(other).find(|second| second.host != first.host);
+            vec![first.name.clone(), apart.unwrap_or(other(index)).name.clone()]
+        };
+        let touched = |index| pair(&self.victim, index);
+        let untouched = |index| pair(other(index), index + 1);
         let mut wanted = vec![
             (NEIGHBOUR, format!("{}-near", self.prefix), MIRRORED, touched(0)),
             (NEIGHBOUR, format!("{}-far", self.prefix), MIRRORED, untouched(0)),
