@@ -35,7 +35,9 @@ pub use driver::{Driver, Interest, Ready};
 pub use error::LinkError;
 pub use mail::Mailbox;
 pub use roll_call::Visitor;
-pub use serve::{Options, hasten, raise_descriptor_limit, run_favoured, run_ordinarily, run_urgently, serve};
+pub use serve::{
+    Options, hasten, raise_descriptor_limit, reserve_descriptors, run_favoured, run_ordinarily, run_urgently, serve,
+};
 
 use fatewire_wire::Time;
 use rustix::time::{ClockId, clock_gettime};

@@ -48,8 +48,8 @@ pub fn raise_descriptor_limit() {
 }
 
 /// Makes room for `count` descriptors now. Once a process has threads, each doubling of its table stops whoever opens
-/// one for an RCU grace period, which is tens of milliseconds.
-fn reserve_descriptors(count: u64, any: impl AsFd) {
+/// one for an RCU grace period, which is tens of milliseconds, and longer on a crowded host.
+pub fn reserve_descriptors(count: u64, any: impl AsFd) {
     let last = count.min(getrlimit(Resource::Nofile).current.unwrap_or(count)).saturating_sub(1);
     // The table never shrinks, and without this it grows when it must.
     let _ = rustix::io::fcntl_dupfd_cloexec(any, last.try_into().unwrap_or(0));

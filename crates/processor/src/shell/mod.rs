@@ -11,7 +11,7 @@ mod logs;
 use crate::{ClientId, Local, Processor};
 use clients::Clients;
 use fatewire_config::{Config, socket};
-use fatewire_net::{Driver, Interest, Listener, now, run_urgently};
+use fatewire_net::{Driver, Interest, Listener, now, reserve_descriptors, run_urgently};
 use fatewire_sys::packet::PacketListener;
 use fatewire_sys::untrusted;
 use fatewire_wire::machine::Exit;
@@ -62,6 +62,8 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let join = config.join(part, links.address());
 
     let mut driver = Driver::new(&authority.part(name))?;
+    // Each task brings a socket and a pidfd, and heartbeats must not wait while the table grows.
+    reserve_descriptors(2 * u64::from(config.tables.tasks), &driver);
     driver.listen(links)?;
     driver.watch(&listener, LISTENER, Interest::Read)?;
     let (termination, raised) = UnixStream::pair()?;
