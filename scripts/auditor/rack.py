@@ -66,7 +66,7 @@ class Rack:
 
     def deliveries(self) -> dict[str, int]:
         """When the processor blades' logs say that they gave each failed task its notice."""
-        times = {}
+        times: dict[str, int] = {}
         for log in Path(self.command[-1], "logs").glob("*proc*.log"):
             for line in log.read_text().splitlines():
                 if '"delivered notices"' in line and line.endswith("}"):

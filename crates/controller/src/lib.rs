@@ -87,7 +87,7 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
 
     let others = (0..).zip(config.controllers()).filter(|(_, endpoint)| endpoint.name != name);
     let mut front = Front::new(replica, config.timing, others);
-    fatewire_net::run_urgently();
+    driver.take_control();
     loop {
         driver.turn(&mut front, Time::NEVER);
         if let Some(exit) = front.exit() {

@@ -145,7 +145,7 @@ where
         Ok(started) => started,
         Err(error) => return Exit::Failed(format!("cannot start to serve: {error}")),
     };
-    run_urgently();
+    driver.take_control();
     loop {
         driver.turn(&mut control, Time::NEVER);
         if let Some(exit) = control.exit().or_else(|| lanes.failure.get().cloned()) {

@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 pub mod account;
+pub mod boost;
 pub mod folder;
 pub mod inherit;
 pub mod kernel;

@@ -16,6 +16,7 @@ use crate::queue::{Queue, Spares};
 use crate::serve::Outbox;
 use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
+use fatewire_sys::boost::Watchdog;
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use std::collections::VecDeque;
@@ -73,6 +74,8 @@ pub struct Driver<Mail = ()> {
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
     kernel: waiting::KernelSchedule,
+    /// It is set on a part's control thread.
+    watchdog: Option<Watchdog>,
     precedence: Precedence,
     /// Links with bulk input, which this turn reads last, and whether each one's socket is readable.
     deferred: Vec<(LinkId, bool)>,
@@ -112,6 +115,7 @@ impl<Mail> Driver<Mail> {
             polled: Polled::default(),
             offers_rings: false,
             kernel: waiting::KernelSchedule::default(),
+            watchdog: None,
             precedence: Precedence::default(),
             deferred: Vec::new(),
             dirty: Vec::new(),

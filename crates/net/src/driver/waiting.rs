@@ -3,6 +3,7 @@
 use super::Driver;
 use crate::idle::wait;
 use crate::now;
+use fatewire_sys::boost::Watchdog;
 use fatewire_wire::Time;
 use std::time::Duration;
 
@@ -31,6 +32,15 @@ impl KernelSchedule {
 }
 
 impl<Mail> Driver<Mail> {
+    /// Makes the calling thread a part's control thread. It runs ahead of ordinary threads, and lends them its priority
+    /// if it is blocked anywhere but in this driver's wait.
+    pub fn take_control(&mut self) {
+        let started = Watchdog::start();
+        self.watchdog =
+            started.inspect_err(|error| tracing::warn!("a crowded host may delay heartbeats: {error}")).ok();
+        crate::run_urgently();
+    }
+
     /// Whether a turn that does not wait would do nothing. This makes no system call, so it is false unless the driver
     /// has rings, and the kernel has lately been asked about everything else.
     #[inline]
@@ -53,7 +63,7 @@ impl<Mail> Driver<Mail> {
     }
 
     pub(super) fn await_events(&mut self, until: Time) {
-        let Self { idle, poller, events, mailbox, polled, links, kernel, .. } = self;
+        let Self { idle, poller, events, mailbox, polled, links, kernel, watchdog, .. } = self;
         self.precedence.wakes_peers = idle.woke_peer;
         let mut has_work = |time| {
             if polled.links.is_empty() || kernel.is_due(time) {
@@ -74,7 +84,11 @@ impl<Mail> Driver<Mail> {
             mailbox.set_asleep(true);
             let has_work = mailbox.is_filled() || polled.have_work(links) || polled.sleep(links);
             let until = if has_work { start } else { until };
-            wait(poller, events, (until != Time::NEVER).then(|| until.since(now())));
+            let mut sleep = || wait(poller, events, (until != Time::NEVER).then(|| until.since(now())));
+            match watchdog {
+                Some(watchdog) => watchdog.rest(sleep),
+                None => sleep(),
+            }
             polled.wake(links);
             kernel.asked = now();
             idle.slept(start, kernel.asked);

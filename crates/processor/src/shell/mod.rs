@@ -11,7 +11,7 @@ mod logs;
 use crate::{ClientId, Local, Processor};
 use clients::Clients;
 use fatewire_config::{Config, socket};
-use fatewire_net::{Driver, Interest, Listener, now, reserve_descriptors, run_urgently};
+use fatewire_net::{Driver, Interest, Listener, now, reserve_descriptors};
 use fatewire_sys::packet::PacketListener;
 use fatewire_sys::untrusted;
 use fatewire_wire::machine::Exit;
@@ -73,7 +73,7 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let clients = Clients::new(name, part.rack, authority);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
     processor.share_host(config.local_processors(part.rack).count(), config.cores.len());
-    run_urgently();
+    driver.take_control();
 
     let (mut heard, mut inherited) = (Vec::new(), true);
     let (mut readable, mut last_read, mut accept_again) = (BTreeSet::new(), ClientId(0), Time::NEVER);
