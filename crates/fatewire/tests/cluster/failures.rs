@@ -320,3 +320,13 @@ fn chaos_without_faults_judges_those_that_someone_else_injects() {
     let kept = kept(&run.finish().ok());
     assert!([3, 4, 7].iter().all(|promise| kept.contains(promise)), "{kept:?}");
 }
+
+/// The kernel stops a thread for an RCU grace period each time that it must enlarge its process's table of descriptors.
+#[test]
+fn a_processor_has_room_for_its_tasks_descriptors_before_the_first_comes() {
+    let cluster = Cluster::up();
+    let processor = cluster.status().parts.into_iter().find(|part| part.name == "r0-proc0").unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", processor.pid)).unwrap();
+    let room: u64 = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap().trim().parse().unwrap();
+    assert!(room >= 1024, "{room}");
+}
