@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 
+use super::signals::again;
 use super::{Handled, Hitch, Phase, Tracer};
 use crate::proc;
 
@@ -67,6 +68,12 @@ impl Tracer {
         }
         let is_gone = has_ended || matches!(stop, Stop::Exiting | Stop::Exec);
         match hold.stage {
+            // A thread that was interrupted while it was stopped stops once more, before it looks at signals.
+            Stage::Taking(taker, _)
+                if taker == id && stop == Stop::Paused && proc::is_pending_for_process(id, libc::SIGCHLD) =>
+            {
+                return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+            }
             Stage::Taking(taker, mask) if taker == id => {
                 let has_news = self.reaper_hold.take().is_some_and(|hold| hold.has_news);
                 return if has_ended { Ok(false) } else { self.take_signal(id, stop, mask, has_news) };
@@ -85,11 +92,18 @@ impl Tracer {
     }
 
     fn approach_signal(&mut self, id: Tracee, stop: Stop) -> Result<bool, Hitch> {
+        let is_finishing = self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Finishing(_)));
         let is_free = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
         if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
             self.reaper_hold = None;
         } else if stop != Stop::Paused {
             id.interrupt()?;
+            // A call that is being made again could read the signal before the interrupt stops it, so it starts later.
+            let call = id.registers()?;
+            if is_finishing && stop == Stop::CallExit && call.rax.cast_signed() == -i64::from(libc::ENOSYS) {
+                id.set_registers(&again(call))?;
+                return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+            }
         } else if is_free {
             let mask = id.swap_signal_mask(!(1 << (libc::SIGCHLD - 1)))?;
             self.reaper_hold.iter_mut().for_each(|hold| hold.stage = Stage::Taking(id, mask));
