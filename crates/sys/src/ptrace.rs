@@ -194,6 +194,13 @@ impl Tracee {
         i32::try_from(id).map(Self).map_err(io::Error::other)
     }
 
+    /// Whether a thread in a tracing stop is stopped by job control, and not only for its tracer.
+    pub fn is_stopped_by_job_control(self) -> bool {
+        let stops = [libc::SIGSTOP, libc::SIGTSTP, libc::SIGTTIN, libc::SIGTTOU];
+        // The request fails for a thread that has been left in its group stop.
+        self.signal_information().map_or(true, |words| stops.contains(&words[0].cast_signed()))
+    }
+
     /// The process that sent the signal of a [`Stop::Signal`].
     pub fn signal_sender(self) -> io::Result<u32> {
         Ok(self.signal_information()?[4])

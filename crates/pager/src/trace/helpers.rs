@@ -210,9 +210,13 @@ impl Tracer {
         self.helpers.signals.remove(index).is_some()
     }
 
-    /// Whether the thread's process has a child, other than a helper, in one of these states.
+    /// Whether the thread's process has a child, other than a helper, in one of these states. A stop that only the
+    /// tracer knows of does not count.
     pub(super) fn has_own_child_in(&self, id: Tracee, states: &[char]) -> bool {
-        let is_so = |child: &Tracee| proc::state(*child).is_some_and(|state| states.contains(&state));
+        let is_so = |child: &Tracee| {
+            proc::state(*child)
+                .is_some_and(|state| states.contains(&state) && (state != 't' || child.is_stopped_by_job_control()))
+        };
         children(id, 0).iter().any(|child| !self.is_helper(*child) && is_so(child))
     }
 }
