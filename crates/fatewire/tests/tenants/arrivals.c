@@ -42,7 +42,8 @@ static int receive_and_read(void) {
     MUST(!pthread_create(&pusher, NULL, push, map(COUNT * PAGE, 0)));
     memset(target, 0x55, COUNT * PAGE);
     MUST(write(SOCKET, "", 1) == 1);
-    MUST(pread(pass(SOCKET, -1), target, COUNT * PAGE, 0) == COUNT * PAGE);
+    int file = pass(SOCKET, -1);
+    MUST(pread(file, target, COUNT * PAGE, 0) == COUNT * PAGE);
     for (int i = 0; i < COUNT; i++) expect(target + i * PAGE, i + 1, "after a direct read");
     /* Where a ring could open such a descriptor unseen, it may open nothing. */
     int opened = ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_OPENAT, .fd = AT_FDCWD, .addr = (uintptr_t)"/"});
@@ -51,6 +52,18 @@ static int receive_and_read(void) {
     struct msghdr message = {0};
     int received = ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_RECVMSG, .fd = -1, .addr = (uintptr_t)&message});
     MUST(received == (opened == -EACCES ? -EACCES : -EBADF));
+    /* A ring keeps a registered file open after its descriptor has been closed, so eviction must not resume. */
+    MUST(!syscall(SYS_io_uring_register, ring.fd, IORING_REGISTER_FILES, &file, 1) && !close(file));
+    unsigned char is_local[COUNT];
+    for (int tenth = 0; getenv("FATEWIRE_TEST_NFS") && tenth < 30; tenth++, usleep(100000)) {
+        MUST(!munmap(memset(map(COUNT * PAGE, 0), 1, COUNT * PAGE), COUNT * PAGE));
+        MUST(!mincore(target, COUNT * PAGE, is_local));
+        if (memchr(is_local, 0, COUNT)) WRONG("a page was evicted %d tenths of a second after the close", tenth);
+    }
+    memset(target, 0x55, COUNT * PAGE);
+    struct io_uring_sqe fixed = {.opcode = IORING_OP_READ, .flags = IOSQE_FIXED_FILE, .addr = (uintptr_t)target, .len = COUNT * PAGE};
+    MUST(ask_ring(&ring, fixed) == COUNT * PAGE);
+    for (int i = 0; i < COUNT; i++) expect(target + i * PAGE, i + 1, "after a direct read of a registered file");
     return puts("right"), 0;
 }
 

@@ -33,6 +33,8 @@ pub(super) struct Scans {
     running: Option<JoinHandle<(bool, Duration)>>,
     due: Option<Instant>,
     clean_in_a_row: u8,
+    /// Whether a ring has registered files. They stay open without a descriptor, so no scan can show that none is left.
+    pub may_miss_files: bool,
 }
 
 impl Tracer {
@@ -81,7 +83,7 @@ impl Tracer {
             scans.clean_in_a_row = scans.clean_in_a_row.saturating_add(1);
             if found {
                 self.bar_eviction();
-            } else if scans.clean_in_a_row > CLEAN_SCANS {
+            } else if scans.clean_in_a_row > CLEAN_SCANS && !scans.may_miss_files {
                 self.pager.eviction_barred.store(false, SeqCst);
             }
         } else if scans.running.is_none()

@@ -1,5 +1,6 @@
 //! The seccomp filter, which picks the few calls that the tracer must see.
 
+use fatewire_sys::ring::REGISTER_FILES;
 use fatewire_sys::tenant::Instruction;
 
 use super::kept::{FUTEX_OPERATION, FUTEX_WRITES};
@@ -77,6 +78,8 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS2)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_PBUF_RING)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_FILES[0])]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_FILES[1])]),
         (SYS_mlockall, &[]),
         (SYS_fork, &[]),
         (SYS_vfork, &[]),

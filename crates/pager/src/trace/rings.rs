@@ -65,7 +65,9 @@ impl Tracer {
     }
 
     pub(super) fn enter_ring_register(&mut self, id: Tracee, registers: &Registers) -> Handled {
-        if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
+        if ring::REGISTER_FILES.contains(&(int(registers.rsi) & i32::MAX)) {
+            self.direct_scans.may_miss_files = true;
+        } else if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
             if let Some(image) = self.image(id) {
                 image.has_registered.store(true, SeqCst);
                 let space = Arc::clone(&image.space);
