@@ -84,6 +84,7 @@ All of these were reasoned through, and only the task-wide filter was tried.
 | A direct descriptor on NFS, by a Unix socket | On a host with such a mount, `recvmsg` stops, and the process's descriptors are checked before it returns. Without that, a read made at once was lost in both of two runs on Linux 6.12. |
 | The same by `pidfd_getfd` | It is checked like an `open`. |
 | The same, opened by a ring or received by its `recvmsg` | On such a host those requests get `EACCES`. |
+| The same, registered with a ring and then closed | Once a task has registered files, eviction never resumes. Without that it resumed after 1.1 s on Linux 6.12. |
 | An inherited ring, which has no restriction | The program stays local. Only an exec from an unpaged process is checked. |
 | A ring by `pidfd_getfd` | `EPERM` |
 | A shared mapping of a file that the task serves by FUSE | `ENODEV`. Its `munmap` waits for the server while it holds the lock that the tracer needs, and the server's next call waits for the tracer. |
@@ -97,5 +98,6 @@ most such hosts would not page at all. Probing the address space's lock before e
   arrives without an `open` on a host that had no such mount when the task started. To close the first, any shared descriptor on NFS
   would have to stop eviction, even a redirected standard input. To close the second, every `recvmsg` on every host would have to
   stop, since neither a filter nor a ring's restrictions can be added later from outside.
+- Eviction resumes about a second after the last such descriptor is closed, even if an asynchronous read of it is still in flight.
 - The tracer can still wait for an address space's lock while a FUSE or NFS server outside the task hangs. With a server inside
   the task it can wait if a shared mapping is made writable by `mprotect`, or if a fault on a served file is on its second try.
