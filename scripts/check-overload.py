@@ -104,7 +104,7 @@ def main() -> int:
     args.folder.mkdir(parents=True, exist_ok=True)
 
     binary, lasting = f"--binary={args.binary}", f"--seconds={args.seconds}"
-    load = [f"--rate={100_000 * CORES // 32}", f"--size={32 * CORES}MiB", f"--hogs={CORES}"]
+    load = [f"--rate={100_000 * CORES // 32}", f"--size={32 * CORES}MiB", f"--hogs={CORES}", "--repeats=1"]
     commands = {"busy": [f"{HERE}/bench-faults.py", "busy", binary, lasting, *load]}
     for seed in args.audit:
         links = "shared" if seed % 2 else "sockets"
