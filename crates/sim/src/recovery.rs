@@ -8,7 +8,7 @@ use fatewire_blade::Store;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, Nanos, Outcome, RegionIndex};
 use fatewire_check::{Limits, Promise, Tally, judge};
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::command::Command;
 use fatewire_wire::switch::{Answer, Question, ToSwitch};
 use fatewire_wire::view::{GroupRow, PartKind, PartState, RegionState, TaskState};
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, Machine, Time, decode};
@@ -187,12 +187,7 @@ impl Rig {
     /// Has a new task read all of a region, and then write to it.
     fn read_back(&mut self, region: RegionIndex) -> Result<(), String> {
         if let Some(remedy) = self.remedy(region) {
-            match self.command(remedy) {
-                Ok(_) => {}
-                // The remedy has taken effect, and a real client would ask again until its links have been looked at.
-                Err(Refusal::Busy(_)) if self.run_until(PATIENCE, |rig| rig.view().pending.is_empty()) => {}
-                Err(refusal) => return Err(format!("r{region} cannot be healed: {refusal}")),
-            }
+            self.command(remedy).map_err(|refusal| format!("r{region} cannot be healed: {refusal}"))?;
         }
         let (first, page) = (self.diary.borrow().record.ops.len(), self.diary.borrow().pages[region][0]);
         let processor = self.parts(PartKind::Processor)[0];

@@ -224,13 +224,13 @@ fn late_word_from_a_deposed_switch_does_not_turn_a_processor_back() {
 
 #[test]
 fn a_silent_part_costs_its_timeout_and_little_more() {
-    for (switch, extra) in [(true, 55), (false, 20)] {
+    for (switch, silence, extra) in [(true, 100 * MILLISECOND, 55), (false, SECOND, 20)] {
         for offset in (0..100).step_by(20) {
             play(|it| {
                 it.rig.run_for(offset * MILLISECOND);
                 it.fault(Fault::Pause(if switch { it.s0 } else { it.a }));
                 it.stuck(it.t0, Write, 0);
-                let timeout = it.rig.timed_by(if switch { it.s1 } else { it.s0 }, SECOND);
+                let timeout = it.rig.timed_by(if switch { it.s1 } else { it.s0 }, silence);
                 it.rig.run_for(timeout + extra * MILLISECOND);
                 assert!(it.rig.task_idle(it.t0));
             });

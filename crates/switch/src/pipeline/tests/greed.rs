@@ -87,6 +87,21 @@ fn a_flood_of_writes_to_many_extents_fits_in_the_link_and_lets_another_tenant_pa
 }
 
 #[test]
+fn a_flood_of_writes_ends_without_any_timeout_if_its_ports_send_again() {
+    for durable in [true, false] {
+        let mut rig = flood(Op::Write, durable, 100);
+        while !rig.io.to_blades.is_empty() {
+            answer_all(&mut rig);
+            for (port, slot) in std::mem::take(&mut rig.io.retries) {
+                let nth = u32::from(port) * 256 + u32::from(slot);
+                rig.request((1 + port / 64, port % 64, slot), Op::Write, nth % 100, nth / 100);
+            }
+        }
+        assert_eq!(rig.count(Status::Ok), FLOOD as usize);
+    }
+}
+
+#[test]
 fn a_tenant_gets_no_more_of_a_link_by_spreading_its_requests_over_extents() {
     for (op, durable) in [(Op::Read, false), (Op::Read, true), (Op::Write, false), (Op::Write, true)] {
         let mut rig = flood(op, durable, 20_000);
