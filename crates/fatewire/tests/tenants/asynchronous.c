@@ -4,6 +4,7 @@
 
 #include "advise.h"
 #include <linux/aio_abi.h>
+#include <sys/sendfile.h>
 
 enum { BYTES = 2 * MIB, PIECES = 1024, ROUNDS = 150 };
 static int file, other, by_ring;
@@ -129,6 +130,18 @@ static void a_ring_from_elsewhere_takes_no_requests(void) {
     MUST(syscall(SYS_io_uring_enter, other, 0, 0, 0, NULL, 0) < 0 && errno == ENOSYS);
 }
 
+static void only_a_splice_that_touches_a_mapped_file_is_refused(void) {
+    int ends[2];
+    MUST(!pipe(ends) && pwrite(other, memset(map(BYTES, 0), 7, BYTES), BYTES, 0) == BYTES);
+    MUST(sendfile(file, other, &(off_t){16}, MIB) < 0 && errno == EINVAL);
+    MUST(sendfile(ends[1], file, &(off_t){0}, PAGE) < 0 && errno == EINVAL);
+    MUST(sendfile(ends[1], other, &(off_t){0}, PAGE) == PAGE);
+    MUST(splice(ends[0], NULL, file, NULL, PAGE, 0) < 0 && errno == EINVAL);
+    MUST(splice(ends[0], NULL, other, NULL, PAGE, 0) == PAGE);
+    MUST(sendfile(-1, other, NULL, PAGE) < 0 && errno == EBADF);
+    expect_written(7, 0);
+}
+
 #define SCENE(play, by_ring) {#play "/" #by_ring, play, by_ring}
 enum { AIO, RING };
 static const struct { const char *name; void (*play)(void); int by_ring; } scenes[] = {
@@ -137,6 +150,7 @@ static const struct { const char *name; void (*play)(void); int by_ring; } scene
     SCENE(many_buffers_tear_no_page, AIO), SCENE(many_buffers_tear_no_page, RING),
     SCENE(a_later_call_adds_nothing_to_a_write, AIO), SCENE(safe_calls_are_served, AIO),
     SCENE(a_batch_ends_before_its_first_unsafe_request, AIO), SCENE(a_ring_from_elsewhere_takes_no_requests, RING),
+    SCENE(only_a_splice_that_touches_a_mapped_file_is_refused, AIO),
 };
 
 int main(int count, char **arguments) {

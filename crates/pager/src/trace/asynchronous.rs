@@ -1,8 +1,9 @@
-//! AIO and io_uring in a task that has mapped files.
+//! AIO, io_uring and splicing in a task that has mapped files.
 //!
 //! FUSE cuts a call after 256 pages of its buffers, and the file's server keeps pages whole by looking at the caller's
 //! system call. A thread that makes an asynchronous call is not waiting in it. So an AIO request on a mapped file is
 //! refused if FUSE could end a piece of it within a page. A ring's requests cannot be seen, so the task has no rings.
+//! The kernel cuts a splice wherever its pipe fills, so none may touch a mapped file.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -64,6 +65,21 @@ impl Tracer {
         id.set_registers(&Registers { rsi: taken, ..call })?;
         self.thread(id).phase = Phase::Calling(Call::Submit { count });
         self.resume(id, Resume::UntilCallExit)
+    }
+
+    /// Deals with the entry to `sendfile`, `splice` or `copy_file_range`. Programs take `EINVAL` from these to mean
+    /// that they should read and write instead.
+    pub(super) fn enter_splice(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let second = if call.orig_rax.cast_signed() == libc::SYS_sendfile { call.rsi } else { call.rdx };
+        let is_safe = |fd: u64| {
+            matches!(self.is_mapped_file(id, fd & u64::from(u32::MAX)), Ok(false) | Err(Obstacle::Refused(libc::EBADF)))
+        };
+        if is_safe(call.rdi) && is_safe(second) {
+            self.resume(id, Resume::Run(0))
+        } else {
+            self.answer(id, call, -libc::EINVAL)
+        }
     }
 
     /// Gives the program back the count of a batch that was shortened.

@@ -104,7 +104,13 @@ const TRACED: &[(i64, &[Test])] = {
 const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
 
 /// These stop too if the task has mapped files.
-const SUBMITTING: &[(i64, &[Test])] = &[(libc::SYS_io_submit, &[]), (libc::SYS_io_uring_enter, &[])];
+const SUBMITTING: &[(i64, &[Test])] = &[
+    (libc::SYS_io_submit, &[]),
+    (libc::SYS_io_uring_enter, &[]),
+    (libc::SYS_sendfile, &[]),
+    (libc::SYS_splice, &[]),
+    (libc::SYS_copy_file_range, &[]),
+];
 
 const LOAD: u16 = 0x20;
 const AND: u16 = 0x54;

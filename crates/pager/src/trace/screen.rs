@@ -35,6 +35,7 @@ impl Tracer {
             _ if !is_native => self.enter_foreign_call(id, architecture),
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
             libc::SYS_io_submit => self.enter_submit(id),
+            libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => self.enter_splice(id),
             libc::SYS_kill => self.enter_kill(id),
             libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {
                 self.enter_shared_mmap(id, id.registers()?)
