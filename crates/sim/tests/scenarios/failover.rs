@@ -5,7 +5,6 @@ use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND};
 
-/// `NoDedupe`
 #[test]
 fn a_write_sent_again_to_a_new_switch_applies_once() {
     play(|it| {
@@ -15,7 +14,6 @@ fn a_write_sent_again_to_a_new_switch_applies_once() {
     });
 }
 
-/// `NoReconcile`
 #[test]
 fn a_new_switch_levels_a_write_that_only_one_replica_got() {
     play(|it| {
@@ -27,7 +25,6 @@ fn a_new_switch_levels_a_write_that_only_one_replica_got() {
     });
 }
 
-/// `NoReconcileRecords`
 #[test]
 fn the_replica_that_was_behind_gets_the_retry_records_too() {
     play(|it| {
@@ -66,7 +63,6 @@ fn levelling_may_be_cut_short_at_any_step() {
     }
 }
 
-/// `NoBladeFence`
 #[test]
 fn a_blade_refuses_the_old_switch_s_late_write() {
     play(|it| {
@@ -83,7 +79,6 @@ fn a_blade_refuses_the_old_switch_s_late_write() {
     });
 }
 
-/// `NoLease` and `AdmitWithoutLease`
 #[test]
 fn a_switch_that_is_cut_off_with_a_replica_and_a_processor_serves_nothing() {
     for verb in [Read, Write] {

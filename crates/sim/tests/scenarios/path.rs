@@ -5,7 +5,6 @@ use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Discard, Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
 
-/// `NoReadGate`
 #[test]
 fn a_read_waits_for_a_write_that_one_replica_lacks() {
     for change in [Write, Discard(1)] {
@@ -82,7 +81,6 @@ fn an_absorbed_write_is_not_applied_when_it_is_sent_again() {
     });
 }
 
-/// `NoCommitWait`
 #[test]
 fn a_write_waits_until_a_dead_replica_s_removal_is_committed() {
     play(|it| {
@@ -133,7 +131,6 @@ fn a_repeated_write_is_not_acknowledged_before_its_first_sending_is() {
     });
 }
 
-/// `NoHold`, and with a failover `NoFenceInstall`
 #[test]
 fn a_dead_processor_s_queued_write_never_takes_effect() {
     for fail_over in [false, true] {

@@ -39,7 +39,6 @@ fn await_whole(it: &mut Scene) {
     });
 }
 
-/// `NoCopyGuard`
 #[test]
 fn a_copied_page_never_overwrites_a_live_write() {
     at_each_step(|it| {
@@ -70,7 +69,6 @@ fn from_the_mark_on_a_write_waits_for_the_newcomer() {
     });
 }
 
-/// `NoCopyBarrier`
 #[test]
 fn a_write_from_before_the_mark_reaches_the_newcomer() {
     with_either_lagging(|it, lagging, other| {
