@@ -94,7 +94,6 @@ fn a_switch_that_is_cut_off_with_a_replica_and_a_processor_serves_nothing() {
     }
 }
 
-/// `DeclareBeforeWait`
 #[test]
 fn a_new_switch_neither_serves_nor_declares_until_the_old_lease_is_over() {
     play(|it| {
@@ -110,7 +109,6 @@ fn a_new_switch_neither_serves_nor_declares_until_the_old_lease_is_over() {
     });
 }
 
-/// `DeclareAnyEpoch`
 #[test]
 fn the_old_switch_s_late_proposal_is_refused() {
     play(|it| {

@@ -92,7 +92,6 @@ fn a_write_waits_until_a_dead_replica_s_removal_is_committed() {
     });
 }
 
-/// `RelinkWithoutReplay`
 #[test]
 fn a_write_lost_with_a_link_s_tail_still_reaches_that_replica() {
     play(|it| {
@@ -106,7 +105,6 @@ fn a_write_lost_with_a_link_s_tail_still_reaches_that_replica() {
     });
 }
 
-/// `StaleGate`
 #[test]
 fn a_read_that_is_sent_again_waits_for_the_writes_in_between() {
     play(|it| {

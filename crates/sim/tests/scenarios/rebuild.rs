@@ -48,7 +48,6 @@ fn a_copied_page_never_overwrites_a_live_write() {
     });
 }
 
-/// `EarlyReads`
 #[test]
 fn a_newcomer_answers_no_read_until_it_is_whole() {
     at_each_step(|it| {
@@ -89,7 +88,6 @@ fn rely_on_the_newcomer(it: &mut Scene) {
     it.overwrite_and_let_the_retry_in();
 }
 
-/// `RebuildNoRecords`
 #[test]
 fn a_newcomer_gets_the_retry_records_from_before_its_mark() {
     play(|it| {
@@ -109,7 +107,6 @@ fn a_write_during_a_rebuild_reaches_the_newcomer_with_its_record() {
     });
 }
 
-/// `ResumeUnreconciled`
 #[test]
 fn a_failover_discards_a_write_that_only_the_newcomer_got() {
     at_each_step(|it| {
@@ -137,7 +134,6 @@ fn the_old_switch_s_late_copies_and_its_word_that_all_is_whole_are_refused() {
     });
 }
 
-/// `HighWater`
 #[test]
 fn a_write_that_a_later_one_has_passed_is_still_applied() {
     play(|it| {
