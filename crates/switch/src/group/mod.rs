@@ -298,6 +298,9 @@ impl Group {
                 names(&mut self.assignment.members.iter().map(|holder| holder.life))
             }
         };
+        if awaited.is_empty() {
+            return "waiting in the switch behind other requests; no part is known to be at fault".into();
+        }
         format!("waiting for {awaited} to answer, or to be declared dead by the controller")
     }
 
