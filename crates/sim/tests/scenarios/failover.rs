@@ -38,7 +38,6 @@ fn the_replica_that_was_behind_gets_the_retry_records_too() {
     });
 }
 
-/// `TailThenRecords`, `RecordsThenTail` and `TailAsImages`
 #[test]
 fn levelling_may_be_cut_short_at_any_step() {
     for (step, source_dies) in

@@ -57,7 +57,6 @@ fn a_newcomer_answers_no_read_until_it_is_whole() {
     });
 }
 
-/// `NewcomerNotAwaited` and `WholeBeforeCatchUp`
 #[test]
 fn from_the_mark_on_a_write_waits_for_the_newcomer() {
     at_each_step(|it| {
@@ -98,7 +97,6 @@ fn a_newcomer_gets_the_retry_records_from_before_its_mark() {
     });
 }
 
-/// `LiveWritesBeforeRecords` and `RebuildRecordsPastMark`
 #[test]
 fn a_write_during_a_rebuild_reaches_the_newcomer_with_its_record() {
     at_each_step(|it| {
@@ -117,7 +115,6 @@ fn a_failover_discards_a_write_that_only_the_newcomer_got() {
     });
 }
 
-/// `CopyWithoutEpoch` and `WholeAnyEpoch`
 #[test]
 fn the_old_switch_s_late_copies_and_its_word_that_all_is_whole_are_refused() {
     at_each_step(|it| {
