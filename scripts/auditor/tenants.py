@@ -14,8 +14,8 @@ from .storm import strike
 CAPS = ["12MiB", "24MiB", "40MiB"]  # The program has 64 MiB.
 
 
-def build(folder: Path) -> list[str]:
-    source, binary = Path(__file__).with_name("threads.c"), folder / "threads"
+def build(folder: Path, name: str = "threads") -> list[str]:
+    source, binary = Path(__file__).with_name(f"{name}.c"), folder / name
     subprocess.run(["cc", "-O2", "-pthread", "-o", binary, source], check=True)
     return [str(binary)]
 
