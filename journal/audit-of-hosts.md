@@ -24,7 +24,7 @@ The counts are from the last runs, at 7b667e3. The hosts' are those of `audit-ho
 
 | Also promised | Found |
 | --- | --- |
-| Copies that share a host are `degraded`, and move apart | They did, within 7 s of the host's return. |
+| Copies that share a host are `degraded`, and move apart | They did, within 8 s of the host's return. |
 | No task dies that a takeover would save | None did. |
 | A takeover within 300 ms of silence, or 1.5 s of a slow or half cut off host | At most 254 ms and 547 ms. |
 | Reads wait at most 150 ms for a silent blade | At most 131 ms. |
@@ -83,7 +83,7 @@ None breaks a numbered promise, and none is fixed.
 | Finding | Cause |
 | --- | --- |
 | `status` took 3.8 and 4.0 s, each as the leader's host went dark. Every other call took at most 0.72 s. | By reading: a replica that has answered the first step gets three more seconds for the second, since a large status takes time. The manual now says so. |
-| One needless takeover, 3.5 s into the rebuild after g returned. Nobody died, and writes stalled for 0.3 s. | The active switch missed g's heartbeats while the standby heard them. We suspect that they queued behind the rebuild, and did not measure it. It did not recur in the five other plays of that scene. |
+| One needless takeover, 3.5 s into the rebuild after g returned. Nobody died, and writes stalled for 0.3 s. | The active switch missed g's heartbeats while the standby heard them. We suspect that they queued behind the rebuild, and did not measure it. It did not recur in the four other plays of that scene that we examined. |
 | With g's link 50 to 100 ms slow, four volumes moved from its fast disk to its other one. | A slow link counts as a slow disk, and the move stays on the host. |
 | `status` calls a volume on a slow disk `unavailable` at times, though every request is answered. | It gives that state to any group that the switch reports as stalled. |
 | For under a second after a replica restarts, `status` says that the network is at fault. | The replica answers the caller before the leader has reached it. |
