@@ -80,7 +80,7 @@ notices may wait up to 250 ms where they waited 20. No run had that combination.
 | --- | --- | --- | --- | --- | --- | --- |
 | d3967ff | 835 | 8 · 51 | 4 | 1 | 46 | 33 · 98 |
 | 97e3be6, with the change | 834 | 7 · 37 | 1 | 0 | 15 | 40 · 94 |
-| [8488f0d](../docs/performance.md#a-fleet-on-separate-machines), whose miss was on a machine with 59% of its time stolen | 828 | 8 · 359 | 5 | 1 | 35 | 37 · 72 |
+| [8488f0d](figures-of-the-second-release.md#a-fleet-on-separate-machines), whose miss was on a machine with 59% of its time stolen | 828 | 8 · 359 | 5 | 1 | 35 | 37 · 72 |
 
 The first two ran on different days and machines, and no miss against one proves little. The first notices are the better evidence, and even
 they may owe something to quieter hosts: page rates were 14% higher. Leaders were as uneven as before, with 11, 8, 5, 0 and 0 racks.

@@ -46,7 +46,7 @@ lengthens the time with one copy by as much.
 
 ## Four cores and eight
 
-The 24 racks on 4-core machines, at commit 654a966, with the commands of [the performance page](../docs/performance.md#a-fleet-on-separate-machines):
+The 24 racks on 4-core machines, at commit 654a966, with the commands of [the later run](figures-of-the-second-release.md#a-fleet-on-separate-machines):
 
 | What | Result |
 | --- | --- |
@@ -132,7 +132,7 @@ One cost was quadratic, and we saw it by reading: every host's `up` polled the s
 ### 970 machines
 
 A later cluster, at 97e3be6, had 970 of the 1,000 machines that were allowed, since 30 that had served other runs still counted. It ran
-[once](../docs/performance.md#a-machine-for-every-part). No answer was wrong and no promise broken, but two times were far worse.
+[once](figures-of-the-second-release.md#a-machine-for-every-part). No answer was wrong and no promise broken, but two times were far worse.
 
 **A switch needs more than one core here.** One rack on 63 machines showed it first. The switch and its tunnel filled the core, an operation took
 33 ms at p50, and the clients took 21 to 25 s to write their pages, so they began to measure only around the last fault. The 22 that saw the switch
