@@ -66,6 +66,9 @@ Single runs at 25% local on 16 cores, beside other work, in seconds and processo
   address space, which took 14% of Go's time.
 - **We first judged a crowd by how long a yield took.** With `sched_autogroup`, a yield gives nothing to another session, and time that
   the hypervisor takes looks the same. A server now reads how long it has waited on a run queue.
+- **We turned the compressed cache off for a near rack without timing a compiler.** The evidence was a crowd, and caches whose values do not
+  compress. A clang build that nobody had tuned to then took 6.0 M faults and [10.8 times native, against 4.9](the-fault-path-measured.md).
+  The cache is the first suspect and the lost write marks the second. Neither has been tested, and that test comes before any other work here.
 
 ## What is left
 
