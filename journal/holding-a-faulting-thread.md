@@ -68,7 +68,8 @@ Single runs at 25% local on 16 cores, beside other work, in seconds and processo
   the hypervisor takes looks the same. A server now reads how long it has waited on a run queue.
 - **We turned the compressed cache off for a near rack without timing a compiler.** The evidence was a crowd, and caches whose values do not
   compress. A clang build that nobody had tuned to then took 6.0 M faults and [10.8 times native, against 4.9](the-fault-path-measured.md).
-  The cache is the first suspect and the lost write marks the second. Neither has been tested, and that test comes before any other work here.
+  We blamed the cache, but forcing it on did not help. In one run of each, side by side on 16 cores each, the build took 9.95 times native with
+  the cache off, and with it on had not finished when both were cut off. The lost write marks and the denser victims are the next suspects, and are untested.
 
 ## What is left
 
