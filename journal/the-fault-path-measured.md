@@ -27,7 +27,7 @@ slowdowns were 2.6, 5.2, 11, 11 and 18.
 
 The losses were not profiled. Two things show in the counts. Java and Polars wait 92 and 118 µs for a fault, where the others wait 15 to 49.
 And 99% of clang's six million faults were remote. The compressed cache is now off while misses are quick, and under the old commit it served
-three quarters of g++'s misses, so its absence is the first guess for clang.
+three quarters of g++'s misses, so its absence was the first guess for clang. [Forcing it on did not help](holding-a-faulting-thread.md#what-we-got-wrong), in one run.
 
 ## The other targets
 
