@@ -11,6 +11,7 @@ mod raft;
 mod replica;
 mod roster;
 mod switch;
+mod usage;
 mod web;
 
 pub use calls::{Clocks, RackReport, Report};
@@ -18,6 +19,7 @@ pub use client::{Client, Reading, Unreached};
 pub use raft::ReplicaId;
 pub use raft::disk::DiskError;
 pub use roster::Reports;
+pub use usage::add_usage;
 
 use fatewire_config::Config;
 use fatewire_net::{Driver, Listener};

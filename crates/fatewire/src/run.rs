@@ -4,7 +4,8 @@ use crate::cli::{self, Global, TaskArgs};
 use crate::units;
 use fatewire_client::{Options, Task, TaskKind};
 use fatewire_files::{Map, Maps};
-use fatewire_pager::{Ending, Exit, Job, LOCAL_BYTES_MIN};
+use fatewire_pager::{Ending, Exit, Job};
+use fatewire_wire::cap::CAP_BYTES_MIN;
 use std::ffi::OsString;
 use std::process::ExitCode;
 
@@ -49,8 +50,8 @@ impl Args {
 }
 
 fn local_size(text: &str) -> Result<u64, String> {
-    let too_small = || format!("a program needs at least {}", units::show_size(LOCAL_BYTES_MIN));
-    units::size(text).and_then(|bytes| if bytes >= LOCAL_BYTES_MIN { Ok(bytes) } else { Err(too_small()) })
+    let too_small = || format!("a program needs at least {}", units::show_size(CAP_BYTES_MIN));
+    units::size(text).and_then(|bytes| if bytes >= CAP_BYTES_MIN { Ok(bytes) } else { Err(too_small()) })
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {

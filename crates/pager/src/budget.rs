@@ -23,9 +23,10 @@ const PAGED_MIN: i64 = 1024;
 /// The overhead is measured again once this share of the cap has been filled, and at least these pages.
 const MEASURE_SHARE: i64 = 64;
 const MEASURE_PAGES_MIN: i64 = 128;
+const MOMENT_FRACTION_BITS: u32 = 24;
 
 pub struct Budget {
-    cap: i64,
+    cap: AtomicI64,
     charged: AtomicI64,
     /// The part of that which is the cache's.
     cached: AtomicI64,
@@ -44,6 +45,8 @@ pub struct Budget {
     /// works it off, so that faults need not wait for all of that.
     allowance: AtomicI64,
     evicted: AtomicI64,
+    /// The evictions so far, each as its share of the cap at the time, in fractions of a [`Moment`].
+    moments: AtomicI64,
     /// A count of evictions that fades, and when it last changed.
     evicted_lately: AtomicI64,
     last_eviction: Mutex<Instant>,
@@ -54,7 +57,8 @@ impl Budget {
         let [charged, cached, overhead, pinned, shared, forked, unshared, allowance, evicted, evicted_lately] =
             Default::default();
         Self {
-            cap,
+            cap: cap.into(),
+            moments: 0.into(),
             charged,
             cached,
             overhead,
@@ -72,21 +76,30 @@ impl Budget {
     }
 
     pub fn cap(&self) -> i64 {
-        self.cap
+        self.cap.load(Relaxed)
+    }
+
+    /// Changes the cap. What exceeds a lower one is tolerated while eviction works it off.
+    pub fn set_cap(&self, cap: i64) {
+        let limit = self.limit();
+        self.cap.store(cap, Relaxed);
+        self.tolerate(limit - self.limit());
+        self.allowance.fetch_min(self.excess().max(0), Relaxed);
+        self.measure_at.fetch_min(self.filled() + (cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
     }
 
     /// The most that may be charged.
     fn limit(&self) -> i64 {
-        (self.cap - self.overhead()).max((self.cached() + self.paged_min()).min(self.cap))
+        (self.cap() - self.overhead()).max((self.cached() + self.paged_min()).min(self.cap()))
     }
 
     fn paged_min(&self) -> i64 {
-        (self.cap / 4).max(PAGED_MIN)
+        (self.cap() / 4).max(PAGED_MIN)
     }
 
     /// The most that the cache may take.
     pub fn cache_room(&self) -> i64 {
-        (self.cap - self.overhead() - self.paged_min()).max(0)
+        (self.cap() - self.overhead() - self.paged_min()).max(0)
     }
 
     pub fn cached(&self) -> i64 {
@@ -100,9 +113,9 @@ impl Budget {
     /// Takes a new measurement of the overhead. A cap that has no room for any covers paged memory alone.
     pub fn set_overhead(&self, pages: i64) {
         let limit = self.limit();
-        self.overhead.store(if self.cap > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
+        self.overhead.store(if self.cap() > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
         self.tolerate(limit - self.limit());
-        self.measure_at.store(self.filled() + (self.cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
+        self.measure_at.store(self.filled() + (self.cap() / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
         self.awaits_measurement.store(false, Relaxed);
     }
 
@@ -124,22 +137,25 @@ impl Budget {
 
     /// How much to keep free. It follows the demand, since each free page costs faults to a program that nearly fits.
     pub fn reserve(&self) -> i64 {
-        let least = (self.cap / 4).min(4 * self.crumbs());
-        (least + self.evicted_lately.load(Relaxed) / 3).min((self.cap / 32).clamp((self.cap / 4).min(256), RESERVE_MAX))
+        let least = (self.cap() / 4).min(4 * self.crumbs());
+        (least + self.evicted_lately.load(Relaxed) / 3)
+            .min((self.cap() / 32).clamp((self.cap() / 4).min(256), RESERVE_MAX))
     }
 
     fn crumbs(&self) -> i64 {
-        (self.cap / 512).clamp(16, 64)
+        (self.cap() / 512).clamp(16, 64)
     }
 
     /// How many pages to evict at a time. A reclaimer and its port hold about four copies of a batch.
     pub fn batch(&self) -> usize {
-        usize::try_from((self.cap / 128).min(128).max(self.cap / 1024)).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
+        usize::try_from((self.cap() / 128).min(128).max(self.cap() / 1024))
+            .unwrap_or(0)
+            .clamp(BATCH_PAGES_MIN, BATCH_PAGES)
     }
 
     /// The most reads that one server may have in flight, which bounds its buffers.
     pub fn window(&self) -> usize {
-        usize::try_from(self.cap / 128).unwrap_or(0).clamp(32, 256)
+        usize::try_from(self.cap() / 128).unwrap_or(0).clamp(32, 256)
     }
 
     pub fn charged(&self) -> i64 {
@@ -206,6 +222,7 @@ impl Budget {
             self.evicted_lately.load(Relaxed) * i64::from(left.subsec_micros()) / i64::from(MEMORY.subsec_micros());
         self.evicted_lately.store(faded + pages, Relaxed);
         self.evicted.fetch_add(pages, Relaxed);
+        self.moments.fetch_add(((pages * i64::from(MOMENTS_PER_CAP)) << MOMENT_FRACTION_BITS) / self.cap(), Relaxed);
     }
 
     pub fn has_evicted(&self) -> bool {
@@ -213,7 +230,7 @@ impl Budget {
     }
 
     pub fn now(&self) -> Moment {
-        let [low, high, ..] = (self.evicted.load(Relaxed) * i64::from(MOMENTS_PER_CAP) / self.cap).to_le_bytes();
+        let [low, high, ..] = (self.moments.load(Relaxed) >> MOMENT_FRACTION_BITS).to_le_bytes();
         Moment::from_le_bytes([low, high])
     }
 
@@ -282,6 +299,18 @@ mod tests {
             budget.charge(cached);
             assert_eq!(budget.free(), free, "{cap} {overhead} {cached}");
         }
+    }
+
+    #[test]
+    fn a_lower_cap_is_worked_off_without_stopping_faults_or_moving_the_clock() {
+        let budget = Budget::new(1 << 16);
+        budget.record(Census::default(), Census { charged: 60_000, ..Census::default() });
+        budget.count_evictions(1 << 15);
+        budget.set_cap(1 << 14);
+        assert_eq!((budget.excess(), budget.now()), (60_000 + budget.reserve() - (1 << 14), MOMENTS_PER_CAP / 2));
+        assert!(budget.free() > 0);
+        budget.set_cap(1 << 17);
+        assert_eq!(budget.free(), (1 << 17) - 60_000);
     }
 
     #[test]

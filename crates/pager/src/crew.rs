@@ -8,7 +8,7 @@ const SPINS_MAX: usize = 4096;
 
 /// A bounded set of like threads.
 pub struct Crew {
-    most: usize,
+    most: AtomicUsize,
     awake: AtomicUsize,
     is_disbanded: AtomicBool,
     roster: Mutex<Roster>,
@@ -23,7 +23,13 @@ struct Roster {
 
 impl Crew {
     pub fn new(most: usize) -> Self {
+        let most = most.into();
         Self { most, awake: 0.into(), is_disbanded: false.into(), roster: Mutex::default(), call: Condvar::new() }
+    }
+
+    /// Changes how many may be put to work. Those that are at work go on until they rest.
+    pub fn set_most(&self, most: usize) {
+        self.most.store(most, Relaxed);
     }
 
     pub fn awake(&self) -> usize {
@@ -45,11 +51,12 @@ impl Crew {
     /// Puts one more thread to work, unless `enough` are. Returns whether the caller must start a new one.
     #[must_use]
     pub fn recruit(&self, enough: usize) -> bool {
-        if self.awake() >= enough.min(self.most) {
+        let enough = enough.min(self.most.load(Relaxed));
+        if self.awake() >= enough {
             return false;
         }
         let mut roster = lock(&self.roster);
-        if self.awake() >= enough.min(self.most) {
+        if self.awake() >= enough {
             return false;
         }
         self.awake.fetch_add(1, Relaxed);

@@ -20,7 +20,7 @@ const DISCARDS_AT_ONCE: usize = 8;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     let writer = write::Writer::open(pager)?;
-    let mut reclaimer = Reclaimer { pager, writer, data: vec![0; pager.budget.batch() * PAGE_BYTES] };
+    let mut reclaimer = Reclaimer { pager, writer, data: Vec::new() };
     while !pager.reclaimers.is_disbanded() {
         reclaimer.step()?;
     }
@@ -49,7 +49,10 @@ impl Reclaimer<'_> {
             std::thread::sleep(PAUSE);
             return Ok(());
         };
-        for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
+        // The size of a batch follows the cap.
+        self.data.resize(budget.batch() * PAGE_BYTES, 0);
+        self.data.shrink_to_fit();
+        for batch in victims.chunks(self.data.len() / PAGE_BYTES).filter(|_| space.under_clock.load(Relaxed)) {
             growth::grow_ahead(pager);
             let caches = is_worth_caching && pager.cache.is_on();
             relatives.evict_together(pager, &space, batch, |space, batch| self.evict(space, batch, caches))?;

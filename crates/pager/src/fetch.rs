@@ -53,7 +53,7 @@ impl<'a> Fetcher<'a> {
     /// How many more pages may be asked for.
     pub fn room(&mut self) -> usize {
         let port_room = self.link.as_mut().map_or(usize::MAX, |link| link.room().saturating_sub(self.unsent.len()));
-        port_room.min(self.pager.budget.window() - self.reads)
+        port_room.min(self.pager.budget.window().saturating_sub(self.reads))
     }
 
     pub fn start(&mut self, mut run: Run) -> Result<(), Failure> {

@@ -95,10 +95,7 @@ impl Run {
         space.set_put_off(unfinished);
         if !unfinished {
             table.released.extend(self.sources.iter().map(|source| source.slot));
-            table.stalls.end(&pages);
-            if table.stalls.is_flush_due() {
-                table.stalls.flush(&pager.totals);
-            }
+            table.stalls.end(&pages, &pager.totals);
         }
         drop((table, events));
         let is_zeros_ahead = self.sources.is_empty() && pages.end - pages.start > 1;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 
 use crate::crew::lock;
-use crate::remote::{Link, NoRoom, Remote, Request, Usage};
+use crate::remote::{Link, NoRoom, Remote, Request};
 
 type Pages = Arc<[Mutex<HashMap<u32, Box<[u8]>>>; 64]>;
 
@@ -40,7 +40,7 @@ impl Remote for Heap {
         Ok(())
     }
 
-    fn report(&self, _: Usage) {}
+    fn report(&self, _: &fatewire_wire::usage::Paging) {}
 
     fn set_waiting(&self, _: &str) {}
 }

@@ -46,12 +46,13 @@ mod supervise;
 mod table;
 mod tenant;
 mod trace;
+mod usage;
 
 use std::io;
 
 pub use privilege::{OwnPrivilege, Privilege};
 pub use supervise::{Ending, Job};
-pub use tenant::{Exit, LOCAL_BYTES_MIN, Tenant};
+pub use tenant::{Exit, Tenant};
 
 const PAGE_BYTES: usize = 4096;
 static ZEROS: [u8; fill::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];

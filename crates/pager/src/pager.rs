@@ -17,12 +17,13 @@ use crate::crew::{self, Crew, lock};
 use crate::fill::Run;
 use crate::fork::Sharing;
 use crate::growth::{Growth, Parallelism};
-use crate::remote::{Remote, Usage};
+use crate::remote::Remote;
 use crate::slots::{DigestKey, Slots};
 use crate::space::{Fault, Origin, Space};
 use crate::stalls::Totals;
 use crate::streams::Streams;
 use crate::table::Table;
+use crate::usage::Gauges;
 use crate::{Failure, PAGE_BYTES, evict, serve};
 
 /// The most address spaces in one task, and so the most processes.
@@ -68,6 +69,7 @@ pub struct Pager {
     /// `None` inside if the kernel refuses to hold threads.
     pub holds: OnceLock<Option<Holds>>,
     pub totals: Totals,
+    pub gauges: Gauges,
     pub parallelism: Parallelism,
     pub reclaimers: Crew,
     /// How far the slowest clock hand has come, in fractions of a turn.
@@ -90,9 +92,8 @@ impl Pager {
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let (faults, request_bell) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, bell()?);
         epoll::add(&faults, &request_bell, epoll::EventData::new_u64(REQUESTS), epoll::EventFlags::IN)?;
-        // Each thread has buffers of its own, so a small task gets few.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let afford = |pages_each: i64| 1 + usize::try_from(cap / pages_each).unwrap_or(0);
+        let (servers, reclaimers) = threads_afforded(cap, cores);
         let mut slots = Slots::default();
         slots.extend(remote.stripes());
         Ok(Arc::new(Self {
@@ -110,12 +111,13 @@ impl Pager {
             requests: Mutex::default(),
             errands: Mutex::default(),
             request_bell,
-            servers: Crew::new((1 + afford(8 << 10)).min(cores.div_ceil(3)).min(SERVERS_MAX)),
+            servers: Crew::new(servers),
             errands_waiting: 0.into(),
             holds: OnceLock::new(),
             totals: Totals::default(),
+            gauges: Gauges::default(),
             parallelism: Parallelism::default(),
-            reclaimers: Crew::new(afford(8 << 10).min(cores.div_ceil(3)).min(RECLAIMERS_MAX)),
+            reclaimers: Crew::new(reclaimers),
             clock: 0.into(),
             streams: Mutex::default(),
             sharing: Sharing::default(),
@@ -242,26 +244,25 @@ impl Pager {
         self.failure.get()
     }
 
-    pub fn report(&self) {
-        let pages = |count: i64| u64::try_from(count).unwrap_or(0);
-        let remote = lock(&self.slots).used().into();
-        let Totals { faults, remote_faults, stall_nanos } = &self.totals;
-        let [faults, remote_faults, stall_nanos] =
-            [faults, remote_faults, stall_nanos].map(|count| count.load(Relaxed));
-        let local = pages(self.budget.charged() + self.budget.overhead());
-        self.remote.report(Usage {
-            local,
-            pinned: pages(self.budget.pinned()),
-            remote,
-            faults,
-            remote_faults,
-            stall_nanos,
-        });
+    /// Changes the cap. Reclaimers work off what no longer fits, and faults need not wait for all of that.
+    pub fn resize(self: &Arc<Self>, cap: i64) {
+        self.budget.set_cap(cap);
+        let (servers, reclaimers) = threads_afforded(cap, self.cores);
+        self.servers.set_most(servers);
+        self.reclaimers.set_most(reclaimers);
+        self.make_room();
+        self.report();
     }
 
     pub fn clock(&self) -> u64 {
         self.clock.load(Relaxed)
     }
+}
+
+/// The most servers and reclaimers under a cap. Each thread has buffers of its own, so a small task gets few.
+fn threads_afforded(cap: i64, cores: usize) -> (usize, usize) {
+    let (afforded, most) = (1 + usize::try_from(cap / (8 << 10)).unwrap_or(0), cores.div_ceil(3));
+    ((1 + afforded).min(most).min(SERVERS_MAX), afforded.min(most).min(RECLAIMERS_MAX))
 }
 
 pub fn ring(bell: &OwnedFd) {

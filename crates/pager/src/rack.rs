@@ -1,18 +1,17 @@
 //! A task's private region on the rack's memory blades, as a [`Remote`].
 
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fatewire_client::pipelined::{self, Op, Time, now, split};
 use fatewire_client::{Attachment, Error, Port, Refusal, Task};
-use fatewire_port::gate::Gauge;
+use fatewire_wire::usage::Paging;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::abi::PAGE;
 use crate::crew::lock;
-use crate::remote::{LANES_MAX, Link, NoRoom, Remote, Request, Usage};
+use crate::remote::{LANES_MAX, Link, NoRoom, Remote, Request};
 
 pub struct PrivateRegion {
     task: Task,
@@ -48,17 +47,8 @@ impl Remote for PrivateRegion {
         lock(&self.attachment).extents.iter().map(|extent| end(extent.first, extent.pages)).collect()
     }
 
-    fn report(&self, Usage { local, pinned, remote, faults, remote_faults, stall_nanos }: Usage) {
-        for (gauge, value) in [
-            (Gauge::LocalBytes, (local + pinned) * PAGE),
-            (Gauge::PinnedBytes, pinned * PAGE),
-            (Gauge::RemoteBytes, remote * PAGE),
-            (Gauge::Faults, faults),
-            (Gauge::RemoteFaults, remote_faults),
-            (Gauge::StallNanos, stall_nanos),
-        ] {
-            self.task.gate().gauge(gauge).store(value, Relaxed);
-        }
+    fn report(&self, paging: &Paging) {
+        self.task.gate().set_paging(paging);
     }
 
     fn set_waiting(&self, reason: &str) {

@@ -3,6 +3,8 @@
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
+use fatewire_wire::usage::Paging;
+
 /// The most lanes that the pager asks for.
 pub const LANES_MAX: u16 = 8;
 
@@ -18,7 +20,7 @@ pub trait Remote: Send + Sync {
     fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom>;
 
     /// Publishes where the tenant's memory is.
-    fn report(&self, usage: Usage);
+    fn report(&self, paging: &Paging);
 
     /// Publishes why the tenant waits, or with an empty text that it no longer does.
     fn set_waiting(&self, reason: &str);
@@ -31,23 +33,6 @@ pub enum NoRoom {
     Refused(String),
     /// Nobody can decide at present, for this reason.
     Later(String),
-}
-
-/// Where a tenant's pageable memory is, in pages, and what paging has cost it so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    /// Local, and counted against the cap.
-    pub local: u64,
-    /// Local beyond the cap, since the kernel will not give them up.
-    pub pinned: u64,
-    /// With a remote copy.
-    pub remote: u64,
-    /// The faults that the pager has answered.
-    pub faults: u64,
-    /// Those of them that were on evicted pages.
-    pub remote_faults: u64,
-    /// The time for which threads have waited for them, summed over the threads.
-    pub stall_nanos: u64,
 }
 
 /// An operation on one remote page.

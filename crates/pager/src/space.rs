@@ -311,7 +311,6 @@ impl Space {
     pub fn close(&self) {
         self.exclusive().closed = true;
         self.under_clock.store(false, SeqCst);
-        self.table().stalls.flush(&self.pager.totals);
         self.table().clear();
     }
 }

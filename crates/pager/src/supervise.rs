@@ -102,6 +102,7 @@ impl Supervisor<'_> {
                 self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
             }
             let limit = self.enforce();
+            self.tenant.report_stall_share(self.wait.is_some());
             let exit = self.tenant.turn(Some(self.events.as_fd()), limit);
             for notice in self.tenant.take_notices() {
                 (self.say)(&format!("task {}: {notice}", self.task.name()));

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::tenant::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
 use fatewire_sys::{kernel, uffd};
+use fatewire_wire::cap::CAP_BYTES_MIN;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -16,11 +17,10 @@ use crate::abi::PAGE;
 use crate::overhead::Meter;
 use crate::pager::{Pager, silence};
 use crate::remote::Remote;
+use crate::stalls::Recent;
 use crate::trace::{Tracer, arrivals, filter};
 use crate::{Failure, Privilege};
 
-/// The least local memory. One instruction can need several pages at once, in each of many threads.
-pub const LOCAL_BYTES_MIN: u64 = 1 << 20;
 /// How many descriptors are set aside for the pager's ports and for reading `/proc`.
 const OWN_DESCRIPTORS: u64 = 256;
 /// How long the tracer polls after a stop. Stops come in bursts, and waking a sleeping core costs more than a stop.
@@ -63,6 +63,7 @@ pub struct Tenant {
     pager: Arc<Pager>,
     tracer: Tracer,
     meter: Meter,
+    recent: Recent,
     signals: Signals,
     first: Child,
     exit: Option<Stop>,
@@ -74,6 +75,10 @@ pub struct Tenant {
     stopped: Option<i32>,
     stop_asked: bool,
     active: Instant,
+}
+
+fn cap_pages(local_bytes: u64) -> i64 {
+    i64::try_from(local_bytes.max(CAP_BYTES_MIN) / PAGE).unwrap_or(i64::MAX)
 }
 
 impl Tenant {
@@ -101,9 +106,9 @@ impl Tenant {
         let descriptors = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
             .map_err(Failure::step("raise the limit on open files"))?;
-        let cap = i64::try_from(local_bytes.max(LOCAL_BYTES_MIN) / PAGE).unwrap_or(i64::MAX);
         let for_spaces = descriptors.map_or(u64::MAX, |all| all - OWN_DESCRIPTORS.min(all / 2));
-        let pager = Pager::new(remote, cap, for_spaces).map_err(Failure::step("start"))?;
+        let pager = Pager::new(remote, cap_pages(local_bytes), for_spaces).map_err(Failure::step("start"))?;
+        pager.report();
         let mut tracer =
             Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped_devices.to_vec());
         tracer.freeze();
@@ -111,6 +116,7 @@ impl Tenant {
             pager,
             tracer,
             meter: Meter::new(),
+            recent: Recent::new(Instant::now()),
             signals,
             first,
             exit: None,
@@ -135,6 +141,16 @@ impl Tenant {
     /// Why the tenant cannot go on, if it cannot. The caller must then kill it.
     pub fn failure(&self) -> Option<&Failure> {
         self.pager.failure()
+    }
+
+    /// Changes the most of its memory that may be local.
+    pub fn resize(&mut self, local_bytes: u64) {
+        self.pager.resize(cap_pages(local_bytes));
+    }
+
+    /// Publishes the recent share of stalled time, if that is due.
+    pub fn report_stall_share(&mut self, waits_for_rack: bool) {
+        self.pager.report_stall_share(&mut self.recent, waits_for_rack);
     }
 
     /// Takes the lines that tell the user of processes that cannot be paged.

@@ -1,6 +1,6 @@
 //! The gate: memory that a processor blade shares with one task, and through which it stops the task's answers.
 //!
-//! Two orders make it work, and every access is sequentially consistent:
+//! Two orders make it work, and every access in them is sequentially consistent:
 //!
 //! - A port records a touch, *then* looks at the state and the reign ([`Gate::pass`]).
 //! - The processor writes the reign ([`Gate::set_switch`]), *then* reads the touches ([`Gate::touch`]).
@@ -12,12 +12,14 @@ use crate::marks::{self, Marks};
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
+use fatewire_wire::usage::Paging;
 use fatewire_wire::{Generation, MapId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fmt, io};
 
@@ -32,10 +34,12 @@ const STOP: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
 const GAUGES: usize = 8;
-const SWITCH: Range<usize> = 16..48;
-const CAUSE: Range<usize> = 48..144;
-const WAITING: Range<usize> = 144..208;
-const CELLS: usize = 208;
+const PAGING: usize = 16;
+const SWITCH: Range<usize> = 32..64;
+const CAUSE: Range<usize> = 64..160;
+const WAITING: Range<usize> = 160..224;
+const CELLS: usize = 224;
+const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
 // A cell is the mapping's id, and then a word of tag, generation and edge. The tag is the id's low bits, which keep a
@@ -95,18 +99,6 @@ pub struct Cell {
 pub enum Gauge {
     /// The first process of a `run` task.
     Pid,
-    /// Bytes of its memory that are local.
-    LocalBytes,
-    /// Bytes of its memory that are on memory blades.
-    RemoteBytes,
-    /// Local bytes that cannot be evicted.
-    PinnedBytes,
-    /// The faults that its pager has answered.
-    Faults,
-    /// Those of them that were on evicted pages.
-    RemoteFaults,
-    /// The time for which its threads have waited for them, summed over the threads.
-    StallNanos,
 }
 
 /// How a port hears that its gate has changed, or that its processor blade has died.
@@ -305,6 +297,18 @@ impl Gate {
     /// One of the task's numbers, to set or to read.
     pub fn gauge(&self, gauge: Gauge) -> &AtomicU64 {
         self.word(GAUGES + gauge as usize)
+    }
+
+    /// What the task's pager last published.
+    pub fn paging(&self) -> Paging {
+        Paging::from_words(std::array::from_fn(|index| self.word(PAGING + index).load(Relaxed)))
+    }
+
+    /// Publishes the pager's figures. They order nothing, and a reader may see some of the last ones among them.
+    pub fn set_paging(&self, paging: &Paging) {
+        for (index, value) in (PAGING..).zip(paging.to_words()) {
+            self.word(index).store(value, Relaxed);
+        }
     }
 
     /// Why the task waits, if it does.

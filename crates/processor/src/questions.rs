@@ -77,7 +77,6 @@ impl<H: Host> Processor<H> {
     }
 
     fn usage(&self, now: Time, id: TaskId, task: &Task) -> Option<Usage> {
-        let gauge = |gauge| task.gate.gauge(gauge).load(Relaxed);
         let opener = self.host.pid(task.client?);
         let waiting = if task.stage == Stage::Closing {
             Some("it has stopped, and a controller majority has yet to record its end".into())
@@ -95,16 +94,12 @@ impl<H: Host> Processor<H> {
         } else {
             task.gate.waiting().map(|text| text.replace(char::is_control, " "))
         };
-        let program = u32::try_from(gauge(Gauge::Pid)).ok().filter(|_| task.stage == Stage::Running);
+        let program =
+            u32::try_from(task.gate.gauge(Gauge::Pid).load(Relaxed)).ok().filter(|_| task.stage == Stage::Running);
         Some(Usage {
             task: id,
             pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
-            local_bytes: gauge(Gauge::LocalBytes),
-            remote_bytes: gauge(Gauge::RemoteBytes),
-            pinned_bytes: gauge(Gauge::PinnedBytes),
-            faults: gauge(Gauge::Faults),
-            remote_faults: gauge(Gauge::RemoteFaults),
-            stall_nanos: gauge(Gauge::StallNanos),
+            paging: task.gate.paging(),
             waiting,
         })
     }

@@ -2,6 +2,7 @@
 
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::switch::Health;
+use fatewire_wire::usage::LocalMemory;
 use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
@@ -153,6 +154,10 @@ pub struct TaskStatus {
     pub cause: Option<String>,
     /// Memory on its processor blade.
     pub local_bytes: u64,
+    /// The same by the reason for which it is local.
+    pub local: LocalMemory,
+    /// Its cap as it is now. It is zero for a task that has no pager.
+    pub local_limit_bytes: u64,
     /// Memory on memory blades.
     pub remote_bytes: u64,
     /// Local memory that cannot be evicted.
@@ -163,6 +168,10 @@ pub struct TaskStatus {
     pub remote_faults: u64,
     /// The time for which its threads have waited for them, summed over the threads.
     pub stall_seconds: f64,
+    /// The share of the last five seconds in which at least one of its threads waited for a fault.
+    pub stall_share: f64,
+    /// The share that its cap keeps to, if that is automatic.
+    pub stall_budget: Option<f64>,
     /// Its rack.
     pub rack: RackId,
     /// Its id in its rack.

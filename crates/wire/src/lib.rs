@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a thread or a clock.
 
 pub mod blade;
+pub mod cap;
 pub mod class;
 pub mod command;
 pub mod controller;
@@ -21,6 +22,7 @@ pub mod switch;
 #[cfg(test)]
 mod tests;
 pub mod time;
+pub mod usage;
 pub mod view;
 
 pub use ids::*;

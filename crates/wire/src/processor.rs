@@ -5,6 +5,7 @@
 
 use crate::page::Mark;
 use crate::service::{Output, Progress};
+use crate::usage::Paging;
 use crate::{Boot, GroupId, MapId, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -95,18 +96,8 @@ pub struct Usage {
     pub task: TaskId,
     /// A `run` task's first process, or zero while it has none. For another task, the process that opened it.
     pub pid: u32,
-    /// Bytes of its memory that are local.
-    pub local_bytes: u64,
-    /// Bytes of its memory that are on memory blades.
-    pub remote_bytes: u64,
-    /// Local bytes that cannot be evicted.
-    pub pinned_bytes: u64,
-    /// The faults that its pager has answered.
-    pub faults: u64,
-    /// Those of them that were on evicted pages.
-    pub remote_faults: u64,
-    /// The time for which its threads have waited for them, summed over the threads.
-    pub stall_nanos: u64,
+    /// Where its memory is, and what paging costs it.
+    pub paging: Paging,
     /// Why it waits, if it does.
     pub waiting: Option<String>,
 }

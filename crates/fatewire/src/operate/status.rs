@@ -2,15 +2,11 @@
 
 use super::Session;
 use super::region::region_table;
-use super::session::control_lane;
 use super::table::{cell, sections, some_of, table, word};
 use crate::cli::Global;
 use crate::units::show_size;
-use fatewire_net::{Driver, now};
+use fatewire_net::now;
 use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status, TaskHealth, TaskStatus};
-use fatewire_wire::processor::{Answer, Question, Usage};
-use fatewire_wire::{Event, Io, RackId, TaskId, decode};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long the controller and the switches have to answer. With the processor blades' share, it stays under a second.
@@ -35,57 +31,18 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
-    let (start, slack) = (now(), session.config.timing.slack());
-    let mut status = session.client.status_within(&session.racks, true, CONTROLLER_PATIENCE + slack * 4)?;
-    let spare = CONTROLLER_PATIENCE.saturating_sub(now().since(start));
-    add_usage(&session, &mut status, PROCESSOR_PATIENCE + spare + slack * 2)?;
+    let status = read(&mut Session::open(global)?)?;
     global.print(&status, || show(&status, args.all))
 }
 
-/// Asks every processor blade that runs tasks, all at once.
-fn add_usage(session: &Session, status: &mut Status, patience: Duration) -> anyhow::Result<()> {
+/// The status of the session's racks, with what their processor blades know of the tasks.
+pub fn read(session: &mut Session) -> anyhow::Result<Status> {
+    let (start, slack) = (now(), session.config.timing.slack());
+    let mut status = session.client.status_within(&session.racks, true, CONTROLLER_PATIENCE + slack * 4)?;
+    let spare = CONTROLLER_PATIENCE.saturating_sub(now().since(start));
     fatewire_net::raise_descriptor_limit();
-    let mut driver = Driver::<()>::new(&session.credentials)?;
-    let mut awaited = BTreeMap::new();
-    let busy = status.parts.iter().enumerate().filter(|(_, part)| part.tasks > 0 && part.state != PartHealth::Dead);
-    for (index, part) in busy {
-        let link = driver.dial(&control_lane(part));
-        driver.say(link, &Question::Tasks);
-        awaited.insert(link, index);
-    }
-    let mut usages = BTreeMap::<(RackId, TaskId), Usage>::new();
-    let deadline = now() + patience;
-    while !awaited.is_empty() && now() < deadline {
-        driver.poll(deadline, |_, event, _| match event {
-            Event::Frame(link, frame) => {
-                if let (Some(index), Ok(Answer::Tasks(tasks))) = (awaited.remove(&link), decode(frame)) {
-                    let part = &mut status.parts[index];
-                    usages.extend(tasks.into_iter().map(|usage| ((part.rack, usage.task), usage)));
-                    if part.state == PartHealth::Suspect && part.cause.is_some() {
-                        let cause = "it answers this host but not the active switch, so the network is at fault";
-                        part.cause = Some(cause.to_owned());
-                    }
-                }
-            }
-            Event::Closed { link, .. } => drop(awaited.remove(&link)),
-            Event::Accepted(..) | Event::Mail(()) => {}
-        });
-    }
-    for index in awaited.into_values() {
-        let cause = "it did not answer this host in time, so the memory of its tasks is not known";
-        status.parts[index].cause.get_or_insert_with(|| cause.to_owned());
-    }
-    for task in &mut status.tasks {
-        if let Some(usage) = usages.remove(&(task.rack, task.id)) {
-            (task.faults, task.remote_faults) = (usage.faults, usage.remote_faults);
-            task.stall_seconds = Duration::from_nanos(usage.stall_nanos).as_secs_f64();
-            let Usage { pid, local_bytes, remote_bytes, pinned_bytes, waiting, .. } = usage;
-            (task.local_bytes, task.remote_bytes, task.pinned_bytes) = (local_bytes, remote_bytes, pinned_bytes);
-            (task.pid, task.waiting) = (Some(pid).filter(|pid| *pid != 0), waiting.or(task.waiting.take()));
-        }
-    }
-    Ok(())
+    fatewire_controller::add_usage(&session.credentials, &mut status, PROCESSOR_PATIENCE + spare + slack * 2)?;
+    Ok(status)
 }
 
 /// A table of at most [`ROWS_MAX`] rows. If there are more, those that need attention come first.

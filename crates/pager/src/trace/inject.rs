@@ -190,7 +190,7 @@ impl Tracer {
         }
         let mapped = image.space.table().mapped.iter().map(|range| range.end - range.start).sum();
         self.unevictable -= std::mem::take(&mut image.unevictable);
-        if self.unevictable + self.small_pages.load(SeqCst).cast_unsigned() + mapped
+        if self.unevictable + self.pager.gauges.small_pages.load(SeqCst).cast_unsigned() + mapped
             <= self.pager.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE
         {
             image.unevictable = mapped;

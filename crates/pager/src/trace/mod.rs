@@ -38,7 +38,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
@@ -67,8 +67,6 @@ pub struct Tracer {
     waiting: VecDeque<(Tracee, Stop)>,
     /// The mapped pages of the spaces that have no evictor.
     unevictable: u64,
-    /// The pages that the small processes have asked for.
-    small_pages: Arc<AtomicI64>,
     /// The threads that may be inside an exec, each with the first thread of its process.
     execing: HashMap<Tracee, Tracee>,
     reaper_hold: Option<reapers::Hold>,
@@ -235,7 +233,6 @@ impl Tracer {
             images: HashMap::default(),
             waiting: VecDeque::new(),
             unevictable: 0,
-            small_pages: Arc::default(),
             execing: HashMap::default(),
             reaper_hold: None,
             watches_arrivals,

@@ -27,8 +27,6 @@ const TINY_SHARE: i64 = 32;
 /// A small process's address space. Its `vfork` child shares it.
 pub struct Small {
     pager: Arc<Pager>,
-    /// The sum of `pages` over all small processes.
-    total: Arc<AtomicI64>,
     /// No fewer pages than its private anonymous mappings have. They are charged to the cap.
     pub pages: AtomicI64,
     /// The highest program break that it has asked for, or zero.
@@ -45,7 +43,7 @@ pub struct Cloning {
 impl Small {
     fn charge(&self, pages: i64) {
         self.pages.fetch_add(pages, Relaxed);
-        self.total.fetch_add(pages, Relaxed);
+        self.pager.gauges.small_pages.fetch_add(pages, Relaxed);
         self.pager.budget.record(Census::default(), Census { charged: pages, ..Census::default() });
     }
 }
@@ -65,8 +63,7 @@ impl Tracer {
     }
 
     fn add_small(&self, pages: i64, heap_end: u64) -> Arc<Small> {
-        let (pager, total) = (Arc::clone(&self.pager), Arc::clone(&self.small_pages));
-        let small = Small { pager, total, pages: 0.into(), heap_end: heap_end.into() };
+        let small = Small { pager: Arc::clone(&self.pager), pages: 0.into(), heap_end: heap_end.into() };
         small.charge(pages);
         self.pager.make_room();
         small.into()
@@ -81,7 +78,7 @@ impl Tracer {
 
     /// The mapped pages of the small processes, and of the spaces that have no evictor.
     pub(super) fn unevictable_pages(&self) -> u64 {
-        self.unevictable + self.small_pages.load(Relaxed).cast_unsigned()
+        self.unevictable + self.pager.gauges.small_pages.load(Relaxed).cast_unsigned()
     }
 
     pub(super) fn enter_small_call(&mut self, id: Tracee, small: Arc<Small>) -> Handled {

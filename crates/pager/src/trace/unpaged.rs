@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
@@ -98,6 +99,7 @@ impl Tracer {
         let pinned = processes.map(|(id, _)| proc::anonymous_pages(*id)).sum();
         let now = Census { pinned, ..Census::default() };
         self.pager.budget.record(std::mem::replace(&mut self.unpaged.counted, now), now);
+        self.pager.gauges.unpaged_pages.store(pinned, Relaxed);
         self.pager.report();
         self.unpaged.due = Some(Instant::now() + COUNT_PERIOD);
     }

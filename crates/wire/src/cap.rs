@@ -1,0 +1,65 @@
+//! How much of a `run` task's memory may be local.
+
+use serde::{Deserialize, Serialize};
+
+/// The least cap. One instruction can need several pages at once, in each of many threads.
+pub const CAP_BYTES_MIN: u64 = 1 << 20;
+
+/// What a task with an automatic cap begins with.
+const AUTO_FIRST_BYTES: u64 = 64 << 20;
+
+/// The value of `--local`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cap {
+    /// This many bytes.
+    Fixed(u64),
+    /// As little as keeps the task stalled for at most this share of the time.
+    Auto(Share),
+}
+
+impl Cap {
+    /// The bytes with which a new task is admitted.
+    pub fn first_bytes(self) -> u64 {
+        match self {
+            Self::Fixed(bytes) => bytes,
+            Self::Auto(_) => AUTO_FIRST_BYTES,
+        }
+    }
+
+    /// The budget of an automatic cap.
+    pub fn stall_budget(self) -> Option<Share> {
+        match self {
+            Self::Fixed(_) => None,
+            Self::Auto(budget) => Some(budget),
+        }
+    }
+}
+
+/// A fraction from 0 to 1, in parts per million.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Share(u32);
+
+impl Share {
+    const WHOLE: u32 = 1_000_000;
+
+    /// The share that is nearest to `fraction`.
+    #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "the value has been clamped")]
+    pub fn of(fraction: f64) -> Self {
+        Self((fraction.clamp(0.0, 1.0) * f64::from(Self::WHOLE)).round() as u32)
+    }
+
+    /// The share that is nearest to this many parts per million.
+    pub fn from_ppm(parts: u64) -> Self {
+        Self(u32::try_from(parts).unwrap_or(u32::MAX).min(Self::WHOLE))
+    }
+
+    /// It in parts per million.
+    pub fn ppm(self) -> u64 {
+        self.0.into()
+    }
+
+    /// It as a number from 0 to 1.
+    pub fn fraction(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::WHOLE)
+    }
+}
