@@ -40,6 +40,8 @@ pub struct Options {
     pub memory_on: Vec<String>,
     /// Regions and volumes to map in the same step.
     pub maps: Vec<String>,
+    /// For a `run` task: its cap on local memory, for which its processor blade and its tenant must have room.
+    pub local_bytes: u64,
 }
 
 impl Options {
@@ -53,6 +55,8 @@ impl Options {
             private_pages: self.private_bytes.div_ceil(PAGE_SIZE as u64),
             memory_on: self.memory_on.clone(),
             maps: self.maps.clone(),
+            local_bytes: self.local_bytes,
+            pid: 0,
         }
     }
 
@@ -91,11 +95,12 @@ pub(crate) fn first_to_accept(config: &Config, processors: &[&Part], call: &Call
     let mut last =
         Error::Unreachable("this host has no processor blade in that rack; choose another with --rack".into());
     loop {
-        let mut busy = None;
+        let (mut busy, mut full) = (None, None);
         for part in processors {
             match attempt(part) {
                 Err(error @ Error::Refused(Refusal::Busy(_))) => busy = Some(error),
                 Err(error @ (Error::Unreachable(_) | Error::Refused(Refusal::Fenced(_)))) => last = error,
+                Err(error @ Error::Refused(Refusal::NoLocalRoom(_))) => full = Some(error),
                 settled => return settled,
             }
             // One processor that is paused must not use up the time of all the others, but two may.
@@ -104,7 +109,7 @@ pub(crate) fn first_to_accept(config: &Config, processors: &[&Part], call: &Call
             }
         }
         if busy.is_none() || Instant::now() > deadline {
-            return Err(busy.unwrap_or(last));
+            return Err(busy.or(full).unwrap_or(last));
         }
         std::thread::sleep(BUSY_PAUSE);
     }

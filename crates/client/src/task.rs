@@ -177,6 +177,16 @@ impl Task {
         &self.0.gate
     }
 
+    /// For a mount: says that its file system is now in place, or is about to be unmounted.
+    pub fn set_mounted(&self, mounted: bool) -> Result<(), Error> {
+        self.session().call(Call::SetMounted(mounted)).map(drop)
+    }
+
+    /// For a mount: makes the `run` task that process `pid` has opened, if there is one, depend on this task.
+    pub fn add_mount_user(&self, pid: u32) -> Result<(), Error> {
+        self.session().call(Call::UseMount(pid)).map(drop)
+    }
+
     /// For a `run` task: confirms that its program is frozen for [`crate::Event::Held`] with this number.
     pub fn frozen(&self, hold: u32) {
         self.session().say(&FromTask::Frozen(hold));

@@ -242,6 +242,7 @@ impl Config {
 
     /// What this process says to become the next life of `part`, once it listens at `bound`.
     pub fn join(&self, part: &Part, bound: SocketAddr) -> Join {
+        let overcommits = part.kind == PartKind::Processor && part.capacity == 0;
         Join {
             name: part.name.clone(),
             kind: part.kind,
@@ -250,9 +251,16 @@ impl Config {
             address: part.address(bound.port()),
             pid: std::process::id(),
             data_dir: self.data_dir(part).to_string_lossy().into_owned(),
-            capacity: part.capacity,
+            capacity: if overcommits { host_memory() } else { part.capacity },
+            overcommits,
         }
     }
+}
+
+/// The bytes of memory that this host has.
+fn host_memory() -> u64 {
+    let info = rustix::system::sysinfo();
+    info.totalram * u64::from(info.mem_unit)
 }
 
 /// The cores that the calling thread may run on.

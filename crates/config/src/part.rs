@@ -27,7 +27,9 @@ pub struct Part {
     /// Where a controller replica serves the web page and metrics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
-    /// The bytes that a memory or storage blade can hold.
+    /// The bytes that a memory or storage blade can hold, or that the caps on a processor blade may add up to.
+    ///
+    /// A processor blade with zero takes any cap that fits in its host's memory, whatever its other tasks have.
     pub capacity: u64,
     /// Set when it stores outside the cluster folder. See [`crate::Config::data_dir`].
     #[serde(default, skip_serializing_if = "Option::is_none")]

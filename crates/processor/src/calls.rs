@@ -4,7 +4,7 @@ use crate::Processor;
 use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
 use crate::task::{Stage, Task};
-use fatewire_port::gate::{MAPPINGS_PER_TASK_MAX, State};
+use fatewire_port::gate::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::domain::Cause;
@@ -12,6 +12,7 @@ use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::service::Account;
 use fatewire_wire::view::PartState;
 use fatewire_wire::{Incarnation, MapId, TaskId, Time};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The most that a task may say about its own crash.
 const CAUSE_CHARACTERS_MAX: usize = 300;
@@ -100,6 +101,10 @@ impl<H: Host> Processor<H> {
                 self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
             }
             Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
+            Call::SetMounted(mounted) => {
+                self.propose(now, Command::SetMounted { task: id, mounted }, Errand::Call(client))
+            }
+            Call::UseMount(pid) => self.propose(now, Command::UseMount { task: id, pid }, Errand::Call(client)),
             Call::Close(status) => {
                 self.closers.insert(client);
                 self.close(now, id, status);
@@ -161,9 +166,10 @@ impl<H: Host> Processor<H> {
         if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
             return Err(too_many_mappings());
         }
+        let task = NewTask { pid: self.host.pid(client), ..task.clone() };
         let request = self.uplink.propose(now, Command::AddTask { processor, task: task.clone() });
         self.strays.admission_opened(request.serial);
-        self.errands.insert(request, Errand::Admit(Box::new(Admitting { client, task: task.clone() })));
+        self.errands.insert(request, Errand::Admit(Box::new(Admitting { client, task })));
         Ok(())
     }
 
@@ -257,6 +263,9 @@ impl<H: Host> Processor<H> {
     /// Ends a running task, or fails it if its class counts this status as a failure. At an end its gate shuts first,
     /// since its edges are about to go.
     pub(crate) fn close(&mut self, now: Time, id: TaskId, status: i32) {
+        if self.tasks[&id].gate.gauge(Gauge::Pid).load(Relaxed) == 0 {
+            self.services.task_closed_early(id, status);
+        }
         let task = self.task(id);
         if task.stage == Stage::Running && task.fails_on == FailsOn::Error && status != 0 && !task.obeyed_stop() {
             task.stage = Stage::Crashed;

@@ -29,6 +29,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) enum Errand {
     Admit(Box<Admitting>),
     Attach(TaskId),
+    /// A call of this client, which is answered with `Done`.
+    Call(ClientId),
     Unmap(TaskId, MapId),
     Condemn(Vec<(TaskId, Cause)>),
     End(Vec<(TaskId, TaskEnd)>),
@@ -207,6 +209,7 @@ impl<H: Host> Processor<H> {
                 self.admission_answered(now, *admitting, outcome);
                 self.strays.admission_answered(request.serial);
             }
+            Some(Errand::Call(client)) => self.answer(client, outcome.map(|_| fatewire_wire::local::Answer::Done)),
             Some(Errand::Attach(id)) => self.mapping_answered(id, None, outcome),
             Some(Errand::Unmap(id, mapping)) => self.unmap_answered(now, id, mapping, outcome),
             Some(Errand::Condemn(tasks)) => {

@@ -42,6 +42,8 @@ struct Attempt {
     task: Option<TaskId>,
     /// Once its task has ended: whether it should run again.
     again: Option<bool>,
+    /// Its task could not start the program.
+    unstarted: bool,
     exited: bool,
     /// The controller has dropped the row, or has been told to.
     withdrawn: bool,
@@ -56,6 +58,13 @@ impl Services {
     pub fn task_ended(&mut self, task: TaskId, again: bool) {
         for attempt in self.attempts.values_mut().filter(|attempt| attempt.task == Some(task)) {
             attempt.again = Some(again || attempt.again == Some(true));
+        }
+    }
+
+    /// Notes that a task is closing with this status before its program has started, or its file system is mounted.
+    pub fn task_closed_early(&mut self, task: TaskId, status: i32) {
+        for attempt in self.attempts.values_mut().filter(|attempt| attempt.task == Some(task)) {
+            attempt.unstarted = UNSTARTED.contains(&status);
         }
     }
 
@@ -85,7 +94,7 @@ impl<H: Host> Processor<H> {
             (Some(row), Some(known)) if row.attempt <= known.row.attempt => {}
             (Some(row), _) => {
                 let (start_at, (launched, task, again, exited, withdrawn)) = (now + row.backoff, Default::default());
-                let attempt = Attempt { row, start_at, launched, task, again, exited, withdrawn };
+                let attempt = Attempt { row, start_at, launched, task, again, exited, withdrawn, unstarted: false };
                 self.services.attempts.insert(id, attempt);
             }
             (None, Some(known)) => {
@@ -124,7 +133,7 @@ impl<H: Host> Processor<H> {
                 attempt.launched = true;
                 self.chores.push(Chore::Launch(*id, attempt.row.clone()));
             }
-            let verdict = match (attempt.task, attempt.again) {
+            let verdict = match (attempt.task.filter(|_| !attempt.unstarted), attempt.again) {
                 // A first attempt that cannot start is its caller's mistake. A later one may find things mended.
                 (None, _) => attempt.exited.then_some(attempt.row.attempt > 0),
                 // The next attempt may want the same files and ports, so it waits for this one's process to go.

@@ -115,7 +115,7 @@ impl Rack {
         for (id, link, cause) in story.causes() {
             let row = &self.view().tasks[&id];
             let reachable = self.view().life(row.processor).is_some();
-            let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), ..*row });
+            let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), mounts: Vec::new(), ..*row });
             unconfirmed.extend(reachable.then_some(id));
             incident.fallen.push((self.retire(id, row), link));
         }

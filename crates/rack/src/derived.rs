@@ -50,7 +50,8 @@ impl Rack {
         self.view().derived_from(region).next().is_some() || self.view().pending.iter().any(maps_it)
     }
 
-    /// Makes a running task's clean end wait for a survey if it could make or end a link, and says whether it waits.
+    /// Makes a running task's clean end wait for a survey if it could make or end a link, or if it uses a mount.
+    /// Says whether it waits.
     pub(crate) fn defer_end(&mut self, task: TaskId, end: &TaskEnd) -> bool {
         if self.state.pending_ends.contains_key(&task) {
             return true;
@@ -60,9 +61,11 @@ impl Rack {
                 || self.index.maps_of_region.of(region).any(|id| self.view().mappings[&id].task != task)
         };
         let may_link = self.index.linkable.of(&task) > 1;
-        let waits = self.follows(RULES_OF_PROTOCOL_2)
+        let bears_on_links = self.follows(RULES_OF_PROTOCOL_2)
             && (self.taintable_mappings(task))
                 .any(|(_, row)| (may_link && may_be_open(row.region)) || self.openness_matters(row.region));
+        // A program can exit of a dead mount's I/O errors before that death has been declared.
+        let waits = bears_on_links || self.uses_mount(task);
         if waits {
             self.record(Change::Pending(Pending::End(task), true));
             self.state.pending_ends.insert(task, end.clone());
@@ -106,6 +109,7 @@ impl Rack {
                 Pending::Recheck(_) => {}
             }
         }
+        ends.iter().for_each(|(task, _)| self.condemn_with_mount(*task));
         // A task that has been condemned meanwhile keeps its edges until it is declared.
         ends.retain(|(task, _)| self.view().tasks[task].state == TaskState::Running);
         ends.iter().for_each(|(task, _)| self.link_output(*task, &edges));

@@ -137,6 +137,9 @@ pub(crate) struct Index {
     pub tenant_groups: Tally<String>,
     pub tenant_memory: Tally<String>,
     pub tenant_storage: Tally<String>,
+    /// The caps of each tenant's tasks, and of the tasks on each processor blade, in bytes.
+    pub tenant_local: Tally<String>,
+    pub local_on: Tally<PartId>,
     /// The classes of the tasks or groups on each part.
     pub classes_on: BTreeMap<PartId, Tally<String>>,
     /// Parts whose set of classes has changed during this command.
@@ -196,6 +199,8 @@ impl Index {
         let Some(info) = info else { return };
         self.task_names.link(way, &info.tenant, &info.name, id);
         self.tenant_tasks.count(way, &info.tenant, 1);
+        self.tenant_local.count(way, &info.tenant, info.local_bytes);
+        self.local_on.count(way, &row.processor, info.local_bytes);
         self.class_on(way, row.processor, &info.class);
         if let (Some(team), Some(group)) = (row.team, &info.group)
             && self.team_sizes.count(way, &team, 1)
@@ -285,6 +290,8 @@ impl Rack {
             self.index.task(Way::In, id, row, info.as_ref());
         }
         self.state.tasks.extend(info.map(|info| (id, info)));
+        // A service may be waiting for the local memory that this frees.
+        self.state.services.unsettled |= old.is_some() && self.has_waiting_service();
         self.record(Change::Task(id, row));
         old
     }

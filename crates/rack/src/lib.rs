@@ -14,7 +14,9 @@ mod derived;
 mod history;
 mod ids;
 mod index;
+mod local_memory;
 mod migrate;
+mod mounts;
 mod parts;
 mod place;
 mod policy;
@@ -197,6 +199,8 @@ impl Rack {
             Command::EndAttempts(ends) => ends.into_iter().for_each(|(id, nth, how)| self.end_attempt(id, nth, how)),
             Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
+            Command::SetMounted { task, mounted } => self.set_mounted(task, mounted)?,
+            Command::UseMount { task, pid } => self.use_mount(task, pid)?,
             Command::Tick => self.tick(),
             Command::Create(region) => self.create(region)?,
             Command::Delete { name, durable } => self.delete(&name, durable)?,

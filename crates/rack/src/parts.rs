@@ -73,14 +73,14 @@ impl Rack {
     }
 
     fn grant(&mut self, id: PartId, join: Join) -> Incarnation {
-        let Join { name, kind, boot, host, address, pid, data_dir, capacity } = join;
+        let Join { name, kind, boot, host, address, pid, data_dir, capacity, overcommits } = join;
         let before = self.view().parts.get(&id).cloned();
         let mut past_boots = self.state.parts.remove(&id).map(|info| info.past_boots).unwrap_or_default();
         past_boots.extend(before.as_ref().map(|row| row.boot));
         past_boots.drain(..past_boots.len().saturating_sub(PAST_BOOTS_MAX));
         self.state.claimants.remove(&id);
         let capacity_pages = capacity / PAGE_SIZE as u64;
-        self.state.parts.insert(id, PartInfo { host, pid, data_dir, capacity_pages, past_boots });
+        self.state.parts.insert(id, PartInfo { host, pid, data_dir, capacity_pages, past_boots, overcommits });
 
         let epoch = Epoch(self.state.after(before.as_ref().map_or(0, |row| row.epoch.0)));
         let drained = before.as_ref().is_some_and(|row| row.drained);

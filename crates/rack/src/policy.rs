@@ -64,6 +64,7 @@ impl Rack {
 
     pub(crate) fn set_quota(&mut self, tenant: String, quota: Quota) -> Step {
         check_name("tenant", &tenant)?;
+        self.state.services.unsettled = true;
         let quotas = &mut self.state.quotas;
         if quota == Quota::default() {
             quotas.remove(&tenant);

@@ -271,7 +271,7 @@ impl Rack {
         });
         domain.failed.retain(|id, cause| match cause {
             Cause::LostWrites(used) | Cause::Broken(used) | Cause::Hurt(used, _) => task(id) && region(used),
-            Cause::Team(other) => task(id) && task(other),
+            Cause::Team(other) | Cause::Mount(other) => task(id) && task(other),
             Cause::Crashed(_) | Cause::Error(_) | Cause::Quota(_) | Cause::Processor(_) => task(id),
         });
         domain

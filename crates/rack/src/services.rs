@@ -1,12 +1,14 @@
 //! Detached tasks: where each runs, as whom, and when it runs again.
 
+use crate::migrate::RULES_OF_PROTOCOL_2;
+use crate::state::TaskInfo;
 use crate::{Rack, Step, check_name, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::service::{Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User};
 use fatewire_wire::view::{Change, PartKind};
-use fatewire_wire::{Incarnation, PartId, ServiceId};
+use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId, stored};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,9 +30,12 @@ const BACKOFF_MAX: Duration = Duration::from_secs(30);
 /// After this many early failures in a row, some ten minutes of them, a service is given up.
 const STREAK_MAX: u32 = 30;
 
+/// A class with this signal gives no grace.
+const SIGKILL: i32 = 9;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Services {
-    /// Those that have no row in the view wait for a processor.
+    /// Those that have no row in the view wait for a processor or a mount, or have been given up.
     all: BTreeMap<ServiceId, Service>,
     pub users: BTreeMap<String, String>,
     /// A part has changed, so some may have lost their processor, or found one.
@@ -52,21 +57,57 @@ struct Service {
     streak: u32,
     /// Where it last ran.
     last: Option<PartId>,
+    /// The cap on local memory that its tasks ask for.
+    #[serde(deserialize_with = "stored::since_5")]
+    local_bytes: u64,
+    /// It is a mount, which stays on the host of its origin.
+    #[serde(deserialize_with = "stored::since_5")]
+    mount: bool,
+    /// The time that its class gives a failed program to end.
+    #[serde(deserialize_with = "stored::since_5")]
+    grace: Duration,
+    /// The task of the present attempt, once that has been admitted.
+    #[serde(deserialize_with = "stored::since_5")]
+    task: Option<TaskId>,
+    /// The volumes on whose mounts it has opened files. It starts again only where and when they are mounted.
+    #[serde(deserialize_with = "stored::since_5")]
+    volumes: BTreeSet<RegionId>,
+}
+
+impl Service {
+    fn is_given_up(&self) -> bool {
+        self.streak > STREAK_MAX
+    }
+}
+
+impl Services {
+    /// Whether a task is the present attempt of a service.
+    pub fn is_attempt(&self, task: TaskId) -> bool {
+        self.all.values().any(|service| service.task == Some(task))
+    }
+
+    /// Notes that a task uses the mount of a volume, in case it is an attempt.
+    pub fn note_use(&mut self, task: TaskId, volume: RegionId) {
+        if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
+            service.volumes.insert(volume);
+        }
+    }
 }
 
 impl Rack {
     pub(crate) fn add_service(&mut self, via: Incarnation, caller: Account, new: NewService) -> Step<Placed> {
-        let NewService { name, tenant, class, on, launch } = new;
+        let NewService { name, tenant, class, on, launch, local_bytes, mount } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
         let name = self.task_name(&tenant, name)?;
-        if self.service_named(&tenant, &name).is_some() {
+        let namesake = self.service_named(&tenant, &name);
+        if namesake.is_some_and(|id| !self.state.services.all[&id].is_given_up()) {
             return invalid(format!("a detached task is named {name}; pick another name, or `fatewire stop {name}`"));
         }
         self.check_task_quota(&tenant)?;
         let launch_bytes = fatewire_wire::encode(&launch).len();
         self.check_room_for_service(&tenant, launch_bytes)?;
-        let restart = self.state.class(&self.class_named(class)?).mitigation.restart;
+        let mitigation = self.state.class(&self.class_named(class)?).mitigation;
         let (launch, origin) = (Arc::new(launch), (self.state.parts[&via.part].host.clone(), caller));
         let service = Service {
             name: name.clone(),
@@ -74,15 +115,22 @@ impl Rack {
             launch,
             launch_bytes,
             origin,
-            restart,
+            restart: mitigation.restart,
             attempt: 0,
             streak: 0,
             last: None,
+            local_bytes,
+            mount,
+            grace: if mitigation.signal == SIGKILL { Duration::ZERO } else { mitigation.grace },
+            task: None,
+            volumes: BTreeSet::new(),
         };
         let part = match on {
             Some(on) => self.named_processor(&service, &on)?,
             None => self.pick_processor(&service).unwrap_or(via.part),
         };
+        self.check_local(&service.tenant, part, 0, local_bytes)?;
+        namesake.into_iter().for_each(|id| drop(self.state.services.all.remove(&id)));
         let id = ServiceId(self.next_id());
         self.state.services.all.insert(id, service);
         self.assign(id, part);
@@ -119,6 +167,9 @@ impl Rack {
         if !self.available(PartKind::Processor).any(|other| other == part) {
             return invalid(format!("{name} is not a live processor blade that takes tasks; see `fatewire status`"));
         }
+        if service.mount && self.state.parts[&part].host != service.origin.0 {
+            return invalid(format!("{name} is on another host; mount the volume there, or leave out --on"));
+        }
         if self.user_on(service, part).is_none() {
             return invalid(format!(
                 "{name} is on another host, and tenant {tenant} has no user to run as there; the operator names one \
@@ -136,17 +187,56 @@ impl Rack {
     fn user_on(&self, service: &Service, part: PartId) -> Option<User> {
         match &service.origin {
             (host, caller) if *host == self.state.parts[&part].host => Some(User::Caller(caller.clone())),
+            _ if service.mount => None,
             _ => self.state.services.users.get(&service.tenant).cloned().map(User::Named),
         }
     }
 
-    /// The least busy processor that it may use. The one that it last ran on is the last resort.
+    /// A volume that the service has used, that still exists, and that is not mounted on the host of `part`.
+    fn missing_mount(&self, service: &Service, part: PartId) -> Option<RegionId> {
+        let is_near = |volume| self.mount_of(volume).is_some_and(|(_, other)| self.share_a_host(part, other));
+        service.volumes.iter().copied().find(|volume| self.state.regions.contains_key(volume) && !is_near(*volume))
+    }
+
+    /// The least busy processor that it may use and that has room. The one that it last ran on is the last resort.
     fn pick_processor(&self, service: &Service) -> Option<PartId> {
-        let rows = || self.view().services.values();
-        let load =
-            |part| self.index.tasks_on.of(part).count() + rows().filter(|row| row.processor.part == part).count();
-        let usable = self.available(PartKind::Processor).filter(|part| self.user_on(service, *part).is_some());
-        usable.min_by_key(|part| (service.last == Some(*part), load(*part)))
+        let on = |part| self.view().services.iter().filter(move |(_, row)| row.processor.part == part);
+        let load = |part| self.index.tasks_on.of(part).count() + on(part).count();
+        // The attempts that have been placed and not yet admitted will need their caps too.
+        let needed = |part| {
+            let starting = on(part).map(|(id, _)| &self.state.services.all[id]).filter(|it| it.task.is_none());
+            starting.map(|it| it.local_bytes).fold(service.local_bytes, u64::saturating_add)
+        };
+        let may_use =
+            |part: &PartId| self.user_on(service, *part).is_some() && self.missing_mount(service, *part).is_none();
+        let has_room = |part: &PartId| service.local_bytes <= self.local_room(&service.tenant, *part);
+        let usable = self.available(PartKind::Processor).filter(may_use).filter(has_room);
+        usable.min_by_key(|part| (needed(*part) > self.local_free(*part), service.last == Some(*part), load(*part)))
+    }
+
+    /// The service whose attempt is asking for this task, if any is. It is refused if a mount has gone meanwhile.
+    pub(crate) fn attempt_of(&self, processor: Incarnation, task: &TaskInfo) -> Step<Option<ServiceId>> {
+        let is_here = |id: &ServiceId| self.view().services.get(id).is_some_and(|row| row.processor == processor);
+        let Some(id) = self.service_named(&task.tenant, &task.name).filter(is_here) else { return Ok(None) };
+        match self.missing_mount(&self.state.services.all[&id], processor.part) {
+            Some(volume) => invalid(format!("{} is no longer mounted", self.state.regions[&volume].title())),
+            None => Ok(Some(id)),
+        }
+    }
+
+    /// Makes a new task the attempt of a service. It depends from the start on the mounts that earlier ones used.
+    pub(crate) fn adopt_task(&mut self, id: ServiceId, task: TaskId) {
+        let service = self.state.services.all.get_mut(&id).expect("it has a row");
+        service.task = Some(task);
+        service.volumes.retain(|volume| self.state.regions.contains_key(volume));
+        for volume in service.volumes.clone() {
+            // Past the limit on mounts, the program's first use of this one is refused.
+            self.mount_of(volume).into_iter().for_each(|(mount, _)| drop(self.depend_on_mount(task, mount)));
+        }
+    }
+
+    pub(crate) fn has_waiting_service(&self) -> bool {
+        self.state.services.all.len() > self.view().services.len()
     }
 
     fn assign(&mut self, id: ServiceId, part: PartId) {
@@ -160,6 +250,7 @@ impl Rack {
             user: self.user_on(service, part).expect("it was chosen for having one"),
             attempt: service.attempt,
             backoff: service.streak.checked_sub(1).map_or(Duration::ZERO, doubled),
+            grace: service.grace,
         };
         if row.attempt > 0 {
             let predicate = format!("starts again on {} in {:?}", self.state.part_name(part), row.backoff);
@@ -172,15 +263,17 @@ impl Rack {
         let Some(row) = self.view().services.get(&id).filter(|row| row.attempt == attempt) else { return };
         let last = Some(row.processor.part);
         self.record(Change::Service(id, None));
-        let services = &mut self.state.services;
-        let service = services.all.remove(&id).expect("a row has its service");
+        let service = self.state.services.all.remove(&id).expect("a row has its service");
         let streak = if ending == Ending::FailedEarly { service.streak + 1 } else { 1 };
         if streak > STREAK_MAX {
             let predicate = format!("failed {STREAK_MAX} restarts, and was given up");
             self.log_service(&service.tenant, &service.name, &predicate);
-        } else if service.restart && ending != Ending::Finished {
-            services.all.insert(id, Service { attempt: attempt + 1, streak, last, ..service });
-            services.unsettled = true;
+        }
+        // One that was given up stays until it is stopped or replaced, so that `status` shows it.
+        if service.restart && ending != Ending::Finished && (streak <= STREAK_MAX || self.follows(RULES_OF_PROTOCOL_2))
+        {
+            self.state.services.all.insert(id, Service { attempt: attempt + 1, streak, last, task: None, ..service });
+            self.state.services.unsettled = true;
         }
     }
 
@@ -218,8 +311,9 @@ impl Rack {
         for (id, attempt) in orphans.map(|(id, row)| (*id, row.attempt)).collect::<Vec<_>>() {
             self.end_attempt(id, attempt, Ending::Failed);
         }
-        let waiting = self.state.services.all.keys().filter(|id| !self.view().services.contains_key(id));
-        for id in waiting.copied().collect::<Vec<_>>() {
+        let all = self.state.services.all.iter();
+        let waiting = all.filter(|(id, service)| !self.view().services.contains_key(id) && !service.is_given_up());
+        for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.pick_processor(&self.state.services.all[&id]).into_iter().for_each(|part| self.assign(id, part));
         }
         self.state.services.unsettled = false;

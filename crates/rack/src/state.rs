@@ -62,6 +62,9 @@ pub(crate) struct PartInfo {
     pub capacity_pages: u64,
     /// The processes of its last few lives, whose late requests to join must not unseat the present one.
     pub past_boots: VecDeque<Boot>,
+    /// See [`command::Join::overcommits`].
+    #[serde(deserialize_with = "stored::since_5")]
+    pub overcommits: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +75,15 @@ pub(crate) struct TaskInfo {
     pub group: Option<String>,
     pub kind: TaskKind,
     pub private: Option<MapId>,
+    /// Its cap on local memory.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub local_bytes: u64,
+    /// The process that opened it.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub pid: u32,
+    /// It is a mount whose file system is in place.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub mounted: bool,
 }
 
 /// The three sorts of region.

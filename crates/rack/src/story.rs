@@ -99,7 +99,9 @@ impl Story {
         for (id, cause) in &domain.failed {
             let leader = match cause {
                 Cause::Broken(region) if domain.broken.contains_key(region) => Some(Node::Region(*region)),
-                Cause::Team(other) if domain.failed.contains_key(other) => Some(Node::Task(*other)),
+                Cause::Team(other) | Cause::Mount(other) if domain.failed.contains_key(other) => {
+                    Some(Node::Task(*other))
+                }
                 _ => None,
             };
             follows.entry(leader.filter(|_| !seeds.tasks.contains_key(id))).or_default().push(Node::Task(*id));
@@ -155,6 +157,13 @@ impl Story {
             Cause::Processor(part) => (format!("ran on {}", state.part_title(*part)), self.parts.get(part).copied()),
             Cause::Broken(region) => (depends(region), self.regions.get(region).copied()),
             Cause::Hurt(region, blade) => (depends(region), Some(self.hurt(state, *region, *blade))),
+            Cause::Mount(mount) => {
+                let title = task_title(state, *mount);
+                match self.tasks.get(mount) {
+                    Some(link) => (format!("uses the file system of {title}"), Some(*link)),
+                    None => (format!("uses the file system of {title}, which went down"), None),
+                }
+            }
             Cause::Team(other) => {
                 (format!("is in a group with {}", task_title(state, *other)), self.tasks.get(other).copied())
             }

@@ -25,15 +25,18 @@ pub(crate) fn one_line(text: &str) -> String {
 
 impl Rack {
     pub(crate) fn add_task(&mut self, processor: Incarnation, new: NewTask) -> Step<Admission> {
-        let NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps } = new;
+        let NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps, local_bytes, pid } = new;
         self.check_processor(processor)?;
         check_name("tenant", &tenant)?;
         let name = self.task_name(&tenant, name)?;
         let team = group.as_ref().map(|group| self.team(&tenant, group)).transpose()?;
-        let info = TaskInfo { name, tenant, class: self.class_named(class)?, group, kind, private: None };
+        let class = self.class_named(class)?;
+        let info = TaskInfo { name, tenant, class, group, kind, private: None, local_bytes, pid, mounted: false };
         self.check_table(Table::Admission, &info.tenant, 1)?;
         self.check_mappings(&info, maps.len() + usize::from(private_pages > 0))?;
         self.check_task_quota(&info.tenant)?;
+        self.check_local(&info.tenant, processor.part, 0, local_bytes)?;
+        let attempt = self.attempt_of(processor, &info)?;
         let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
         self.check_link_room(&info.name, &info.tenant, 0, shared.iter().filter(|(_, rule)| can_link(*rule)).count())?;
         let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages, &memory_on)).transpose()?;
@@ -41,7 +44,9 @@ impl Rack {
         let task = TaskId(self.next_id());
         let (name, mitigation) = (info.name.clone(), self.state.class(&info.class).mitigation);
         self.state.last_team = self.state.last_team.max(team.unwrap_or_default());
-        self.put_task(task, Some(TaskRow { processor: processor.part, team, state: TaskState::Running }), Some(info));
+        let row = TaskRow { processor: processor.part, team, state: TaskState::Running, mounts: Vec::new() };
+        self.put_task(task, Some(row), Some(info));
+        attempt.into_iter().for_each(|service| self.adopt_task(service, task));
         let private = private.map(|(region, plan)| self.add_private(task, region, plan));
         if let Some(private) = private.as_ref().filter(|_| !memory_on.is_empty()) {
             self.state.pins.pin_blades(private.region);
@@ -154,7 +159,7 @@ impl Rack {
         Attachment { mapping, region, bytes: bytes(pages), durable: shelf == Shelf::Volume, extents }
     }
 
-    fn running(&self, task: TaskId) -> Step<&TaskInfo> {
+    pub(crate) fn running(&self, task: TaskId) -> Step<&TaskInfo> {
         match self.view().tasks.get(&task).map(|row| &row.state) {
             Some(TaskState::Running) if !self.contests_task(task) => Ok(&self.state.tasks[&task]),
             Some(TaskState::Failed(cause)) => Err(Refusal::Fenced(cause.clone())),
@@ -209,7 +214,7 @@ impl Rack {
                 Cause::Error(how) => Cause::Error(one_line(&how)),
                 other => other,
             };
-            self.record(view::Change::Task(task, Some(TaskRow { state: TaskState::Condemned(cause), ..*row })));
+            self.record(view::Change::Task(task, Some(TaskRow { state: TaskState::Condemned(cause), ..row.clone() })));
         }
     }
 

@@ -52,7 +52,8 @@ impl Greedy {
             let client = client_of(process.id, process.connections);
             let (name, class, group, private_pages, memory_on) = Default::default();
             let (tenant, kind, maps) = (TENANT.into(), TaskKind::Library, vec!["missing".into()]);
-            let task = NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps };
+            let task =
+                NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps, ..NewTask::default() };
             let open = Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task };
             process.porter.post(process.processor.0, Local::Message(client, FromTask::Call(open)));
             process.porter.post(process.processor.0, Local::Gone(client));

@@ -197,6 +197,7 @@ impl Rig {
             pid: 0,
             data_dir: String::new(),
             capacity: 1 << 40,
+            overcommits: false,
         };
 
         let (control, lanes): (Box<dyn Program>, Lanes) = match kind {
@@ -238,7 +239,7 @@ impl Rig {
         let part = &self.parts[self.leader()];
         let (name, host) = (part.name.clone(), part.host.clone());
         let (kind, boot, address, capacity) = (part.kind, part.boot, part.address(1), 0);
-        Join { name, kind, boot, host, address, pid: 0, data_dir: String::new(), capacity }
+        Join { name, kind, boot, host, address, pid: 0, data_dir: String::new(), capacity, overcommits: false }
     }
 
     /// Tells a processor's clients that its process has gone.

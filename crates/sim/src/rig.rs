@@ -317,6 +317,7 @@ impl Rig {
             private_pages: if program { 2 } else { 0 },
             memory_on: Vec::new(),
             maps: maps.iter().map(|region| self.region_name(*region).name).collect(),
+            ..NewTask::default()
         };
         let mut diary = self.diary.borrow_mut();
         let private = program.then(|| diary.add_region(Region::new(name.clone(), class, false), vec![0, 1]));

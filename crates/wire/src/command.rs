@@ -29,8 +29,11 @@ pub struct Join {
     pub pid: u32,
     /// Its folder.
     pub data_dir: String,
-    /// The bytes that a blade can hold.
+    /// The bytes that a blade can hold. For a processor blade that is local memory.
     pub capacity: u64,
+    /// The caps on this processor blade may add up to more than its capacity, though each must fit in it.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub overcommits: bool,
 }
 
 /// How a task reaches its memory.
@@ -49,7 +52,7 @@ pub enum TaskKind {
 }
 
 /// A task to admit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewTask {
     /// The controller makes one up if there is none.
     pub name: Option<String>,
@@ -67,6 +70,12 @@ pub struct NewTask {
     pub memory_on: Vec<String>,
     /// Regions and volumes to map in the same step.
     pub maps: Vec<String>,
+    /// Its cap on local memory. Only a `run` task has one.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub local_bytes: u64,
+    /// The process that opened it. Its processor blade fills this in from what the kernel says.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub pid: u32,
 }
 
 /// A mapping, as its task needs to know it.
@@ -182,6 +191,9 @@ pub struct Quota {
     pub tasks: Option<u64>,
     /// Named regions and volumes, each of which takes rows of the switch's tables however small it is.
     pub regions: Option<u64>,
+    /// Bytes of local memory, as the sum of its tasks' caps.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub local: Option<u64>,
 }
 
 /// Where a mirror group is to go.
@@ -346,6 +358,10 @@ pub enum Command {
     /// Makes the switches' leases long if they are short, or short if they are long. It does nothing unless they have
     /// changed exactly `changes` times so far.
     ChangeLeaseLength { switch: SwitchEpoch, changes: u32 },
+    /// A mount's file system is now in place, or is about to be unmounted.
+    SetMounted { task: TaskId, mounted: bool },
+    /// The program that process `pid` runs, on the host of the mount `task`, is opening a file there.
+    UseMount { task: TaskId, pid: u32 },
 }
 
 /// What a command yields.
@@ -388,6 +404,9 @@ pub enum Refusal {
     /// It names something that does not exist, or asks for something that is not allowed.
     #[error("{0}")]
     Invalid(String),
+    /// This processor blade lacks the local memory. Another may have it.
+    #[error("{0}")]
+    NoLocalRoom(String),
 }
 
 /// How a command ended.

@@ -86,6 +86,8 @@ pub enum Cause {
     Team(TaskId),
     /// It ended in this way, which its class counts as a failure.
     Error(String),
+    /// It uses the file system of this mount, which failed or was stopped with its processor blade.
+    Mount(TaskId),
 }
 
 /// Why a region broke.
@@ -182,6 +184,8 @@ struct Search<'a, F> {
     by_task: Vec<(MapId, MappingRow)>,
     by_region: Vec<(MapId, MappingRow)>,
     teams: BTreeMap<TeamId, Vec<TaskId>>,
+    /// The tasks that use each mount.
+    users: BTreeMap<TaskId, Vec<TaskId>>,
     /// Regions that taint has reached. One that is lost as well still passes it on.
     tainted: BTreeSet<RegionId>,
     queue: VecDeque<Step>,
@@ -201,11 +205,12 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
         let mut by_task: Vec<_> = by_region.iter().filter(|(_, row)| row.rule.taints).copied().collect();
         by_task.sort_by_key(|(_, row)| row.task);
         by_region.sort_by_key(|(_, row)| row.region);
-        let member = |(id, row): (&TaskId, &TaskRow)| Member {
-            id: *id,
-            team: row.team,
-            can_fail: !matches!(row.state, TaskState::Failed(_)),
-            cause: None,
+        let mut users = BTreeMap::<_, Vec<_>>::new();
+        let member = |(id, row): (&TaskId, &TaskRow)| {
+            for mount in &row.mounts {
+                users.entry(*mount).or_default().push(*id);
+            }
+            Member { id: *id, team: row.team, can_fail: !matches!(row.state, TaskState::Failed(_)), cause: None }
         };
         let tasks: Vec<_> = view.tasks.iter().map(member).collect();
         let mut teams = BTreeMap::<_, Vec<_>>::new();
@@ -213,7 +218,7 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
             teams.entry(team).or_default().push(id);
         }
         let (tainted, queue, domain) = Default::default();
-        Self { view, edge, tasks, by_task, by_region, teams, tainted, queue, domain }
+        Self { view, edge, tasks, by_task, by_region, teams, users, tainted, queue, domain }
     }
 
     fn fail(&mut self, id: TaskId, cause: Cause) {
@@ -263,6 +268,9 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
         }
         for other in team.and_then(|team| self.teams.remove(&team)).unwrap_or_default() {
             self.fail(other, Cause::Team(task));
+        }
+        for user in self.users.remove(&task).unwrap_or_default() {
+            self.fail(user, Cause::Mount(task));
         }
     }
 

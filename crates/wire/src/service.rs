@@ -1,6 +1,6 @@
 //! Detached tasks. A service is what to run and where; each attempt to run it is a new task of the same name.
 
-use crate::Incarnation;
+use crate::{Incarnation, stored};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ pub struct Account {
     pub groups: Vec<u32>,
 }
 
-/// How `fatewire run --detach` was called.
+/// How `fatewire run --detach` or `fatewire volume mount` was called.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
     /// Its arguments, after the program's name.
@@ -46,6 +46,12 @@ pub struct NewService {
     pub on: Option<String>,
     /// What to run.
     pub launch: Launch,
+    /// The cap on local memory that its tasks ask for.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub local_bytes: u64,
+    /// It is a mount, which belongs on its caller's host.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub mount: bool,
 }
 
 /// Whom an attempt runs as.
@@ -74,6 +80,9 @@ pub struct ServiceRow {
     pub attempt: u32,
     /// How long to wait first.
     pub backoff: Duration,
+    /// The time that an earlier attempt's program has from its notice to SIGKILL.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub grace: Duration,
 }
 
 /// Where a new service went.

@@ -75,7 +75,7 @@ fn a_page_is_found_in_its_extent_and_nowhere_past_the_end() {
 #[test]
 fn a_diff_turns_one_view_into_the_other() {
     let view = |version, tasks: &[(u64, u16)]| {
-        let row = |part| TaskRow { processor: PartId(part), team: None, state: TaskState::Running };
+        let row = |part| TaskRow { processor: PartId(part), team: None, state: TaskState::Running, mounts: Vec::new() };
         let tasks = tasks.iter().map(|(id, part)| (TaskId(*id), row(*part))).collect();
         View { version: Version(version), last_id: version, tasks, ..View::default() }
     };
@@ -113,7 +113,7 @@ fn the_first_call_of_another_version_is_recognised_and_can_read_its_refusal() {
     use crate::local::{Call, FromProcessor, FromTask};
     let (name, class, group, memory_on, maps) = Default::default();
     let kind = command::TaskKind::Library;
-    let task = command::NewTask { name, tenant: "a".into(), class, group, kind, private_pages: 0, memory_on, maps };
+    let task = command::NewTask { name, tenant: "a".into(), class, group, kind, memory_on, maps, ..Default::default() };
     let open = |version| encode(&FromTask::Call(Call::Open { version, credential: Vec::new(), task: task.clone() }));
     assert_eq!(FromTask::check_version(&open(PROTOCOL_VERSION)), Ok(()));
     assert_eq!(FromTask::check_version(&open(900)), Err(OtherVersion(900)));

@@ -120,6 +120,9 @@ pub struct TaskRow {
     pub team: Option<TeamId>,
     /// Where it stands.
     pub state: TaskState,
+    /// The mounts on which its program has opened a file. Some may have ended since.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub mounts: Vec<TaskId>,
 }
 
 /// Whether a region answers.

@@ -119,7 +119,7 @@ async fn a_flood_that_a_processor_relays_counts_against_the_tasks_tenant() {
             kind: Default::default(),
             private_pages: 0,
             memory_on: Vec::new(),
-            maps: Vec::new(),
+            ..NewTask::default()
         };
         let admitted = lone.propose(processor.clone(), Command::AddTask { processor: life, task }).await;
         let Ok(Reply::Admitted(admission)) = admitted else { panic!("{admitted:?}") };

@@ -11,7 +11,7 @@ use fatewire_wire::command::{Command, Quota};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire tenant list
-  fatewire tenant set builds --memory 64GiB --tasks 500
+  fatewire tenant set builds --memory 64GiB --local 8GiB --tasks 500
   fatewire tenant set builds --memory unlimited
   fatewire tenant user builds builder")]
 pub struct Args {
@@ -43,6 +43,9 @@ struct Set {
     /// Regions and tasks' remote memory, each page counted once; or `unlimited`
     #[arg(long, value_name = "SIZE", group = "limits", value_parser = |text: &str| limit(text, units::size))]
     memory: Option<Limit>,
+    /// Local memory, as the sum of its tasks' caps; or `unlimited`
+    #[arg(long, value_name = "SIZE", group = "limits", value_parser = |text: &str| limit(text, units::size))]
+    local: Option<Limit>,
     /// Volumes, each page counted once; or `unlimited`
     #[arg(long, value_name = "SIZE", group = "limits", value_parser = |text: &str| limit(text, units::size))]
     storage: Option<Limit>,
@@ -91,7 +94,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS,REGIONS,USER", listed.iter().map(row)))
 }
 
-fn set_quota(session: &mut Session, Set { name, memory, storage, tasks, regions }: Set) -> anyhow::Result<String> {
+fn set_quota(
+    session: &mut Session,
+    Set { name, memory, local, storage, tasks, regions }: Set,
+) -> anyhow::Result<String> {
     let listed = tenants(session)?;
     for rack in session.racks.clone() {
         let old = listed.iter().find(|it| it.name == name && it.rack == rack).map(|it| it.quota).unwrap_or_default();
@@ -101,6 +107,7 @@ fn set_quota(session: &mut Session, Set { name, memory, storage, tasks, regions 
             storage: pick(storage, old.storage),
             tasks: pick(tasks, old.tasks),
             regions: pick(regions, old.regions),
+            local: pick(local, old.local),
         };
         session.commit(rack, Command::SetQuota { tenant: name.clone(), quota })?;
     }

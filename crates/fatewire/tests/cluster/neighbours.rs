@@ -132,7 +132,17 @@ fn clients_that_ask_for_a_task_and_hang_up_leave_a_bounded_backlog() {
     let scene = Scene::new();
     let (tenant, credentials) = Config::load(scene.cluster.dir()).unwrap().tenant(None).unwrap();
     let (name, class, group, private_pages, memory_on, maps) = Default::default();
-    let task = NewTask { name, tenant, class, group, kind: TaskKind::Library, private_pages, memory_on, maps };
+    let task = NewTask {
+        name,
+        tenant,
+        class,
+        group,
+        kind: TaskKind::Library,
+        private_pages,
+        memory_on,
+        maps,
+        ..NewTask::default()
+    };
     let call = Call::Open { version: fatewire_wire::PROTOCOL_VERSION, credential: credentials.token().into(), task };
     let open = encode(&FromTask::Call(call));
     let leader = scene.cluster.with_role(Role::Leader).name;

@@ -205,7 +205,7 @@ fn connections_that_were_refused_a_task_cannot_crowd_a_processor() {
     let cluster = Cluster::up_with(&["--processors", "1"]);
     let (tenant, credentials) = fatewire_config::Config::load(cluster.dir()).unwrap().tenant(None).unwrap();
     let (name, kind, maps) = (None, TaskKind::Library, vec!["missing".into()]);
-    let task = NewTask { name, tenant, class: None, group: None, kind, private_pages: 0, memory_on: vec![], maps };
+    let task = NewTask { name, tenant, class: None, group: None, kind, private_pages: 0, maps, ..NewTask::default() };
     let call = Call::Open { version: fatewire_wire::PROTOCOL_VERSION, credential: credentials.token().into(), task };
     let connect = || PacketSocket::connect(&cluster.dir().join("sockets/r0-proc0")).unwrap();
     let refused = connect();

@@ -94,7 +94,7 @@ pub fn part(name: &str, kind: PartKind, state: PartState) -> Option<PartRow> {
 }
 
 pub fn task_row(id: u64, state: TaskState) -> Change {
-    Change::Task(TaskId(id), Some(TaskRow { processor: ME.part, team: None, state }))
+    Change::Task(TaskId(id), Some(TaskRow { processor: ME.part, team: None, state, mounts: Vec::new() }))
 }
 
 pub fn promotion(reign: u32) -> Change {
@@ -122,7 +122,7 @@ impl Bench {
         let (name, address) = (String::from("proc"), SocketAddr::from(([127, 0, 0, 1], 1)));
         let controller = Endpoint { name: "ctl".into(), address, lane: Lane::Control };
         let (kind, host, data_dir) = (PartKind::Processor, String::new(), String::new());
-        let join = Join { name, kind, boot: Boot(1), host, address, pid: 1, data_dir, capacity: 0 };
+        let join = Join { name, kind, boot: Boot(1), host, address, pid: 1, data_dir, capacity: 0, overcommits: false };
         let processor = Processor::new(RackId(0), vec![controller], Timing::LOOPBACK, join, Machinery::default());
         let mut bench = Self { processor, now: Time(1), wires: Wires::default(), version: 0 };
         bench.tick();
@@ -204,7 +204,17 @@ impl Bench {
 
     pub fn ask_to_open(&mut self, client: u64, kind: TaskKind, credential: &str) {
         let (name, class, group, private_pages, memory_on, maps) = Default::default();
-        let task = NewTask { name, tenant: "ann".into(), class, group, kind, private_pages, memory_on, maps };
+        let task = NewTask {
+            name,
+            tenant: "ann".into(),
+            class,
+            group,
+            kind,
+            private_pages,
+            memory_on,
+            maps,
+            ..NewTask::default()
+        };
         self.say(client, FromTask::Call(Call::Open { version: PROTOCOL_VERSION, credential: credential.into(), task }));
     }
 

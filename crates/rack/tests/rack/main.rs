@@ -7,6 +7,7 @@ mod derived;
 mod hosts;
 mod ids;
 mod lives;
+mod local_memory;
 mod placement;
 mod policy;
 mod rebuilds;

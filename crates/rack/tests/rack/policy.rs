@@ -53,7 +53,7 @@ fn detection_and_pace_follow_the_classes_on_each_part() {
 #[test]
 fn a_quota_is_charged_when_an_extent_is_made_and_returned_when_it_goes() {
     let mut rig = Rig::new();
-    let quota = Quota { memory: Some(2 * MIB), storage: Some(0), tasks: Some(1), regions: Some(2) };
+    let quota = Quota { memory: Some(2 * MIB), storage: Some(0), tasks: Some(1), regions: Some(2), local: None };
     rig.ok(Command::SetQuota { tenant: DEFAULT_TENANT.into(), quota });
     rig.create(NewRegion::new("r", MIB));
     let id = rig.add(NewTask { private_pages: 256, ..task("t", "mirrored", &[]) }).task;

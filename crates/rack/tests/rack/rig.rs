@@ -58,6 +58,7 @@ pub fn task(name: &str, class: &str, maps: &[&str]) -> NewTask {
         private_pages: 0,
         memory_on: Vec::new(),
         maps: maps.iter().map(|name| (*name).to_owned()).collect(),
+        ..NewTask::default()
     }
 }
 
@@ -152,7 +153,17 @@ impl Rig {
         };
         let host = format!("h{}", name[1..].parse::<usize>().unwrap() / self.shape.blades_per_host);
         let (boot, address, capacity) = (Boot(self.serial), ([127, 0, 0, 1], 1).into(), self.shape.blade_bytes);
-        Join { name: name.to_owned(), kind, boot, host, address, pid: 1, data_dir: String::new(), capacity }
+        Join {
+            name: name.to_owned(),
+            kind,
+            boot,
+            host,
+            address,
+            pid: 1,
+            data_dir: String::new(),
+            capacity,
+            overcommits: false,
+        }
     }
 
     pub fn join(&mut self, name: &str) -> Outcome {

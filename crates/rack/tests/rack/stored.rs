@@ -49,6 +49,7 @@ fn commands(spec: Spec) -> Vec<Command> {
             pid: 15,
             data_dir: name(),
             capacity: 16,
+            overcommits: false,
         }),
         Command::Promote { switch: life, replacing: switch, urgent: true },
         Command::Declare { switch, proposal },

@@ -40,6 +40,10 @@ pub struct Case {
 }
 
 impl Case {
+    pub fn holds(&self, task: TaskId) -> bool {
+        self.held.failed.contains_key(&task)
+    }
+
     pub fn held_tasks(&self) -> impl Iterator<Item = TaskId> {
         self.held.failed.keys().copied()
     }

@@ -309,7 +309,7 @@ impl Reign {
         if view.pending.is_empty() || self.processors.owing_touches().any(|life| has_tasks(view, life)) {
             return Time::NEVER;
         }
-        self.surveys.propose(now, base, self.epoch)
+        self.surveys.propose(now, base, &self.case, self.epoch)
     }
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {

@@ -1,0 +1,64 @@
+//! Local memory: the caps of tasks, against their processor blade's capacity and their tenant's quota.
+//!
+//! A task is charged for its whole cap, whatever it uses. Every new or larger cap is admitted here.
+
+use crate::state::bytes;
+use crate::{Rack, Step};
+use bytesize::ByteSize;
+use fatewire_wire::PartId;
+use fatewire_wire::command::Refusal;
+
+impl Rack {
+    /// A processor blade's capacity. One that joined under an earlier release has none.
+    fn local_capacity(&self, part: PartId) -> u64 {
+        Some(bytes(self.state.parts[&part].capacity_pages)).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX)
+    }
+
+    /// The part of a processor blade's capacity that no task's cap has taken.
+    pub(crate) fn local_free(&self, part: PartId) -> u64 {
+        self.local_capacity(part).saturating_sub(self.index.local_on.of(&part))
+    }
+
+    fn room_on(&self, part: PartId) -> u64 {
+        if self.state.parts[&part].overcommits { self.local_capacity(part) } else { self.local_free(part) }
+    }
+
+    fn room_in_quota(&self, tenant: &str) -> u64 {
+        self.quota(tenant).local.unwrap_or(u64::MAX).saturating_sub(self.index.tenant_local.of(tenant))
+    }
+
+    /// The most that a tenant's caps on a processor blade may grow by at once.
+    pub(crate) fn local_room(&self, tenant: &str, part: PartId) -> u64 {
+        self.room_on(part).min(self.room_in_quota(tenant))
+    }
+
+    /// Checks that the cap of a tenant's task on a processor blade may go from `old` to `new`. It may always fall.
+    pub(crate) fn check_local(&self, tenant: &str, part: PartId, old: u64, new: u64) -> Step {
+        let (more, name, capacity) = (new.saturating_sub(old), self.state.part_name(part), self.local_capacity(part));
+        let cap = ByteSize(new);
+        if more == 0 {
+            Ok(())
+        } else if new > capacity {
+            Err(Refusal::NoLocalRoom(format!(
+                "a cap of {cap} is above the capacity of {name}, which has {} of local memory; ask for less",
+                ByteSize(capacity)
+            )))
+        } else if more > self.room_in_quota(tenant) {
+            Err(Refusal::Full(format!(
+                "a cap of {cap} passes tenant {tenant}'s local-memory quota of {}, of which its other tasks have {}; \
+                 ask for less, or have the operator raise it",
+                ByteSize(self.quota(tenant).local.unwrap_or(u64::MAX)),
+                ByteSize(self.index.tenant_local.of(tenant).saturating_sub(old))
+            )))
+        } else if more > self.room_on(part) {
+            Err(Refusal::NoLocalRoom(format!(
+                "a cap of {cap} does not fit on {name}, where other tasks have {} of its capacity of {}; ask for less, \
+                 or stop one",
+                ByteSize(self.index.local_on.of(&part).saturating_sub(old)),
+                ByteSize(capacity)
+            )))
+        } else {
+            Ok(())
+        }
+    }
+}

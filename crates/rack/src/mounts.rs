@@ -1,0 +1,87 @@
+//! Mounted volumes, and the programs that use them.
+//!
+//! A program depends on a mount from the first time that it opens a file there. Only the mount sees that, and it knows
+//! the program by the process that runs it.
+
+use crate::state::TaskInfo;
+use crate::{Rack, Step, invalid};
+use fatewire_wire::class::DependsOn;
+use fatewire_wire::command::{Refusal, TaskKind};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::view::{Change, TaskState};
+use fatewire_wire::{PartId, TaskId};
+
+/// The mounts that one task may depend on.
+const MOUNTS_PER_TASK_MAX: usize = 64;
+
+impl Rack {
+    fn mount(&self, task: TaskId) -> Step<&TaskInfo> {
+        let info = self.running(task)?;
+        if info.kind == TaskKind::Mount { Ok(info) } else { invalid(format!("task {} is not a mount", info.name)) }
+    }
+
+    /// Records that a mount's file system is now in place, or is about to be unmounted.
+    pub(crate) fn set_mounted(&mut self, mount: TaskId, mounted: bool) -> Step {
+        self.mount(mount)?;
+        self.state.tasks.get_mut(&mount).expect("it is running").mounted = mounted;
+        self.state.services.unsettled = true;
+        // `stop` removes a service first. So this mount is stopping with its processor blade, and will start again.
+        if !mounted && self.state.services.is_attempt(mount) {
+            let users = self.view().tasks.iter().filter(|(_, row)| row.mounts.contains(&mount)).map(|(id, _)| *id);
+            users.collect::<Vec<_>>().into_iter().for_each(|user| self.condemn(user, Cause::Mount(mount)));
+        }
+        Ok(())
+    }
+
+    /// Records that the program which process `pid` runs has opened a file on a mount.
+    ///
+    /// It does nothing if that is not a task of the mount's tenant, since no domain leaves a tenant.
+    pub(crate) fn use_mount(&mut self, mount: TaskId, pid: u32) -> Step {
+        let (tenant, near) = (&self.mount(mount)?.tenant, self.view().tasks[&mount].processor);
+        let is_user = |(id, info): &(&TaskId, &TaskInfo)| {
+            (info.pid, info.kind, &info.tenant) == (pid, TaskKind::Run, tenant)
+                && self.share_a_host(near, self.view().tasks[id].processor)
+        };
+        let Some((&user, _)) = self.state.tasks.iter().rev().find(is_user) else { return Ok(()) };
+        self.depend_on_mount(user, mount)?;
+        let volume = self.index.maps_of_task.of(mount).map(|id| self.view().mappings[&id].region).next();
+        volume.into_iter().for_each(|volume| self.state.services.note_use(user, volume));
+        Ok(())
+    }
+
+    pub(crate) fn depend_on_mount(&mut self, user: TaskId, mount: TaskId) -> Step {
+        let (info, mut row) = (&self.state.tasks[&user], self.view().tasks[&user].clone());
+        let is_outside = self.state.class(&info.class).depends_on == DependsOn::Nothing;
+        if is_outside || row.state != TaskState::Running || row.mounts.contains(&mount) {
+            return Ok(());
+        }
+        row.mounts.retain(|other| self.state.tasks.contains_key(other));
+        if row.mounts.len() >= MOUNTS_PER_TASK_MAX {
+            let name = &info.name;
+            return Err(Refusal::Full(format!("task {name} uses {MOUNTS_PER_TASK_MAX} mounts, which is the most")));
+        }
+        row.mounts.push(mount);
+        self.record(Change::Task(user, Some(row)));
+        Ok(())
+    }
+
+    /// The task that has a volume mounted and ready for use, and its processor blade.
+    pub(crate) fn mount_of(&self, volume: fatewire_wire::RegionId) -> Option<(TaskId, PartId)> {
+        let task = self.view().mappings[&self.index.maps_of_region.of(volume).next()?].task;
+        self.running(task).is_ok_and(|info| info.mounted).then(|| (task, self.view().tasks[&task].processor))
+    }
+
+    /// Whether a task depends on a mount that has not ended.
+    pub(crate) fn uses_mount(&self, task: TaskId) -> bool {
+        self.view().tasks[&task].mounts.iter().any(|mount| self.state.tasks.contains_key(mount))
+    }
+
+    /// Condemns a closing task if one of its mounts is on its way to being declared dead. The program has probably
+    /// exited because of an I/O error, and must not count as having ended cleanly.
+    pub(crate) fn condemn_with_mount(&mut self, task: TaskId) {
+        let is_doomed = |mount: &&TaskId| self.state.tasks.contains_key(mount) && self.running(**mount).is_err();
+        if let Some(&mount) = self.view().tasks[&task].mounts.iter().find(is_doomed) {
+            self.condemn(task, Cause::Mount(mount));
+        }
+    }
+}
