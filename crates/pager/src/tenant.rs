@@ -145,7 +145,7 @@ impl Tenant {
 
     /// Changes the most of its memory that may be local.
     pub fn resize(&mut self, local_bytes: u64) {
-        self.pager.resize(cap_pages(local_bytes));
+        self.tracer.resize(cap_pages(local_bytes));
     }
 
     /// Publishes the recent share of stalled time, if that is due.
@@ -204,7 +204,7 @@ impl Tenant {
             }
             std::thread::yield_now();
         };
-        let mut limit = limit.min(self.tracer.keep_time());
+        let mut limit = limit.min(self.tracer.keep_time()).min(self.tracer.keep_shrinking());
         if !self.tracer.frozen {
             limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
         }

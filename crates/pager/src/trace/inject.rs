@@ -19,6 +19,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_
 use super::calls::open_page_map;
 use super::mappings::adopt_used;
 use super::rings::has_ring;
+use super::shrink::Detour;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
 use super::{Handled, Hitch, Phase, Thread, Tracer, to};
 use crate::abi::{TRAP_CALL, area, job, trap};
@@ -41,6 +42,8 @@ pub(super) const UNEVICTABLE_SHARE: u64 = 8;
 /// What a borrowed thread is owed, and how far its job has come.
 pub struct Loan {
     registers: Registers,
+    /// Its state when it was borrowed, for the sake of the SSE registers, which the stub changes and a call does not.
+    state: Vec<u8>,
     signal_mask: u64,
     /// Whether it has been let out of a group stop, to which it must return.
     group_stopped: bool,
@@ -227,10 +230,10 @@ impl Tracer {
     }
 
     fn borrow(&mut self, id: Tracee, registers: Registers, group_stopped: bool, step: Step) -> Handled {
-        let signal_mask = id.swap_signal_mask(u64::MAX)?;
+        let (state, signal_mask) = (id.state()?, id.swap_signal_mask(u64::MAX)?);
         self.own(id);
         self.thread(id).phase =
-            Phase::Borrowed(Box::new(Loan { registers, signal_mask, group_stopped, step, files: None }));
+            Phase::Borrowed(Box::new(Loan { registers, state, signal_mask, group_stopped, step, files: None }));
         Ok(())
     }
 
@@ -375,13 +378,14 @@ impl Tracer {
 
     fn give_back(&mut self, id: Tracee, may_need_evictor: bool) -> Handled {
         let Phase::Borrowed(loan) = &self.thread(id).phase else { return Ok(()) };
+        id.set_state(&loan.state)?;
         id.set_registers(&Registers { orig_rax: u64::MAX, ..loan.registers })?;
         id.swap_signal_mask(loan.signal_mask)?;
         if let Some([former, lifted]) = loan.files {
             // Another process may have set the limit meanwhile, and then its choice stands.
             let _ = set_files(id, former).map(|found| (found != lifted).then(|| set_files(id, found)));
         }
-        if loan.group_stopped {
+        if loan.group_stopped || matches!(self.thread(id).detour, Some(Detour::Taken(..))) {
             id.interrupt()?;
         }
         self.release(id);

@@ -26,6 +26,7 @@ mod remainder;
 mod rings;
 mod screen;
 mod served;
+mod shrink;
 mod signals;
 mod sleepers;
 mod small;
@@ -92,6 +93,7 @@ pub struct Tracer {
     deadlines: BTreeSet<(Instant, i32)>,
     sampler: sleepers::Sampler,
     crowds: crowds::Crowds,
+    shrink: Option<shrink::Shrink>,
     pub frozen: bool,
     dying: bool,
     /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
@@ -123,6 +125,7 @@ struct Thread {
     /// Since when its stop has waited for another thread to take a signal.
     yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
+    detour: Option<shrink::Detour>,
 }
 
 enum Phase {
@@ -209,6 +212,7 @@ impl Thread {
             waits_since: None,
             yields_since: None,
             sleep: None,
+            detour: None,
         }
     }
 
@@ -249,6 +253,7 @@ impl Tracer {
             deadlines: BTreeSet::new(),
             sampler: sleepers::Sampler::default(),
             crowds: crowds::Crowds::default(),
+            shrink: None,
             frozen: false,
             dying: false,
             progressed: false,
@@ -265,7 +270,7 @@ impl Tracer {
             && stop == Stop::Paused
             && !self.dying
             && self.session.is_none()
-            && self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Running))
+            && self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running) && it.detour.is_none())
             && id.registers().is_ok_and(|registers| registers.orig_rax.cast_signed() < 0)
         {
             return self.crowds.hold(id);
@@ -338,6 +343,7 @@ impl Tracer {
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         self.execing.remove(&id);
         self.watch_helpers(id, stop)?;
+        self.end_detour(id, stop)?;
         if self.follow_reaper(id, stop)? {
             return Ok(());
         }
@@ -361,6 +367,9 @@ impl Tracer {
         if stop == Stop::Exiting {
             let waits = !self.first_to_go.is_empty() && !self.first_to_go.contains(&id);
             return if waits { Err(Hitch::Wait) } else { self.see_off(id) };
+        }
+        if !self.dying && self.begin_detour(id, stop)? {
+            return Ok(());
         }
         let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
         let is_held_back = self.is_held_back(id);

@@ -74,6 +74,13 @@ impl Tracer {
         *self.sampler.due.insert(Instant::now() + INTERVAL.max(INTERVAL_PER_THREAD * threads))
     }
 
+    /// Takes note that this stopped thread's call had begun by `seen`, although the thread has run the stub since.
+    pub(super) fn backdate_sleep(&mut self, id: Tracee, seen: Instant) {
+        let before_this_stop = |(switches, _): (u64, bool)| switches.saturating_sub(1);
+        self.thread(id).sleep =
+            switches(id).map(before_this_stop).map(|switches| Sleep { seen, switches, transfers: transfers(id) });
+    }
+
     /// A time by which the call that this stopped thread was in had begun.
     pub(super) fn asleep_since(&self, id: Tracee, call: i64) -> Instant {
         use libc::{SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
