@@ -142,25 +142,21 @@ static void only_a_splice_that_touches_a_mapped_file_is_refused(void) {
     expect_written(7, 0);
 }
 
-#define SCENE(play, by_ring) {#play "/" #by_ring, play, by_ring}
-enum { AIO, RING };
-static const struct { const char *name; void (*play)(void); int by_ring; } scenes[] = {
-    SCENE(a_skewed_write_changes_only_what_it_counts, AIO), SCENE(a_skewed_write_changes_only_what_it_counts, RING),
-    SCENE(a_skewed_read_puts_each_byte_in_its_place, AIO), SCENE(a_skewed_read_puts_each_byte_in_its_place, RING),
-    SCENE(many_buffers_tear_no_page, AIO), SCENE(many_buffers_tear_no_page, RING),
-    SCENE(a_later_call_adds_nothing_to_a_write, AIO), SCENE(safe_calls_are_served, AIO),
-    SCENE(a_batch_ends_before_its_first_unsafe_request, AIO), SCENE(a_ring_from_elsewhere_takes_no_requests, RING),
-    SCENE(only_a_splice_that_touches_a_mapped_file_is_refused, AIO),
+#define SCENE_BY(play, route) {#play "/" #route, play}
+static const struct scene scenes[] = {
+    SCENE_BY(a_skewed_write_changes_only_what_it_counts, AIO), SCENE_BY(a_skewed_write_changes_only_what_it_counts, RING),
+    SCENE_BY(a_skewed_read_puts_each_byte_in_its_place, AIO), SCENE_BY(a_skewed_read_puts_each_byte_in_its_place, RING),
+    SCENE_BY(many_buffers_tear_no_page, AIO), SCENE_BY(many_buffers_tear_no_page, RING),
+    SCENE_BY(a_later_call_adds_nothing_to_a_write, AIO), SCENE_BY(safe_calls_are_served, AIO),
+    SCENE_BY(a_batch_ends_before_its_first_unsafe_request, AIO), SCENE_BY(a_ring_from_elsewhere_takes_no_requests, RING),
+    SCENE_BY(only_a_splice_that_touches_a_mapped_file_is_refused, AIO),
 };
 
 int main(int count, char **arguments) {
-    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
-        if (count < 4) puts(scenes[i].name);
-        if (count < 4 || strcmp(arguments[1], scenes[i].name)) continue;
+    if (count == 4) {
         file = open(arguments[2], O_RDWR | O_DIRECT), other = open(arguments[3], O_RDWR | O_CREAT, 0600);
         MUST(other >= 0 && !fallocate(file, FALLOC_FL_ZERO_RANGE, 0, BYTES));
-        by_ring = scenes[i].by_ring;
-        scenes[i].play();
-        puts("right");
+        by_ring = strstr(arguments[1], "/RING") != NULL;
     }
+    if (PLAY(scenes, arguments[1])) puts("right");
 }

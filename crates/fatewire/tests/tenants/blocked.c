@@ -277,29 +277,29 @@ static void events(int ready, int is_timed) {
     else check(result, 2, 0), MUST(results[0].data == 1 && results[1].data == 2);
 }
 
-#define SCENE(play, a, b) {#play " " #a " " #b, play, a, b}
-static const struct scene { const char *name; void (*play)(int, int); int a, b; } scenes[] = {
-    SCENE(sending, PIPE, WRITE), SCENE(sending, PIPE, WRITEV), SCENE(sending, TERMINAL, WRITE), SCENE(sending, TERMINAL, WRITEV),
-    SCENE(sending, PIPE, PWRITEV2),
-    SCENE(sending, UNIX, WRITEV), SCENE(sending, UNIX, SEND), SCENE(sending, UNIX, SENDMSG), SCENE(sending, UNIX, SENDMMSG),
-    SCENE(sending, UNIX, SENDFILE), SCENE(sending, UNIX, SPLICE), SCENE(sending, TCP, WRITE), SCENE(sending, TCP, SENDMSG),
-    SCENE(sending, TCP, SENDMMSG), SCENE(sending, TCP, SENDFILE), SCENE(sending, TCP, SPLICE),
-    SCENE(receiving, UNIX, RECV), SCENE(receiving, UNIX, RECVMSG), SCENE(receiving, UNIX, WITH_CONTROL),
-    SCENE(receiving, UNIX, RECVMMSG), SCENE(receiving, TCP, RECV), SCENE(receiving, TCP, WITH_CONTROL), SCENE(receiving, TCP, RECVMMSG),
-    SCENE(awaiting_eight, UNIX, LOW_WATER), SCENE(awaiting_eight, TCP, PEEK), SCENE(awaiting_eight, TERMINAL, LEAST),
-    SCENE(datagrams, 0, 0), SCENE(datagrams, 1, 0), SCENE(generating, 0, 0), SCENE(generating, 1, 0),
-    SCENE(timing_out, EPOLL, 0), SCENE(timing_out, EPOLL2, 0), SCENE(timing_out, SELECT, 0), SCENE(timing_out, PPOLL, 0),
-    SCENE(timing_out, POLL, 0), SCENE(timing_out, SLEEP, 0), SCENE(timing_out, SIGNAL, 0), SCENE(timing_out, SEMAPHORE, 0),
-    SCENE(timing_out, READ, 0), SCENE(timing_out, SHORT_READ, 0), SCENE(timing_out, FULL, 0), SCENE(timing_out, ACCEPT, 0),
-    SCENE(timing_out, CONNECT, 0), SCENE(timing_out, KEY, 0), SCENE(ring, 0, 1), SCENE(ring, 1, 1), SCENE(ring, 1, 0),
-    SCENE(events, 0, 1), SCENE(events, 1, 1), SCENE(events, 1, 0),
+#define CALL(play, a, b) {#play " " #a " " #b, play, a, b}
+static const struct call { const char *name; void (*play)(int, int); int a, b; } calls[] = {
+    CALL(sending, PIPE, WRITE), CALL(sending, PIPE, WRITEV), CALL(sending, TERMINAL, WRITE), CALL(sending, TERMINAL, WRITEV),
+    CALL(sending, PIPE, PWRITEV2),
+    CALL(sending, UNIX, WRITEV), CALL(sending, UNIX, SEND), CALL(sending, UNIX, SENDMSG), CALL(sending, UNIX, SENDMMSG),
+    CALL(sending, UNIX, SENDFILE), CALL(sending, UNIX, SPLICE), CALL(sending, TCP, WRITE), CALL(sending, TCP, SENDMSG),
+    CALL(sending, TCP, SENDMMSG), CALL(sending, TCP, SENDFILE), CALL(sending, TCP, SPLICE),
+    CALL(receiving, UNIX, RECV), CALL(receiving, UNIX, RECVMSG), CALL(receiving, UNIX, WITH_CONTROL),
+    CALL(receiving, UNIX, RECVMMSG), CALL(receiving, TCP, RECV), CALL(receiving, TCP, WITH_CONTROL), CALL(receiving, TCP, RECVMMSG),
+    CALL(awaiting_eight, UNIX, LOW_WATER), CALL(awaiting_eight, TCP, PEEK), CALL(awaiting_eight, TERMINAL, LEAST),
+    CALL(datagrams, 0, 0), CALL(datagrams, 1, 0), CALL(generating, 0, 0), CALL(generating, 1, 0),
+    CALL(timing_out, EPOLL, 0), CALL(timing_out, EPOLL2, 0), CALL(timing_out, SELECT, 0), CALL(timing_out, PPOLL, 0),
+    CALL(timing_out, POLL, 0), CALL(timing_out, SLEEP, 0), CALL(timing_out, SIGNAL, 0), CALL(timing_out, SEMAPHORE, 0),
+    CALL(timing_out, READ, 0), CALL(timing_out, SHORT_READ, 0), CALL(timing_out, FULL, 0), CALL(timing_out, ACCEPT, 0),
+    CALL(timing_out, CONNECT, 0), CALL(timing_out, KEY, 0), CALL(ring, 0, 1), CALL(ring, 1, 1), CALL(ring, 1, 0),
+    CALL(events, 0, 1), CALL(events, 1, 1), CALL(events, 1, 0),
 };
-enum { SCENES = sizeof scenes / sizeof *scenes };
+enum { CALLS = sizeof calls / sizeof *calls };
 
 static void *play(void *number) {
-    const struct scene *scene = &scenes[(size_t)number];
-    name = scene->name;
-    scene->play(scene->a, scene->b);
+    const struct call *call = &calls[(size_t)number];
+    name = call->name;
+    call->play(call->a, call->b);
     ended++;
     return NULL;
 }
@@ -312,9 +312,9 @@ int main(int count, char **arguments) {
     data = map(BYTES, 0);
     for (size_t i = 0; i < BYTES / 8; i++) ((uint64_t *)data)[i] = mix(i + 1);
     MUST(signal(SIGUSR2, SIG_IGN) != SIG_ERR && !sigaction(SIGUSR1, &(struct sigaction){.sa_handler = nothing}, NULL));
-    pthread_t threads[SCENES];
-    for (size_t i = 0; i < SCENES; i++) MUST(!pthread_create(&threads[i], NULL, play, (void *)i));
-    while (begun < SCENES) usleep(1000);
+    pthread_t threads[CALLS];
+    for (size_t i = 0; i < CALLS; i++) MUST(!pthread_create(&threads[i], NULL, play, (void *)i));
+    while (begun < CALLS) usleep(1000);
     double half_time = micros() + seconds * 0.5e6;
     /* The vectors and the timeouts are to be remote when the calls are interrupted. */
     char *other = map(16 * MIB, 0);
@@ -323,12 +323,12 @@ int main(int count, char **arguments) {
         dprintf(1, "waiting\n");
     } else {
         while (!is_handled && micros() < half_time) usleep(1000);
-        for (uint64_t round = 0; ended < SCENES; round++, usleep(mix(round) % 40000)) {
+        for (uint64_t round = 0; ended < CALLS; round++, usleep(mix(round) % 40000)) {
             int number = is_handled && round > 5 ? SIGUSR1 : (int[]){SIGUSR2, SIGCHLD, SIGWINCH}[round % 3];
-            for (size_t i = 0; i < SCENES; i++) pthread_kill(threads[i], number);
+            for (size_t i = 0; i < CALLS; i++) pthread_kill(threads[i], number);
             MUST(!kill(getpid(), SIGURG));
         }
     }
-    for (size_t i = 0; i < SCENES; i++) MUST(!pthread_join(threads[i], NULL));
+    for (size_t i = 0; i < CALLS; i++) MUST(!pthread_join(threads[i], NULL));
     puts("right");
 }

@@ -287,8 +287,7 @@ static void direct_reads_land_in_the_programs_pages(void) {
     for (double end = micros() + 120e6; is_local(target); usleep(10000)) MUST(micros() < end);
 }
 
-#define SCENE(name) {#name, name}
-static const struct { const char *name; void (*play)(void); } scenes[] = {
+static const struct scene scenes[] = {
     SCENE(a_refused_replacement_leaves_the_old_pages), SCENE(an_unmapping_that_meets_a_seal_leaves_every_page),
     SCENE(a_child_cannot_escape_the_tracer), SCENE(a_wipe_by_any_route_hides_remote_pages),
     SCENE(a_discard_by_any_route_reaches_remote_pages), SCENE(guard_pages_stay_guards_and_lose_their_contents),
@@ -303,8 +302,5 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
 
 int main(int count, char **arguments) {
     file_name = arguments[count - 1];
-    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
-        if (count == 1) puts(scenes[i].name);
-        else if (!strcmp(arguments[1], scenes[i].name)) scenes[i].play(), puts("right");
-    }
+    if (PLAY(scenes, arguments[1])) puts("right");
 }

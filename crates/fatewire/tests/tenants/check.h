@@ -69,3 +69,17 @@ static inline void reap(pid_t child) {
     MUST(child > 0 && waitpid(child, &status, 0) == child);
     if (status) WRONG("a child ended with wait status %#x", status);
 }
+
+/* A program lists its scenes, and its first argument names the one to play. An unnamed scene ends the public list. */
+struct scene { const char *name; void (*play)(void); };
+#define SCENE(name) {#name, name}
+#define PLAY(scenes, name) play_scene(scenes, sizeof scenes / sizeof *scenes, name)
+
+/* Plays the named scene and returns 1. Without a name it prints the public list and returns 0. */
+static inline int play_scene(const struct scene *scenes, size_t count, const char *name) {
+    for (size_t i = 0; !name && i < count && scenes[i].name; i++) puts(scenes[i].name);
+    for (size_t i = 0; name && i < count; i++)
+        if (scenes[i].name && !strcmp(name, scenes[i].name)) return scenes[i].play(), 1;
+    if (name) WRONG("no scene is called %s", name);
+    return 0;
+}

@@ -182,8 +182,7 @@ static void a_crowd_of_threads_faults_at_once(void) {
     for (int i = 0; i < CROWD; i++) MUST(!pthread_join(threads[i], NULL));
 }
 
-#define SCENE(name) {#name, name}
-static const struct { const char *name; void (*play)(void); } scenes[] = {
+static const struct scene scenes[] = {
     SCENE(a_signal_restarts_a_wait_for_a_priority_mutex), SCENE(futex_operations_write_to_cold_and_untouched_pages),
     SCENE(a_waiter_is_requeued_to_a_cold_lock), SCENE(a_shared_mutex_learns_of_every_kind_of_death),
     SCENE(a_child_sets_and_clears_its_id_in_a_cold_page), SCENE(the_kernel_updates_a_cold_rseq_area),
@@ -191,8 +190,6 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
 };
 
 int main(int count, char **arguments) {
-    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
-        if (count == 1) puts(scenes[i].name);
-        else if (!strcmp(arguments[1], scenes[i].name)) scenes[i].play(), puts("right");
-    }
+    (void)count;
+    if (PLAY(scenes, arguments[1])) puts("right");
 }

@@ -397,11 +397,7 @@ static void keyed_memory_is_made_read_only(void) {
     verify(memory, MIB);
 }
 
-#define SCENE(name) {#name, name}
-static const struct {
-    const char *name;
-    void (*play)(void);
-} scenes[] = {
+static const struct scene scenes[] = {
     SCENE(a_subreaper_hears_only_of_its_own_children), SCENE(a_subreaper_that_has_execed_does_too),
     SCENE(the_first_process_of_a_namespace_does_too), SCENE(every_waiting_thread_learns_that_no_child_is_left),
     SCENE(killing_every_process_spares_the_callers_paging), SCENE(a_namespace_ends_with_its_first_process),
@@ -412,7 +408,7 @@ static const struct {
     SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
     SCENE(a_subreaper_that_reads_signals_gets_one_for_each_child),
     SCENE(a_program_writes_to_a_mapping_that_its_own_child_serves), SCENE(an_exec_closes_a_file_that_the_task_serves_slowly),
-    /* The list ends here. */
+    {NULL, NULL},
     SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),
     SCENE(hold_local_memory), SCENE(read_only_memory), SCENE(a_filter_kills_for_io_uring), SCENE(data_is_limited),
     SCENE(a_filter_kills_for_userfaultfd), SCENE(no_process_may_be_started), SCENE(an_exec_follows_an_unshare),
@@ -420,11 +416,7 @@ static const struct {
 };
 
 int main(int count, char **arguments) {
+    (void)count;
     words = arguments;
-    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
-        if (count == 1 && scenes[i].play == nothing) return 0;
-        if (count == 1) puts(scenes[i].name);
-        else if (!strcmp(arguments[1], scenes[i].name)) return scenes[i].play(), 0;
-    }
-    return 2;
+    PLAY(scenes, arguments[1]);
 }

@@ -467,8 +467,58 @@ static void no_reclaimer_spins_during_a_long_fork(void) {
     if ((spent += reclaimers_micros()) > waited * 0.7) WRONG("reclaimers ran for %.0f of %.0f us", spent, waited);
 }
 
-#define SCENE(name) {#name, name}
-static const struct { const char *name; void (*play)(void); } scenes[] = {
+/* A page at which a call waits until its userfaultfd fills it. */
+static char *trap_page;
+static int trap;
+
+static pthread_barrier_t all_started;
+
+/* Lets the trapped call go on after a while. That takes a new page, as a call that holds up eviction may. */
+static void *open_trap(void *fresh) {
+    pthread_barrier_wait(&all_started), pthread_barrier_wait(&all_started);
+    usleep(200000);
+    stamp(fresh, 1);
+    MUST(!ioctl(trap, UFFDIO_ZEROPAGE, &(struct uffdio_zeropage){.range = {(uintptr_t)trap_page, PAGE}}));
+    return NULL;
+}
+
+/* Fills memory while `call`, on another thread, keeps eviction from making room. */
+static void fill_while_eviction_waits_for(void *(*call)(void *), void *argument) {
+    char *memory = map(LARGE, 0), *fresh = map(PAGE, 0);
+    pthread_t caller, opener;
+    trap_page = mmap(NULL, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0), trap = syscall(SYS_userfaultfd, O_NONBLOCK);
+    struct uffdio_register page = {.range = {(uintptr_t)trap_page, PAGE}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+    MUST(!ioctl(trap, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API}) && !ioctl(trap, UFFDIO_REGISTER, &page));
+    MUST(!pthread_barrier_init(&all_started, NULL, 2) && !pthread_create(&opener, NULL, open_trap, fresh));
+    pthread_barrier_wait(&all_started);
+    MUST(!pthread_create(&caller, NULL, call, argument) && poll(&(struct pollfd){trap, POLLIN, 0}, 1, -1) == 1);
+    pthread_barrier_wait(&all_started);
+    for (size_t at = 0; at < LARGE; at += 16 * PAGE) fill(memory + at, 16), expect_cap();
+    MUST(!pthread_join(caller, NULL) && !pthread_join(opener, NULL));
+}
+
+/* The kernel pins the source of this copy until the target has taken it. */
+static void *copy_to_trap(void *page) {
+    MUST(process_vm_readv(getpid(), &(struct iovec){trap_page, PAGE}, 1, &(struct iovec){page, PAGE}, 1, 0) == PAGE);
+    return expect(trap_page, 1, "in a copy"), NULL;
+}
+
+static void the_cap_holds_while_the_evictor_waits_for_a_read_only_page(void) {
+    char *page = fill(map(PAGE, 0), 1);
+    MUST(!mprotect(page, PAGE, PROT_READ));
+    fill_while_eviction_waits_for(copy_to_trap, page), verify(page, 1);
+}
+
+/* The kernel stores the descriptor for the child in the middle of the fork. */
+static void *fork_into_trap(void *unused) {
+    pid_t child = syscall(SYS_clone, CLONE_PIDFD | SIGCHLD, 0, trap_page, 0, 0);
+    if (child == 0) _exit(0);
+    return reap(child), unused;
+}
+
+static void the_cap_holds_while_another_thread_forks(void) { fill_while_eviction_waits_for(fork_into_trap, NULL); }
+
+static const struct scene scenes[] = {
     SCENE(every_kind_of_anonymous_memory_is_capped), SCENE(pages_of_any_protection_are_evicted),
     SCENE(cold_code_runs), SCENE(locked_pages_stay), SCENE(a_wiped_page_reaches_a_child_as_zeros),
     SCENE(a_vfork_child_writes_its_parents_cold_page), SCENE(a_daemon_detaches_closes_everything_and_drops_root),
@@ -484,11 +534,10 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_child_that_may_not_confine_an_evictor_stays_local),
     SCENE(a_child_that_may_not_start_an_evictor_stays_local), SCENE(children_that_die_during_evictions_leave_the_cap_whole),
     SCENE(a_process_that_forbids_inspection_forks_during_evictions), SCENE(no_reclaimer_spins_during_a_long_fork),
+    SCENE(the_cap_holds_while_the_evictor_waits_for_a_read_only_page), SCENE(the_cap_holds_while_another_thread_forks),
 };
 
 int main(int count, char **arguments) {
-    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
-        if (count == 1) puts(scenes[i].name);
-        else if (!strcmp(arguments[1], scenes[i].name)) scenes[i].play(), puts("right");
-    }
+    (void)count;
+    if (PLAY(scenes, arguments[1])) puts("right");
 }

@@ -185,11 +185,7 @@ static void advice_comes_through_an_inherited_ring(void) {
     for (size_t at = 0; at < 2 * CAP; at += PAGE) expect(memory + at, 0, "after a discard");
 }
 
-#define SCENE(name) {#name, name}
-static const struct {
-    const char *name;
-    void (*play)(void);
-} scenes[] = {
+static const struct scene scenes[] = {
     SCENE(what_was_touched_while_small_is_paged_later), SCENE(a_heap_that_grows_in_steps_is_capped),
     SCENE(a_mapping_that_grows_in_steps_is_capped), SCENE(a_reservation_that_is_made_writable_is_capped),
     SCENE(many_small_processes_are_capped_together), SCENE(a_child_that_grows_leaves_its_parent_small),
@@ -197,16 +193,12 @@ static const struct {
     SCENE(a_process_grows_with_no_descriptor_free), SCENE(an_exec_makes_a_large_process_small_again),
     SCENE(a_ring_cannot_be_taken_from_another_process),
     SCENE(a_filter_that_asks_for_a_tracer_finds_none),
-    /* The list ends here. */
+    {NULL, NULL},
     SCENE(is_small), SCENE(lend_ring), SCENE(advice_comes_through_an_inherited_ring),
 };
 
 int main(int count, char **arguments) {
+    (void)count;
     words = arguments;
-    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
-        if (count == 1 && scenes[i].play == is_small) return 0;
-        if (count == 1) puts(scenes[i].name);
-        else if (!strcmp(arguments[1], scenes[i].name)) return scenes[i].play(), 0;
-    }
-    return 2;
+    PLAY(scenes, arguments[1]);
 }
