@@ -32,6 +32,21 @@ and the memory cgroup's kernel memory, sampled from outside as `scripts/bench-te
 With 6 MiB of written file pages, stack or page tables under a cap of 24 MiB, a task took 33 MiB where 29.2 are allowed. That is
 now a test.
 
+## Faults while eviction waits
+
+A test of read-only pages once found 6,760 KiB local under a cap of 4 MiB. We had let every fault pass a full cap while
+eviction was paused, or while the evictor ran a command that may fault, so that neither would wait for itself. On a busy host the evictor
+loses its core in mid-command, and the program fills memory unchecked. With a counter in the server, 17 of 39 runs on four busy cores
+passed the cap by 512 KiB or more, always during such a command. Our first guess, pages miscounted as pinned, was wrong: there was only ever one.
+
+| Option | Verdict |
+| --- | --- |
+| Let only the evictor's faults and the pausing thread's pass | It can deadlock. The evictor waits for a pinned page, and the call that pinned it may need another page first. |
+| Let each fault pass with one page after 20 ms | A thread then gains only 200 KiB a second. But it would crawl for as long as another thread's fork is stuck. |
+| **That, and no waiting once eviction has been stuck for a second** | Chosen. The pages that the evictor itself touches never wait. |
+
+Two scenes hold up the evictor and a fork with a userfaultfd of their own. Before the change each failed in 8 of 8 runs.
+
 ## What is left
 
 The overhead is counted, and not yet cut. At a cap of 50 MiB the pager has 4.6 MiB of heap and 0.5 MiB for each shared link.

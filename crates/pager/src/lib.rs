@@ -28,6 +28,7 @@ pub mod gdb;
 mod growth;
 pub mod heap;
 mod holds;
+mod overdraft;
 mod overhead;
 mod pager;
 mod polling;

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::priority::{self, CoreWaits, Priority};
@@ -257,8 +257,8 @@ impl Server<'_> {
             State::Moving | State::Dropped => return Ok(false),
             State::Absent if table.is_unsettled(page) => return Ok(false),
             State::Absent => {
-                let must_not_wait = table.eviction_paused || space.evictor_may_fault.load(SeqCst);
-                if (free == 0 && !must_not_wait) || (entry.slot.is_some() && link_room == 0) {
+                let lacks_room = free == 0 && !table.overdraft.allows(page, heard, Instant::now());
+                if lacks_room || (entry.slot.is_some() && link_room == 0) {
                     drop((table, events));
                     pager.make_room();
                     return Ok(false);

@@ -58,7 +58,7 @@ pub struct Space {
     pub local_pages: AtomicI64,
     /// How many of those it shared with older relatives when that was last measured.
     pub inherited: AtomicI64,
-    /// A copy of [`Table::eviction_paused`].
+    /// A copy of [`Table::is_paused`].
     pub is_paused: AtomicBool,
     /// The process that had it first.
     pub process: OnceLock<Tracee>,
@@ -77,8 +77,6 @@ pub struct Space {
     pub evictor: Mutex<Option<Arc<Evictor>>>,
     /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
     pub under_clock: AtomicBool,
-    /// Whether the evictor's command may itself fault, so that waiting for room would be waiting for itself.
-    pub evictor_may_fault: AtomicBool,
     /// The next page for the clock's hand.
     pub hand: Mutex<u64>,
     /// How far the hand has come, in the units of [`Pager::clock`].
@@ -142,7 +140,6 @@ impl Space {
             must_move_pages: false.into(),
             evictor: Mutex::default(),
             under_clock: false.into(),
-            evictor_may_fault: false.into(),
             hand: Mutex::default(),
             clock: pager.clock().into(),
             pager,
@@ -358,8 +355,8 @@ impl Drop for TableGuard<'_> {
             pager.budget.record(self.before, after);
             self.space.local_pages.store(after.charged + after.pinned, Relaxed);
         }
-        if self.table.eviction_paused != self.space.is_paused.load(Relaxed) {
-            self.space.is_paused.store(self.table.eviction_paused, Relaxed);
+        if self.table.is_paused() != self.space.is_paused.load(Relaxed) {
+            self.space.is_paused.store(self.table.is_paused(), Relaxed);
         }
         if !self.table.released.is_empty() {
             let mut slots = lock(&pager.slots);

@@ -6,6 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use crate::clock::Standing;
+use crate::overdraft::Overdraft;
 use crate::readahead::{Spills, Trail};
 use crate::slots::Slot;
 use crate::stalls::Stalls;
@@ -120,13 +121,17 @@ pub struct Table {
     pub faults: u16,
     pub spills: Spills,
     pub stalls: Stalls,
-    /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
-    pub eviction_paused: bool,
+    pub overdraft: Overdraft,
 }
 
 impl Table {
     pub fn census(&self) -> Census {
         self.census
+    }
+
+    /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
+    pub fn is_paused(&self) -> bool {
+        self.overdraft.paused.is_some()
     }
 
     pub fn get(&self, page: u64) -> Entry {
@@ -226,8 +231,13 @@ impl Table {
         entries.filter(move |(page, entry)| pages.contains(page) && !entry.is_blank())
     }
 
+    /// Those of these pages that have contents and are not local.
+    pub fn remote_pages(&self, pages: Range<u64>) -> impl Iterator<Item = u64> {
+        self.used_pages(pages).filter(|(_, entry)| entry.slot.is_some() && !entry.is_local()).map(|(page, _)| page)
+    }
+
     pub fn has_remote_pages(&self, pages: Range<u64>) -> bool {
-        self.used_pages(pages).any(|(_, entry)| entry.slot.is_some() && !entry.is_local())
+        self.remote_pages(pages).next().is_some()
     }
 
     /// The table of a forked child. The caller must add a reference to each of its [`Table::slots`].

@@ -491,9 +491,15 @@ static void fill_while_eviction_waits_for(void *(*call)(void *), void *argument)
     MUST(!ioctl(trap, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API}) && !ioctl(trap, UFFDIO_REGISTER, &page));
     MUST(!pthread_barrier_init(&all_started, NULL, 2) && !pthread_create(&opener, NULL, open_trap, fresh));
     pthread_barrier_wait(&all_started);
+    double began = micros();
     MUST(!pthread_create(&caller, NULL, call, argument) && poll(&(struct pollfd){trap, POLLIN, 0}, 1, -1) == 1);
     pthread_barrier_wait(&all_started);
-    for (size_t at = 0; at < LARGE; at += 16 * PAGE) fill(memory + at, 16), expect_cap();
+    for (size_t at = 0; at < LARGE; at += 16 * PAGE) {
+        fill(memory + at, 16);
+        long local = local_bytes();
+        /* On a very busy host eviction may wait for a second, after which the cap is not promised. */
+        if (local > CAP + SLACK && micros() - began < 1e6) WRONG("%ld KiB are local", local / 1024);
+    }
     MUST(!pthread_join(caller, NULL) && !pthread_join(opener, NULL));
 }
 

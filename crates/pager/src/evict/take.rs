@@ -4,6 +4,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use zerocopy::IntoBytes;
 
@@ -133,9 +134,9 @@ impl Reclaimer<'_> {
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        space.evictor_may_fault.store(action == action::REMAP, SeqCst);
+        space.table().overdraft.command = (action == action::REMAP).then(|| (Instant::now(), Vec::new()));
         let outcomes = bay.ask(action, &claim.pages);
-        space.evictor_may_fault.store(false, SeqCst);
+        space.table().overdraft.command = None;
         drop((steady, channel));
         let outcomes = outcomes.and_then(|outcomes| bay.unload(&outcomes, &mut self.data).map(|()| outcomes));
         self.settle(space, &claim, outcomes, caches)
@@ -235,10 +236,10 @@ fn unshare(space: &Space, pages: &[u64]) {
     if !pages.is_empty()
         && let Some(evictor) = &*await_evictor(space)
     {
-        space.evictor_may_fault.store(true, SeqCst);
+        space.table().overdraft.command = Some((Instant::now(), pages.into()));
         // If the evictor has gone, the next command finds that out.
         let _ = evictor.ask(action::UNSHARE, pages);
-        space.evictor_may_fault.store(false, SeqCst);
+        space.table().overdraft.command = None;
     }
 }
 
@@ -247,7 +248,7 @@ fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
     let must_stay = pager.eviction_barred.load(SeqCst) || space.page_map.get().is_none();
     let mut claim = Claim::default();
-    if table.eviction_paused || (action == action::FREE && must_move(space)) {
+    if table.is_paused() || (action == action::FREE && must_move(space)) {
         return claim;
     }
     let unsettled = table.unsettled.as_ref().map_or(0..0, |call| call.pages.clone());

@@ -8,13 +8,10 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 
 use super::calls::{Call, refuse, span};
 use super::filter::MADV_GUARD_INSTALL;
+use super::screen::int;
 use super::{Hitch, Tracer};
 use crate::space::Space;
 use crate::table::Unsettled;
-
-fn advice(register: u64) -> i32 {
-    u32::try_from(register & u64::from(u32::MAX)).map_or(0, u32::cast_signed)
-}
 
 impl Tracer {
     pub(super) fn enter_madvise(
@@ -24,7 +21,7 @@ impl Tracer {
         registers: &mut Registers,
     ) -> Result<Option<Call>, Hitch> {
         let (pages, given) = (span(registers.rdi, registers.rsi), registers.rdx);
-        match advice(given) {
+        match int(given) {
             libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => self.enter_discard(id, space, registers),
             // The kernel could drop the pages at any later time. Discarding them at once is one thing that it allows,
             // and doing nothing is the other.
@@ -64,7 +61,7 @@ impl Tracer {
         registers: &mut Registers,
     ) -> Result<Option<Call>, Hitch> {
         let given = registers.r10;
-        match advice(given) {
+        match int(given) {
             libc::MADV_FREE => {
                 registers.r10 = libc::MADV_COLD.cast_unsigned().into();
                 return Ok(Some(Call::AdviseProcess { advice: given }));

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use foldhash::HashMap;
@@ -273,7 +274,7 @@ impl Tracer {
     pub(super) fn pause_eviction(&mut self, id: Tracee, space: &Space) -> Handled {
         self.own(id);
         let mut table = space.table();
-        table.eviction_paused = true;
+        table.overdraft.paused.get_or_insert_with(Instant::now);
         if table.census().moving == 0 { Ok(()) } else { Err(Hitch::Wait) }
     }
 
@@ -293,7 +294,7 @@ impl Tracer {
             return;
         }
         let mut table = image.space.table();
-        (table.eviction_paused, table.unsettled) = (false, None);
+        (table.overdraft.paused, table.unsettled) = (None, None);
         drop(table);
         if let Phase::Calling(Call::Fork) = was {
             let mut events = image.space.exclusive();

@@ -82,8 +82,7 @@ fn number(register: u64) -> Option<i32> {
 fn copy(id: Tracee, fd: u64) -> Option<OwnedFd> {
     // PIDFD_THREAD needs Linux 6.9. Before that, a thread's descriptors can be reached only through its process.
     let thread = pidfd_open(Pid::from_raw(id.0)?, PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned()));
-    let process =
-        || pidfd_open(Pid::from_raw(proc::status_field(id, "Tgid")?.parse().ok()?)?, PidfdFlags::empty()).ok();
+    let process = || pidfd_open(Pid::from_raw(proc::process_of(id).0)?, PidfdFlags::empty()).ok();
     pidfd_getfd(thread.ok().or_else(process)?, number(fd)?, PidfdGetfdFlags::empty()).ok()
 }
 

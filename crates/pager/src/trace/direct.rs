@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use fatewire_sys::kernel;
 use fatewire_sys::ptrace::Tracee;
 
 use super::calls::has;
@@ -127,7 +128,7 @@ fn pins_buffers(id: Tracee, fd: &str) -> bool {
         _ => {}
     }
     let Some(kind) = file_system_of(id, fd) else { return false };
-    PINNING.contains(&&*kind) || (FUSE.contains(&&*kind) && !is_linux_6_8())
+    PINNING.contains(&&*kind) || (FUSE.contains(&&*kind) && kernel::is_at_least((6, 9)))
 }
 
 /// The type of the file system that a descriptor is on, if that is mounted where its process can see it.
@@ -141,10 +142,6 @@ pub(super) fn file_system_of(id: Tracee, fd: &str) -> Option<String> {
 fn file_system(mount_info: &str, mount: u64) -> Option<&str> {
     let line = mount_info.lines().find(|line| line.split(' ').next().and_then(|id| id.parse().ok()) == Some(mount))?;
     line.split_once(" - ")?.1.split([' ', '.']).next()
-}
-
-fn is_linux_6_8() -> bool {
-    rustix::system::uname().release().to_bytes().starts_with(b"6.8.")
 }
 
 #[cfg(test)]

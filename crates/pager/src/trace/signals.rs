@@ -9,7 +9,6 @@ use super::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
 use super::{Handled, Hitch, Phase, Tracer};
 use crate::abi::PAGE;
 use crate::proc;
-use crate::table::{CHUNK_PAGES, Table};
 
 /// The length of the `syscall` instruction.
 const CALL_BYTES: u64 = 2;
@@ -107,7 +106,7 @@ impl Tracer {
         }
         let space = Arc::clone(&image.space);
         if !matches!(self.thread(id).phase, Phase::Dumping { .. }) {
-            let bytes = missing(&space.table(), 0).count() as u64 * PAGE;
+            let bytes = space.table().remote_pages(0..u64::MAX).count() as u64 * PAGE;
             if bytes > proc::core_limit(id).min(proc::available_bytes() / 2) {
                 return self.resume(id, Resume::Run(signal));
             }
@@ -119,11 +118,11 @@ impl Tracer {
         self.pause_eviction(id, &space)?;
         let Phase::Dumping { asked } = &mut self.thread(id).phase else { return Ok(()) };
         let table = space.table();
-        let next = missing(&table, asked.first().copied().unwrap_or(0)).next();
+        let next = table.remote_pages(asked.first().copied().unwrap_or(0)..u64::MAX).next();
         if next.is_some_and(|page| asked.contains(&page)) {
             return Err(Hitch::Wait);
         }
-        *asked = next.into_iter().flat_map(|page| missing(&table, page)).take(GATHER_PAGES).collect();
+        *asked = next.into_iter().flat_map(|page| table.remote_pages(page..u64::MAX)).take(GATHER_PAGES).collect();
         let wanted = asked.clone();
         drop(table);
         if wanted.is_empty() {
@@ -141,13 +140,4 @@ impl Tracer {
             owner != id && self.threads.get(&owner).is_some_and(|thread| matches!(thread.phase, Phase::Dumping { .. }))
         })
     }
-}
-
-/// The pages from `first` on that have contents and are not local.
-pub(super) fn missing(table: &Table, first: u64) -> impl Iterator<Item = u64> {
-    let chunks = std::iter::successors(table.next_chunk(first / CHUNK_PAGES), |chunk| table.next_chunk(chunk + 1));
-    chunks.flat_map(move |chunk| first.max(chunk * CHUNK_PAGES)..(chunk + 1) * CHUNK_PAGES).filter(|page| {
-        let entry = table.get(*page);
-        entry.slot.is_some() && !entry.is_local()
-    })
 }

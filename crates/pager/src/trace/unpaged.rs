@@ -11,7 +11,6 @@ use foldhash::HashSet;
 use super::calls::refuse;
 use super::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use super::screen::int;
-use super::signals::missing;
 use super::{Handled, Hitch, Thread, Tracer};
 use crate::proc;
 use crate::space::Space;
@@ -164,7 +163,7 @@ impl Tracer {
     /// fork, if more than the cap would have to be fetched. Eviction must be paused.
     pub(super) fn prepare_unpaged_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<bool, Hitch> {
         let (cap, obstacle) = (self.pager.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
-        if missing(&space.table(), 0).nth(usize::try_from(cap).unwrap_or(0)).is_some() {
+        if space.table().remote_pages(0..u64::MAX).nth(usize::try_from(cap).unwrap_or(0)).is_some() {
             self.say_once(format!("{obstacle}, so a large process's `fork` fails with EAGAIN"), "");
             return refuse(id, &id.registers()?, libc::EAGAIN).map(|()| false);
         }
@@ -176,7 +175,7 @@ impl Tracer {
 
     /// Waits until no page of the space is remote. Eviction must be paused.
     pub(super) fn fetch_everything(&self, space: &Arc<Space>) -> Handled {
-        let remote: Vec<u64> = missing(&space.table(), 0).take(FETCH_PAGES).collect();
+        let remote: Vec<u64> = space.table().remote_pages(0..u64::MAX).take(FETCH_PAGES).collect();
         for page in &remote {
             if space.table().get(*page).state() == State::Absent {
                 self.pager.request(space, *page);
