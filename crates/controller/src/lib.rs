@@ -22,6 +22,7 @@ pub use roster::Reports;
 pub use usage::add_usage;
 
 use fatewire_config::Config;
+use fatewire_net::emulation::{Emulated, Emulator};
 use fatewire_net::{Driver, Listener};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Machine, Time};
@@ -63,7 +64,7 @@ pub enum Error {
 }
 
 /// Runs the replica called `name` until it cannot go on.
-pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
+pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit, Error> {
     let part = config.part(name)?;
     let credentials = &config.authority()?.part(name);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -88,7 +89,7 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     }
 
     let others = (0..).zip(config.controllers()).filter(|(_, endpoint)| endpoint.name != name);
-    let mut front = Front::new(replica, config.timing, others);
+    let mut front = Emulated::control(Front::new(replica, config.timing, others), emulator);
     driver.take_control();
     loop {
         driver.turn(&mut front, Time::NEVER);

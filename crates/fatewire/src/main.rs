@@ -11,6 +11,8 @@ mod doctor;
 #[cfg(test)]
 mod examples;
 mod export;
+mod faults;
+mod inject;
 mod launch;
 mod nbd_client;
 mod operate;
@@ -73,6 +75,8 @@ commands! {
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Doctor(doctor::Args) => doctor::run,
     Bench(bench::Args) => bench::run,
+    Inject(inject::Args) => inject::run,
+    FaultAgent(faults::agent::Args) => faults::agent::run,
     Chaos(chaos::Args) => chaos::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,

@@ -23,6 +23,11 @@ pub fn time(text: &str) -> Result<Duration, String> {
         .map_err(|_| "write a time such as 50ms, 2s or 10m".to_owned())
 }
 
+/// A span where a bare number could as well be milliseconds or microseconds, so that only zero needs no unit.
+pub fn time_with_unit(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text).map_err(|_| "write a number and its unit, such as 20us, 50ms or 2s".to_owned())
+}
+
 /// A size for people, such as `1.5 GiB`.
 pub fn show_size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()

@@ -4,12 +4,14 @@
 //! - [`Driver`] is one thread's loop, for whoever owns the thread.
 //! - [`Connection`] is one blocking link, for a command that asks and leaves.
 //! - [`Authority`], [`Credentials`] and [`Ticket`] say who may be whom.
+//! - [`emulation`] makes links slow, or cuts them, on request.
 
 mod carrier;
 mod connection;
 mod credentials;
 mod door;
 mod driver;
+pub mod emulation;
 mod error;
 mod handshake;
 mod idle;

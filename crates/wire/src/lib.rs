@@ -9,6 +9,7 @@ pub mod command;
 pub mod controller;
 pub mod derived;
 pub mod domain;
+pub mod fabric;
 pub mod ids;
 pub mod ledger;
 pub mod local;

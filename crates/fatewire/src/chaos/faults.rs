@@ -1,8 +1,9 @@
 //! Random faults on real processes. Each round puts one or two on a whole rack, and then takes them off.
 
+use super::links::{self, LinkPlan};
 use super::scene::Scene;
-use super::{library, now, stage};
-use crate::launch::process::Running;
+use super::{library, now, stage, worker};
+use crate::faults::{Fault, Host};
 use anyhow::Context;
 use fatewire_check::Promise;
 use fatewire_check::oracle::Class;
@@ -22,9 +23,15 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// How long a host may stay away: until its parts are declared dead, or until even its volumes are rebuilt elsewhere.
 const ABSENCES: [Duration; 2] = [PAUSE, Duration::from_secs(8)];
 
+/// How long links stay slow or cut before the rack is tried: past a silence timeout, or past a switch's wait for its standby.
+const LINK_FAULTS: [Duration; 2] = [PAUSE, Duration::from_secs(5)];
+
+/// How much longer the rack may then take to serve a new task, while the fault lasts.
+const SERVICE_WITHIN: Duration = Duration::from_secs(20);
+
 /// What happens to all the parts of one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum HostFault {
+pub enum HostFault {
     /// Its processes end, which closes their links.
     Reboot,
     /// It goes silent and closes nothing.
@@ -37,7 +44,7 @@ const HOST_PLANS: [Plan; 3] =
     [Plan::Host(HostFault::Reboot), Plan::Host(HostFault::PowerCut), Plan::Host(HostFault::DisksLost)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Plan {
+pub enum Plan {
     Kill(PartKind),
     Pause(PartKind),
     /// A part dies or pauses, and then, while that is being dealt with, the switch or the controller's leader does.
@@ -52,6 +59,8 @@ enum Plan {
     Blackout,
     /// A host other than the clients' goes down.
     Host(HostFault),
+    /// Some links are slow or cut.
+    Links(LinkPlan),
 }
 
 const PLANS: [Plan; 21] = {
@@ -85,29 +94,56 @@ struct Round<'a> {
     scene: &'a Scene,
     random: &'a mut StdRng,
     status: Status,
+    hosts: &'a mut [Host],
+    /// How many faults it has begun.
+    faults: usize,
     killed: Vec<String>,
-    paused: Vec<Running<'a>>,
+    has_paused: bool,
+    /// Its fault, if that is one for which no blade or processor may be declared dead.
+    harmless: Option<String>,
     /// The outages that it has opened in the record.
     outages: Vec<usize>,
 }
 
+/// The plans to draw from.
+pub fn plans(scene: &Scene, only_hosts: bool, only_links: bool) -> Vec<Plan> {
+    let (mut plans, has_hosts) = (Vec::new(), scene.hosts.len() > 1);
+    plans.extend(PLANS.into_iter().filter(|_| !only_hosts && !only_links));
+    plans.extend(HOST_PLANS.into_iter().filter(|_| has_hosts && !only_links));
+    plans.extend(links::PART_PLANS.map(Plan::Links).into_iter().filter(|_| !only_hosts));
+    plans.extend(links::HOST_PLANS.map(Plan::Links).into_iter().filter(|_| has_hosts && !only_hosts));
+    plans
+}
+
 /// Injects faults for as long as `goes_on`, and leaves none behind.
-pub fn inject(scene: &Scene, only_hosts: bool, goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
+pub fn inject(scene: &Scene, deck: &[Plan], goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
     let (mut random, mut controller, mut plans) = (StdRng::seed_from_u64(scene.seed), scene.controller()?, Vec::new());
+    let mut hosts = scene.hosts.iter().cloned().map(Host::take).collect::<anyhow::Result<Vec<_>>>()?;
     while goes_on() && scene.await_health(true)? {
         std::thread::sleep(Duration::from_millis(random.random_range(200..1200)));
         // Dealing the plans like cards makes even a short run varied.
         if plans.is_empty() {
-            plans.extend(PLANS.into_iter().filter(|_| !only_hosts));
-            plans.extend(HOST_PLANS.into_iter().filter(|_| scene.hosts.len() > 1));
+            plans.extend(deck);
             plans.shuffle(&mut random);
         }
         let (plan, status) = (plans.pop().expect("just filled"), controller.status(&[scene.rack], false)?);
-        let mut round =
-            Round { scene, random: &mut random, status, killed: Vec::new(), paused: Vec::new(), outages: Vec::new() };
+        let mut round = Round {
+            scene,
+            random: &mut random,
+            status,
+            hosts: &mut hosts,
+            faults: 0,
+            killed: Vec::new(),
+            has_paused: false,
+            harmless: None,
+            outages: Vec::new(),
+        };
         let began = now();
         let played = round.play(plan);
         round.lift().and(played)?;
+        if let Some(fault) = round.harmless {
+            check_no_death(scene, &fault, began)?;
+        }
         if let Plan::Host(fault) = plan {
             check_survival(scene, fault, began)?;
         }
@@ -131,9 +167,35 @@ fn check_survival(scene: &Scene, fault: HostFault, began: Nanos) -> anyhow::Resu
     Ok(())
 }
 
-impl<'a> Round<'a> {
-    fn find<'n>(&self, name: &'n str) -> anyhow::Result<Option<Running<'n>>> {
-        Running::find(self.scene.folder_of(name).context("faults need every host on this machine")?, name)
+/// Promise 10 for a fault that a takeover or patience gets around. A deposed switch is declared dead, and kills no task.
+fn check_no_death(scene: &Scene, fault: &str, began: Nanos) -> anyhow::Result<()> {
+    scene.await_health(true)?;
+    let record = &mut *scene.record();
+    let is_blade = |name: &&String| {
+        scene.config.part(name).is_ok_and(|part| !matches!(part.kind, PartKind::Switch | PartKind::Controller))
+    };
+    let dead = record.deaths.iter().filter(|death| death.declared.start >= began).flat_map(|death| &death.parts);
+    let dead: Vec<_> = dead.filter(is_blade).cloned().collect();
+    record.expect(Promise::Resumes, dead.is_empty(), || format!("{dead:?} died needlessly after chaos {fault}"));
+    Ok(())
+}
+
+impl Round<'_> {
+    fn begin(&mut self, fault: &Fault) -> anyhow::Result<()> {
+        self.faults += 1;
+        self.hosts.iter_mut().try_for_each(|host| host.begin(self.faults, fault.clone()))
+    }
+
+    /// Notes that a processor's tasks, or with a controller replica any task, may hear of a failure late.
+    fn open_outage(&mut self, name: &str) -> anyhow::Result<()> {
+        let kind = self.scene.config.part(name)?.kind;
+        if matches!(kind, PartKind::Processor | PartKind::Controller) {
+            let processor = (kind == PartKind::Processor).then(|| name.to_owned());
+            let outages = &mut self.scene.record().outages;
+            self.outages.push(outages.len());
+            outages.push(Outage { processor, during: Span::open(now()) });
+        }
+        Ok(())
     }
 
     /// A part of this kind, and most often the one that is in charge.
@@ -148,20 +210,15 @@ impl<'a> Round<'a> {
     }
 
     fn strike(&mut self, name: &str, signal: Signal) -> anyhow::Result<()> {
-        let part = self.scene.config.part(name)?;
-        let Some(process) = self.find(&part.name)? else { return Ok(()) };
-        if matches!(part.kind, PartKind::Processor | PartKind::Controller) {
-            let processor = (part.kind == PartKind::Processor).then(|| name.to_owned());
-            let outages = &mut self.scene.record().outages;
-            self.outages.push(outages.len());
-            outages.push(Outage { processor, during: Span::open(now()) });
-        }
-        process.signal(signal)?;
+        self.open_outage(name)?;
+        let parts = [name.to_owned()].into();
         if signal == Signal::STOP {
+            self.begin(&Fault::Pause(parts))?;
             self.scene.say(&format!("paused {name}"));
             self.scene.count("parts paused");
-            self.paused.push(process);
+            self.has_paused = true;
         } else {
+            self.begin(&Fault::Kill { parts, restart: true })?;
             self.scene.say(&format!("killed {name}"));
             self.scene.count("parts killed");
             self.killed.push(name.to_owned());
@@ -183,8 +240,8 @@ impl<'a> Round<'a> {
             Plan::Double => {
                 self.strike_any(&[Memory, Memory, Storage, Processor], &either)?;
                 // A pause is first noticed after a second.
-                std::thread::sleep(if self.paused.is_empty() { Duration::ZERO } else { Duration::from_millis(950) });
-                self.sleep(Duration::from_millis(if self.paused.is_empty() { 8 } else { 160 }));
+                std::thread::sleep(if self.has_paused { Duration::from_millis(950) } else { Duration::ZERO });
+                self.sleep(Duration::from_millis(if self.has_paused { 160 } else { 8 }));
                 self.strike_any(&[Switch, Controller], &either)?;
             }
             Plan::AllCopies => {
@@ -196,17 +253,44 @@ impl<'a> Round<'a> {
             }
             Plan::OldFolder(kind) => self.swap_folder(kind)?,
             Plan::Host(fault) => return self.take_host(fault),
+            Plan::Links(plan) => return self.impair_links(plan),
             Plan::Minority => self.take_majority()?,
             Plan::Blackout => {
                 self.scene.count("blackouts");
                 self.status.parts.clone().iter().try_for_each(|part| self.strike(&part.name, Signal::KILL))?;
             }
         }
-        if self.paused.is_empty() {
-            self.sleep(PAUSE)
-        } else {
+        if self.has_paused {
             std::thread::sleep(PAUSE)
+        } else {
+            self.sleep(PAUSE)
         }
+        Ok(())
+    }
+
+    /// Slows or cuts links, and expects the rack to serve a new task from mirrored memory and volumes all the same.
+    fn impair_links(&mut self, plan: LinkPlan) -> anyhow::Result<()> {
+        let scene = self.scene;
+        let Some(drawn) = links::draw(plan, &self.status, &scene.config.host, self.random) else { return Ok(()) };
+        drawn.struck.iter().try_for_each(|name| self.open_outage(name))?;
+        self.begin(&drawn.fault)?;
+        scene.say(&drawn.text);
+        scene.count(if drawn.is_slow { "slow links" } else { "partial partitions" });
+        self.harmless = drawn.is_harmless.then(|| drawn.text.clone());
+        std::thread::sleep(*LINK_FAULTS.choose(self.random).context("there is a choice")?);
+
+        let mirrored = || (0..scene.regions.len()).filter(|region| scene.regions[*region].class == Class::MIRRORED);
+        let start = Instant::now();
+        let served = loop {
+            match worker::read_back(scene, library::open, mirrored().collect()) {
+                Err(_) if start.elapsed() < SERVICE_WITHIN => std::thread::sleep(Duration::from_millis(200)),
+                served => break served,
+            }
+        };
+        let took = start.elapsed();
+        scene.record().expect(Promise::Resumes, served.is_ok() && took < SERVICE_WITHIN, || {
+            format!("after chaos {}, a new task's reads and writes ended in {served:?} after {took:?}", drawn.text)
+        });
         Ok(())
     }
 
@@ -236,13 +320,8 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    fn await_deaths(&self) -> anyhow::Result<()> {
-        for name in &self.killed {
-            while self.find(name)?.is_some() {
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        }
-        Ok(())
+    fn await_deaths(&mut self) -> anyhow::Result<()> {
+        self.hosts.iter_mut().try_for_each(Host::await_deaths)
     }
 
     /// The first time, a part's folder is copied and wiped. The next time that copy is put back.
@@ -285,13 +364,9 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    fn lift(self) -> anyhow::Result<()> {
-        self.paused.iter().try_for_each(|process| process.signal(Signal::CONT))?;
-        self.await_deaths()?;
-        if !self.killed.is_empty() {
-            self.scene.start(&self.killed.iter().collect::<Vec<_>>())?;
-        }
-        self.scene.say("resumed or restarted them");
+    fn lift(&mut self) -> anyhow::Result<()> {
+        self.hosts.iter_mut().try_for_each(Host::end_all)?;
+        self.scene.say("ended the faults");
         // A part that is back still has to find its links, and a controller may need an election.
         let end = now() + super::nanos(Duration::from_secs(1));
         let record = &mut self.scene.record();

@@ -3,11 +3,12 @@
 mod faults;
 mod hosts;
 mod library;
+mod links;
 mod nbd;
 mod notices;
 mod program;
 mod scene;
-mod stage;
+pub mod stage;
 mod watch;
 mod worker;
 
@@ -25,14 +26,15 @@ use std::time::{Duration, Instant};
 
 /// Put a rack under load and random faults, and give a verdict on each promise
 ///
-/// It kills, pauses and wipes parts, so it uses the running cluster only if that holds no task, region or volume.
-/// Otherwise it starts a rack of its own, spread over three emulated hosts that it also takes down whole, and removes it
+/// It kills, pauses and wipes parts, and slows and cuts links. So it uses the running cluster only if that holds no task,
+/// region or volume. Otherwise it starts a rack of its own, spread over three emulated hosts that it also takes down whole, and removes it
 /// afterwards. The status is 1 if a promise was broken.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire chaos
   fatewire chaos --seed 7 --seconds 600 --json
   fatewire chaos --only-hosts
+  fatewire chaos --only-links
   fatewire chaos --no-faults --seconds 300      # while something else breaks the running cluster")]
 pub struct Args {
     /// Chooses the load and the order of faults [default: random]
@@ -47,6 +49,9 @@ pub struct Args {
     /// Start a scratch rack even if an empty cluster is running, and only take whole hosts down
     #[arg(long, conflicts_with = "no_faults")]
     only_hosts: bool,
+    /// Start a scratch rack even if an empty cluster is running, and only slow and cut links
+    #[arg(long, conflicts_with_all = ["no_faults", "only_hosts"])]
+    only_links: bool,
     /// The longest wait from a declaration to a notice; a machine with no core to spare needs more
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = crate::units::time)]
     notice_within: Duration,
@@ -96,7 +101,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     }
     let interrupted = crate::launch::up::catch_interrupts()?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let stage = Stage::choose(global, args.no_faults, args.only_hosts)?;
+    let stage = Stage::choose(global, args.no_faults, args.only_hosts || args.only_links)?;
     let scene = Arc::new(Scene::set(&stage, seed, args.seconds)?);
     complain(&format!("seed {seed}: {} s on the cluster in {:?}", args.seconds, stage.config.folder.root()));
 
@@ -109,7 +114,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
             std::thread::sleep(Duration::from_millis(100));
         }
     } else {
-        faults::inject(&scene, args.only_hosts, goes_on)?;
+        faults::inject(&scene, &faults::plans(&scene, args.only_hosts, args.only_links), goes_on)?;
     }
     scene.finish(workers, !args.no_faults)?;
     let timed = watcher.finish() && !args.no_faults;

@@ -78,7 +78,7 @@ pub fn place(region: RegionIndex, page: u64) -> u64 {
 
 impl Scene {
     /// Creates the regions, and the volumes if the rack has storage blades.
-    pub fn set(stage: &Stage, seed: u64, seconds: u32) -> anyhow::Result<Self> {
+    pub(super) fn set(stage: &Stage, seed: u64, seconds: u32) -> anyhow::Result<Self> {
         let (config, rack, prefix) = (stage.config.clone(), stage.rack, format!("chaos{:04x}", rand::random::<u16>()));
         let storage = config.of_kind(PartKind::Storage).filter(|part| part.rack == rack).count();
         let wanted = REGIONS.into_iter().filter(|(.., durable)| !durable || storage >= 2);
@@ -208,7 +208,7 @@ impl Scene {
             if let Some(folder) = folder.filter(|_| holder.is_none()) {
                 let why = process::last_words(folder, &part.name);
                 self.record().expect(Promise::Resumes, false, || format!("{} exited by itself: {why}", part.name));
-                self.start(&[&part.name])?;
+                stage::output(stage::fatewire(folder.root()).args(["start", "--no-wait", &part.name]))?;
             }
             if part.state != PartHealth::Live
                 || holder.is_some_and(|pid| pid.as_raw_nonzero().get().unsigned_abs() != part.pid)
@@ -250,16 +250,6 @@ impl Scene {
         Ok(ailment.is_none())
     }
 
-    pub fn start(&self, parts: &[&String]) -> anyhow::Result<()> {
-        for host in &self.hosts {
-            let local: Vec<_> = parts.iter().filter(|name| host.local().any(|part| part.name == ***name)).collect();
-            if !local.is_empty() {
-                stage::output(stage::fatewire(host.folder.root()).args(["start", "--no-wait"]).args(local))?;
-            }
-        }
-        Ok(())
-    }
-
     /// Has the switch compare every page's copies.
     pub fn scrub(&self, promise: Promise) {
         let result =
@@ -298,7 +288,7 @@ impl Scene {
         let start = Instant::now();
         let result = loop {
             controller.status(&[self.rack], false).iter().for_each(|status| self.mend_regions(&mut controller, status));
-            match worker::read_back(self, library::open) {
+            match worker::read_back(self, library::open, (0..self.regions.len()).collect()) {
                 Err(_) if start.elapsed() < RECOVERY => std::thread::sleep(Duration::from_millis(200)),
                 result => break result,
             }

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use tempfile::TempDir;
 
-pub struct Stage {
+pub(super) struct Stage {
     /// The cluster as the clients' host sees it.
     pub config: Config,
     /// The cluster as each host on this machine sees it, the clients' host included.

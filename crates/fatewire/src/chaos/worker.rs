@@ -227,9 +227,9 @@ fn perform(
     result.map(|()| ops.iter().all(|op| op.outcome == Outcome::Done))
 }
 
-/// Has a new task read every page, and then write one of each region.
-pub fn read_back(scene: &Scene, open: Open) -> Result<(), String> {
-    let (processor, maps) = (scene.processors[0].clone(), (0..scene.regions.len()).collect());
+/// Has a new task read every page of these regions, and then write one of each.
+pub fn read_back(scene: &Scene, open: Open, maps: Vec<RegionIndex>) -> Result<(), String> {
+    let processor = scene.processors[0].clone();
     let wish = Wish { index: 0, name: String::new(), processor, class: Class::INDEPENDENT, group: None, maps };
     let wish = enrol(scene, wish, false);
     let mut client = admit(scene, &wish, open)?;

@@ -5,6 +5,7 @@ use anyhow::Context;
 use fatewire_blade::{Blade, Keeper, MemoryStore, Server, Will};
 use fatewire_config::{Config, Links, Part};
 use fatewire_disk::{DiskStore, leave_will, take_will};
+use fatewire_net::emulation::{Emulated, Emulator};
 use fatewire_net::{Listener, Options, Visitor};
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
@@ -13,6 +14,7 @@ use fatewire_wire::view::PartKind;
 use fatewire_wire::{Boot, PipelineId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use std::sync::Arc;
 
 /// What a part needs to listen and to join.
 fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
@@ -48,7 +50,7 @@ fn has_quota() -> bool {
     std::thread::available_parallelism().is_ok_and(|granted| granted.get() < cores)
 }
 
-pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+pub fn switch(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let (listener, uplink, _, options) = prepare(config, part)?;
     let (rack, tables) = (part.rack, Tables::new(config.tables));
     let cores = Visitor::start(config.cores.clone())?;
@@ -59,21 +61,23 @@ pub fn switch(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         tables.clone(),
         cores,
     );
-    let pipeline = move |id| Pipeline::new(rack, id, tables.clone());
+    let follower = emulator.clone();
+    let supervisor = Emulated::control(supervisor.observed_by(move |update| follower.follow(update)), &emulator);
+    let pipeline = move |id| Emulated::data(Pipeline::new(rack, id, tables.clone()), &emulator);
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), supervisor, pipeline, options))
 }
 
-pub fn memory_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+pub fn memory_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let (listener, uplink, boot, options) = prepare(config, part)?;
     let blade = Blade::new(MemoryStore, boot, Will::default());
-    let keeper = Keeper::new(blade.clone(), uplink);
-    let server = move |id| Server::new(blade.clone(), id);
+    let keeper = Emulated::control(Keeper::new(blade.clone(), uplink), &emulator);
+    let server = move |id| Emulated::data(Server::new(blade.clone(), id), &emulator);
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
 }
 
 /// A blade syncs and leaves a will before it stops or starts afresh, so that neither `down` nor a pause loses writes
 /// that nobody flushed, or leaves the rack in doubt of them.
-pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let folder = config.data_dir(part);
     let (store, mut signals) = (DiskStore::open(&folder)?, Signals::new([SIGINT, SIGTERM])?);
     let (listener, uplink, boot, options) = prepare(config, part)?;
@@ -90,9 +94,9 @@ pub fn storage_blade(config: &Config, part: &Part) -> anyhow::Result<Exit> {
         }
         synced
     });
-    let (keeper, allowed) =
-        (Keeper::new(blade.clone(), uplink), rustix::thread::sched_getaffinity(None).unwrap_or_default());
-    let server = move |id| Roaming::new(Server::new(blade.clone(), id), allowed);
+    let keeper = Emulated::control(Keeper::new(blade.clone(), uplink), &emulator);
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap_or_default();
+    let server = move |id| Emulated::data(Roaming::new(Server::new(blade.clone(), id), allowed), &emulator);
     let exit = fatewire_net::serve(listener, &credentials, keeper, server, options);
     waiting.close();
     last_sync.join().expect("a panic ends the process")?;

@@ -6,8 +6,10 @@ mod log;
 mod roaming;
 
 use crate::cli::Global;
+use crate::faults::{agent, link_file};
 use anyhow::{Context, bail};
 use fatewire_config::{Config, Part};
+use fatewire_net::emulation::Emulator;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
 use std::os::unix::process::CommandExt;
@@ -65,13 +67,14 @@ pub fn command(program: &std::path::Path, config: &Config, name: &str) -> Comman
 
 /// Runs one life of the part.
 fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
+    let folder = config.folder.clone();
+    let emulator = Emulator::new(&part.name, move || agent::spawn(&folder));
+    link_file::follow(&config.folder, emulator.clone()).context("cannot watch for injected faults")?;
     match part.kind {
-        PartKind::Controller => Ok(fatewire_controller::run(config, &part.name)?),
-
-        PartKind::Processor => Ok(fatewire_processor::run(config, &part.name)?),
-
-        PartKind::Switch => fabric::switch(config, part),
-        PartKind::Memory => fabric::memory_blade(config, part),
-        PartKind::Storage => fabric::storage_blade(config, part),
+        PartKind::Controller => Ok(fatewire_controller::run(config, &part.name, &emulator)?),
+        PartKind::Processor => Ok(fatewire_processor::run(config, &part.name, &emulator)?),
+        PartKind::Switch => fabric::switch(config, part, emulator),
+        PartKind::Memory => fabric::memory_blade(config, part, emulator),
+        PartKind::Storage => fabric::storage_blade(config, part, emulator),
     }
 }

@@ -11,6 +11,7 @@ mod logs;
 use crate::{ClientId, Local, Processor};
 use clients::Clients;
 use fatewire_config::{Config, socket};
+use fatewire_net::emulation::{Emulated, Emulator};
 use fatewire_net::{Driver, Interest, Listener, now, reserve_descriptors};
 use fatewire_sys::packet::PacketListener;
 use fatewire_sys::untrusted;
@@ -23,6 +24,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The tokens of watched descriptors. Those of clients are their ids, which count from one.
@@ -54,7 +56,7 @@ pub enum Error {
 }
 
 /// Runs one life of the processor blade `name` on the calling thread.
-pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
+pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit, Error> {
     let (part, authority) = (config.part(name)?, config.authority()?);
     let links = Listener::bind(part.bind).map_err(|error| Error::Listen(part.bind.to_string(), error))?;
     let path = config.folder.socket(name);
@@ -73,6 +75,7 @@ pub fn run(config: &Config, name: &str) -> Result<Exit, Error> {
     let clients = Clients::new(name, part.rack, authority);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
     processor.share_host(config.local_processors(part.rack).count(), config.cores.len());
+    let mut processor = Emulated::control(processor, emulator);
     driver.take_control();
 
     let (mut heard, mut inherited) = (Vec::new(), true);

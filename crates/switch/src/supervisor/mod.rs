@@ -58,6 +58,7 @@ pub struct Supervisor {
     /// Links that others have dialled.
     visitors: BTreeMap<LinkId, Identity>,
     exit: Option<Exit>,
+    observer: Box<dyn Fn(&Update)>,
 }
 
 impl Supervisor {
@@ -77,7 +78,18 @@ impl Supervisor {
             tables,
             watch: Watch::new(Box::new(cores), timing.slack()),
         };
-        Self { base, role: Role::Standby(Box::default()), visitors: BTreeMap::new(), exit: None }
+        Self {
+            base,
+            role: Role::Standby(Box::default()),
+            visitors: BTreeMap::new(),
+            exit: None,
+            observer: Box::new(|_| {}),
+        }
+    }
+
+    /// Shows `observer` each update of the rows, before the tables take it.
+    pub fn observed_by(self, observer: impl Fn(&Update) + 'static) -> Self {
+        Self { observer: Box::new(observer), ..self }
     }
 
     fn hear(&mut self, now: Time, io: &mut impl Io<Mail>) {
@@ -120,6 +132,7 @@ impl Supervisor {
         if let Role::Active(reign) = &mut self.role {
             reign.notify(view, update, io);
         }
+        (self.observer)(update);
         base.loader.apply(now, view, update);
         base.watch.own_ids.note(update);
         if update.changes.iter().any(|change| matches!(change, Change::Part(..))) {

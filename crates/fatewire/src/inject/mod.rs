@@ -1,0 +1,181 @@
+//! `fatewire inject`: a file of timed faults, played against the running cluster.
+
+mod plan;
+mod target;
+
+use crate::cli::Global;
+use crate::faults::agent::{Agent, Order};
+use crate::faults::{Fault, Parts};
+use crate::operate::Session;
+use anyhow::{Context, bail, ensure};
+use fatewire_rack::status::{PartHealth, Role};
+use plan::{Action, Step};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime};
+use target::Names;
+
+/// How often it looks for an interrupt, or for the holder of a role.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// How long a step waits for some part to have the role that it names.
+const ROLE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Play a file of timed kills, pauses, delays and cuts against the running cluster
+///
+/// The faults are real, and tasks die of them as their classes say. The whole file is checked first. Whatever has a `for` is
+/// undone after that time, or as soon as this command ends in any way. Only the operator may use it.
+#[derive(clap::Args)]
+#[command(after_help = "Each line of the file is a time from the start, and then a step:
+  0s     kill r0-mem1 for 5s               # without `for`, it stays dead
+  8s     start r0-mem1
+  10s    pause r0-proc0, r0-proc1 for 2s
+  15s    delay r0-mem0 by 5ms for 10s      # to and from every other part
+  15s    delay active-host to others by 50ms for 10s
+  1m     cut active and r0-proc2 for 3s    # `and` is both ways, and `to` is one way
+A name is a part, a host, or one of active, standby, leader, active-host, standby-host and leader-host.
+
+Examples:
+  fatewire inject --check faults.txt
+  fatewire inject faults.txt
+  echo '0s pause active for 2s' | fatewire inject -")]
+pub struct Args {
+    /// The file, or - for stdin
+    file: PathBuf,
+    /// Only check the file
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    session.require_operator("inject")?;
+    let names = Names { parts: session.config.parts.clone(), rack: session.config.rack(global.rack)? };
+    let steps = plan::read(&args.file, &names)?;
+    if args.check {
+        let length = steps.iter().map(|step| step.at + step.lasts.unwrap_or_default()).max().unwrap_or_default();
+        let result = serde_json::json!({ "steps": steps.len(), "seconds": length.as_secs_f64() });
+        return global.print(&result, || format!("steps: {}; they take {length:?}", steps.len()));
+    }
+    session.client.status(&[names.rack], false)?;
+
+    fatewire_sys::inherit::withhold_descriptors()?;
+    let start = |host: &String| Agent::start(&session.config, &session.credentials, host);
+    let agents: Vec<_> = hosts_needed(&steps, &names)?.iter().map(start).collect();
+    let interrupted = crate::launch::up::catch_interrupts()?;
+    let mut player = Player { global, session, names, agents };
+    let played = wait_all(&player.agents).and_then(|()| player.play(&steps, &interrupted));
+    let undone = player.order(Order::Finish);
+    match played? {
+        true => undone,
+        false => undone.and_then(|()| bail!("interrupted; every fault that has a `for` is undone")),
+    }
+}
+
+/// The hosts on which some step may have something to do.
+fn hosts_needed(steps: &[Step], names: &Names) -> anyhow::Result<Parts> {
+    let mut parts = Parts::new();
+    for step in steps {
+        let possible = |targets| names.resolve(targets, |role| Ok(names.candidates(role)));
+        let targets = possible(&step.targets)?;
+        if let Action::Links { peers, .. } = &step.action {
+            parts.extend(peers.as_ref().map_or_else(|| Ok(names.neighbours(&targets)), possible)?);
+        }
+        parts.extend(targets);
+    }
+    Ok(names.hosts_of(&parts))
+}
+
+/// Waits for every agent, even after one has failed.
+fn wait_all(agents: &[Agent]) -> anyhow::Result<()> {
+    agents.iter().map(Agent::wait).collect::<Vec<_>>().into_iter().collect()
+}
+
+struct Player<'a> {
+    global: &'a Global,
+    session: Session,
+    names: Names,
+    agents: Vec<Agent>,
+}
+
+impl Player<'_> {
+    fn order(&self, order: Order) -> anyhow::Result<()> {
+        self.agents.iter().for_each(|agent| agent.send(order.clone()));
+        wait_all(&self.agents)
+    }
+
+    /// Plays the steps, and says whether it got to the end.
+    fn play(&mut self, steps: &[Step], interrupted: &AtomicBool) -> anyhow::Result<bool> {
+        let mut moments = Vec::new();
+        for (number, step) in steps.iter().enumerate() {
+            moments.push((step.at, number, false));
+            moments.extend(step.lasts.map(|lasts| (step.at + lasts, number, true)));
+        }
+        moments.sort_unstable();
+        let (start, mut struck) = (Instant::now(), BTreeMap::new());
+        for (at, number, ends) in moments {
+            while start.elapsed() < at && !interrupted.load(Relaxed) {
+                std::thread::sleep(at.saturating_sub(start.elapsed()).min(LOOK_INTERVAL));
+            }
+            if interrupted.load(Relaxed) {
+                return Ok(false);
+            }
+            let (step, in_line) = (&steps[number], || format!("line {}", steps[number].line));
+            let order = if ends {
+                Order::End(number)
+            } else {
+                let (parts, fault) = self.fault(step).with_context(in_line)?;
+                struck.insert(number, parts);
+                Order::Begin(number, fault)
+            };
+            let (seconds, unix) = (start.elapsed().as_secs_f64(), SystemTime::UNIX_EPOCH.elapsed()?);
+            self.order(order).with_context(in_line)?;
+
+            let (event, parts) = (if ends { "ended" } else { "began" }, &struck[&number]);
+            let result = serde_json::json!({
+                "event": event, "seconds": seconds, "unix_ns": unix.as_nanos(), "line": step.line, "step": step.text, "parts": parts,
+            });
+            let has_role = step.targets.iter().any(|target| matches!(target, target::Target::Holder { .. }));
+            let holders =
+                if has_role { format!(" ({})", Vec::from_iter(parts.clone()).join(", ")) } else { String::new() };
+            self.global.print(&result, || format!("{seconds:8.3}s  {event}  {}{holders}", step.text))?;
+        }
+        Ok(true)
+    }
+
+    /// A step's own targets and its fault, with the roles as they are now.
+    fn fault(&mut self, step: &Step) -> anyhow::Result<(Parts, Fault)> {
+        let Self { session, names, .. } = self;
+        let mut resolve = |targets| names.resolve(targets, |role| holder(session, names, role));
+        let parts = resolve(&step.targets)?;
+        let fault = match &step.action {
+            Action::Kill => Fault::Kill { parts: parts.clone(), restart: step.lasts.is_some() },
+            Action::Start => Fault::Start(parts.clone()),
+            Action::Pause => Fault::Pause(parts.clone()),
+            Action::Links { peers, delay, both_ways } => {
+                let peers = &peers.as_ref().map_or_else(|| Ok(names.neighbours(&parts)), resolve)? - &parts;
+                ensure!(!peers.is_empty(), "the same parts are now on both sides");
+                Fault::links(&parts, &peers, *delay, *both_ways)
+            }
+        };
+        Ok((parts, fault))
+    }
+}
+
+/// The part that has a role. An earlier fault may have left it vacant for a moment.
+fn holder(session: &mut Session, names: &Names, role: Role) -> anyhow::Result<Parts> {
+    let start = Instant::now();
+    while start.elapsed() < ROLE_PATIENCE {
+        let parts = session.client.status(&[names.rack], false).map(|status| status.parts).unwrap_or_default();
+        if let Some(part) = parts.into_iter().find(|part| part.role == Some(role) && part.state != PartHealth::Dead) {
+            return Ok([part.name].into());
+        }
+        std::thread::sleep(LOOK_INTERVAL);
+    }
+    bail!(
+        "no part of rack {} has had the role {} for {ROLE_PATIENCE:?}",
+        names.rack,
+        format!("{role:?}").to_lowercase()
+    )
+}

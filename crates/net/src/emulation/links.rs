@@ -1,0 +1,203 @@
+//! The links of one lane, and what is held back on each. Each `hold_` method says whether it kept what it was given.
+
+use super::conditions::{Emulator, Route};
+use super::line::{Item, Line};
+use crate::link::Limits;
+use fatewire_wire::{Identity, Io, LinkId, Time};
+use foldhash::HashMap;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+struct Link {
+    peer: Identity,
+    /// The version of the conditions that its paths are from.
+    routed: Option<u64>,
+    input: Line,
+    output: Line,
+    is_waiting: bool,
+    /// The machine has closed it, and its output has yet to drain.
+    is_closing: bool,
+}
+
+pub struct Links {
+    pub emulator: Arc<Emulator>,
+    carries_pages: bool,
+    version: u64,
+    has_conditions: bool,
+    table: HashMap<LinkId, Link>,
+    /// The links that have had something in a queue since the last turn's end.
+    waiting: Vec<LinkId>,
+}
+
+impl Links {
+    pub fn new(emulator: Arc<Emulator>, carries_pages: bool) -> Self {
+        Self { emulator, carries_pages, version: 0, has_conditions: false, table: HashMap::default(), waiting: vec![] }
+    }
+
+    /// Whether any frame may have to wait.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.has_conditions || self.holds_anything()
+    }
+
+    #[inline]
+    pub fn holds_anything(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    #[inline]
+    pub fn follow_conditions(&mut self, now: Time) {
+        if self.emulator.version() != self.version {
+            self.take_new_conditions(now);
+        }
+    }
+
+    #[cold]
+    fn take_new_conditions(&mut self, now: Time) {
+        self.version = self.emulator.version();
+        self.has_conditions = self.emulator.has_conditions(self.carries_pages);
+        for id in self.waiting() {
+            self.routed(now, id);
+        }
+        if self.carries_pages {
+            // By default the kernel may wake a thread 50 µs late, to serve several timers at once. Zero restores that.
+            let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(self.has_conditions.into()));
+        }
+    }
+
+    /// A link, with paths that are up to date.
+    fn routed(&mut self, now: Time, id: LinkId) -> Option<&mut Link> {
+        let link = self.table.get_mut(&id)?;
+        if link.routed != Some(self.version) {
+            let Route { paths: [inward, outward], is_final } = self.emulator.route(&link.peer, self.carries_pages);
+            link.input.set_path(now, inward);
+            link.output.set_path(now, outward);
+            link.routed = is_final.then_some(self.version);
+        }
+        Some(link)
+    }
+
+    fn add(&mut self, id: LinkId, peer: Identity) {
+        let (input, output) = Default::default();
+        self.table.insert(id, Link { peer, routed: None, input, output, is_waiting: false, is_closing: false });
+    }
+
+    pub fn dialled(&mut self, id: LinkId, part: &str) {
+        self.add(id, Identity::Part(part.to_owned()));
+    }
+
+    pub fn forget(&mut self, id: LinkId) {
+        self.table.remove(&id);
+    }
+
+    pub fn is_operator(&self, id: LinkId) -> bool {
+        self.table.get(&id).is_some_and(|link| link.peer == Identity::Operator)
+    }
+
+    /// Queues an item in one direction, unless it may pass at once.
+    fn hold(&mut self, now: Time, id: LinkId, line: fn(&mut Link) -> &mut Line, item: impl FnOnce() -> Item) -> bool {
+        let Some(link) = self.routed(now, id) else { return false };
+        if link.is_closing {
+            return true;
+        }
+        if !line(link).must_queue() {
+            return false;
+        }
+        line(link).push(now, item());
+        if !std::mem::replace(&mut link.is_waiting, true) {
+            self.waiting.push(id);
+        }
+        true
+    }
+
+    pub fn hold_accepted(&mut self, now: Time, id: LinkId, peer: &Identity) -> bool {
+        self.add(id, peer.clone());
+        self.is_active() && self.hold(now, id, |link| &mut link.input, || Item::Accepted(peer.clone()))
+    }
+
+    pub fn hold_input<Mail>(&mut self, now: Time, id: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> bool {
+        let is_held = self.hold(now, id, |link| &mut link.input, || Item::Frame(frame.to_vec()));
+        self.enforce_limit(now, id, io);
+        is_held
+    }
+
+    pub fn hold_output<Mail>(&mut self, now: Time, id: LinkId, pieces: [&[u8]; 2], io: &mut impl Io<Mail>) -> bool {
+        let is_held = self.hold(now, id, |link| &mut link.output, || Item::Frame(pieces.concat()));
+        self.enforce_limit(now, id, io);
+        is_held
+    }
+
+    /// Ends a link that holds more than a driver would keep for a peer that does not read.
+    fn enforce_limit<Mail>(&mut self, now: Time, id: LinkId, io: &mut impl Io<Mail>) {
+        if let Some(link) = self.table.get_mut(&id)
+            && link.input.bytes().max(link.output.bytes()) > Limits::dialled_by(&link.peer).output
+        {
+            tracing::warn!(peer = ?link.peer, "closed an emulated link that held too much");
+            io.close(id);
+            link.output.clear();
+            link.input.drop_frames();
+            link.input.push(now, Item::Closed { refused: false });
+        }
+    }
+
+    pub fn hold_closed(&mut self, now: Time, id: LinkId, refused: bool) -> bool {
+        let Some(link) = self.table.get_mut(&id) else { return false };
+        link.output.clear();
+        // In these two cases the machine knows of no such link.
+        let is_unknown = link.is_closing || link.input.blocks_dial();
+        if !is_unknown && self.is_active() && self.hold(now, id, |link| &mut link.input, || Item::Closed { refused }) {
+            return true;
+        }
+        self.forget(id);
+        is_unknown
+    }
+
+    /// Puts off the machine's closing of a link until its output has left.
+    pub fn hold_close(&mut self, id: LinkId) -> bool {
+        if let Some(link) = self.table.get_mut(&id).filter(|link| !link.output.is_empty()) {
+            link.is_closing = true;
+            link.input.clear();
+            return true;
+        }
+        self.forget(id);
+        false
+    }
+
+    #[inline]
+    pub fn held_output(&self, id: LinkId) -> usize {
+        if self.holds_anything() { self.table.get(&id).map_or(0, |link| link.output.bytes()) } else { 0 }
+    }
+
+    pub fn waiting(&self) -> Vec<LinkId> {
+        self.waiting.clone()
+    }
+
+    /// Takes a link's next event, if that is due.
+    pub fn next_input(&mut self, now: Time, id: LinkId) -> Option<Item> {
+        let item = self.table.get_mut(&id)?.input.pop(now)?;
+        if matches!(item, Item::Closed { .. }) {
+            self.forget(id);
+        }
+        Some(item)
+    }
+
+    /// Sends the frames that are due, and returns when anything next is, in either direction.
+    pub fn release_output<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        let mut next = Time::NEVER;
+        self.waiting.retain(|id| {
+            let Some(link) = self.table.get_mut(id) else { return false };
+            while let Some(Item::Frame(frame)) = link.output.pop(now) {
+                io.send(*id, &frame, &[]);
+            }
+            if link.is_closing && link.output.is_empty() {
+                io.close(*id);
+                self.table.remove(id);
+                return false;
+            }
+            next = next.min(link.input.due(now)).min(link.output.due(now));
+            link.is_waiting = !link.input.is_empty() || !link.output.is_empty();
+            link.is_waiting
+        });
+        next
+    }
+}

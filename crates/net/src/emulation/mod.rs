@@ -1,0 +1,189 @@
+//! Slow and cut links, emulated above whatever carries them.
+//!
+//! [`Emulated`] stands between a part's machine and its driver, and holds frames back until they are due. So shared
+//! rings, sockets and TLS all behave alike. Each part holds back what it *receives*. Tasks are not trusted to do that,
+//! so a switch also holds back what it sends to them.
+//!
+//! The conditions come from two sources: the rack's [`Fabric`], which slows only pages, and [`LinkFault`]s, which apply
+//! to all traffic between parts. The links of the operator's and of tenants' commands are never touched.
+
+mod conditions;
+mod line;
+mod links;
+#[cfg(test)]
+mod tests;
+
+pub use conditions::{Emulator, LinkFault};
+
+#[cfg(doc)]
+use fatewire_wire::fabric::Fabric;
+use fatewire_wire::machine::Exit;
+use fatewire_wire::{Endpoint, Event, Io, Lane, LinkId, Machine, Time};
+use line::Item;
+use links::Links;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::Duration;
+
+/// The frame with which the operator asks any part to start its host's fault agent. No other frame starts with this byte.
+pub const START_AGENT: &[u8] = b"\xffstart the fault agent";
+
+/// The answer to [`START_AGENT`]: the port at which the agent listens, or why it did not start.
+pub type AgentPort = Result<u16, String>;
+
+/// Nothing wakes a lane when conditions change or the agent has started, so a lane that waits for either looks this often.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A sleeping thread wakes up to this late. So it wakes early, and polls for the rest of the time.
+const WAKE_LEAD: Duration = Duration::from_micros(80);
+
+/// A machine whose links are as slow as its [`Emulator`] says. With no conditions, it only passes events on.
+pub struct Emulated<M> {
+    machine: M,
+    links: Links,
+    agent_requests: Vec<(LinkId, Receiver<AgentPort>)>,
+}
+
+impl<M> Emulated<M> {
+    /// Wraps the machine of a part's control lane.
+    pub fn control(machine: M, emulator: &Arc<Emulator>) -> Self {
+        Self { machine, links: Links::new(emulator.clone(), false), agent_requests: Vec::new() }
+    }
+
+    /// Wraps the machine of a data lane.
+    pub fn data(machine: M, emulator: &Arc<Emulator>) -> Self {
+        Self { machine, links: Links::new(emulator.clone(), true), agent_requests: Vec::new() }
+    }
+}
+
+impl<M> Deref for Emulated<M> {
+    type Target = M;
+
+    fn deref(&self) -> &M {
+        &self.machine
+    }
+}
+
+impl<M> DerefMut for Emulated<M> {
+    fn deref_mut(&mut self) -> &mut M {
+        &mut self.machine
+    }
+}
+
+impl<M: Machine> Emulated<M> {
+    /// Hands the machine whatever has come due.
+    fn release_input(&mut self, now: Time, io: &mut impl Io<M::Mail>) {
+        for link in self.links.waiting() {
+            while let Some(item) = self.links.next_input(now, link) {
+                let event = match &item {
+                    Item::Accepted(peer) => Event::Accepted(link, peer.clone()),
+                    Item::Frame(frame) => Event::Frame(link, frame),
+                    Item::Closed { refused } => Event::Closed { link, refused: *refused },
+                };
+                self.machine.handle(now, event, &mut Shaped { links: &mut self.links, io, now });
+            }
+        }
+    }
+
+    /// Answers the requests whose agent has started or failed, and returns when to look again.
+    fn answer_agent_requests(&mut self, now: Time, io: &mut impl Io<M::Mail>) -> Time {
+        self.agent_requests.retain(|(link, started)| {
+            let answer = started.try_recv().inspect(|port| io.say(*link, port));
+            matches!(answer, Err(TryRecvError::Empty))
+        });
+        now + LOOK_INTERVAL
+    }
+}
+
+impl<M: Machine> Machine for Emulated<M> {
+    type Mail = M::Mail;
+
+    #[inline]
+    fn handle(&mut self, now: Time, event: Event<'_, M::Mail>, io: &mut impl Io<M::Mail>) {
+        self.links.follow_conditions(now);
+        let is_held = match &event {
+            Event::Mail(_) => false,
+            Event::Frame(link, START_AGENT) if self.links.is_operator(*link) => {
+                self.agent_requests.push((*link, self.links.emulator.start_agent()));
+                true
+            }
+            Event::Frame(link, frame) => self.links.is_active() && self.links.hold_input(now, *link, frame, io),
+            Event::Accepted(link, peer) => self.links.hold_accepted(now, *link, peer),
+            Event::Closed { link, refused } => self.links.hold_closed(now, *link, *refused),
+        };
+        if !is_held {
+            self.machine.handle(now, event, &mut Shaped { links: &mut self.links, io, now });
+        }
+    }
+
+    #[inline]
+    fn preview(mail: &[M::Mail]) {
+        M::preview(mail);
+    }
+
+    #[inline]
+    fn tick(&mut self, now: Time, io: &mut impl Io<M::Mail>) -> Time {
+        self.links.follow_conditions(now);
+        if self.links.holds_anything() {
+            self.release_input(now, io);
+        }
+        let mut next = self.machine.tick(now, &mut Shaped { links: &mut self.links, io, now });
+        if self.links.holds_anything() {
+            let due = self.links.release_output(now, io);
+            let wait = due.since(now);
+            next = next.min(if wait > 2 * WAKE_LEAD { now + (wait - WAKE_LEAD).min(LOOK_INTERVAL) } else { due });
+        }
+        if !self.agent_requests.is_empty() {
+            next = next.min(self.answer_agent_requests(now, io));
+        }
+        next
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.machine.exit()
+    }
+}
+
+/// What the wrapped machine sees in place of its driver.
+struct Shaped<'a, I> {
+    links: &'a mut Links,
+    io: &'a mut I,
+    now: Time,
+}
+
+impl<Mail, I: Io<Mail>> Io<Mail> for Shaped<'_, I> {
+    fn dial(&mut self, to: &Endpoint) -> LinkId {
+        let link = self.io.dial(to);
+        self.links.dialled(link, &to.name);
+        link
+    }
+
+    #[inline]
+    fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]) {
+        if !(self.links.is_active() && self.links.hold_output(self.now, link, [head, body], self.io)) {
+            self.io.send(link, head, body);
+        }
+    }
+
+    fn close(&mut self, link: LinkId) {
+        if !self.links.hold_close(link) {
+            self.io.close(link);
+        }
+    }
+
+    #[inline]
+    fn post(&mut self, to: Lane, mail: Mail) {
+        self.io.post(to, mail);
+    }
+
+    fn lifeline(&mut self, link: LinkId) {
+        self.links.forget(link);
+        self.io.lifeline(link);
+    }
+
+    #[inline]
+    fn queued(&self, link: LinkId) -> usize {
+        self.io.queued(link) + self.links.held_output(link)
+    }
+}
