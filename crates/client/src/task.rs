@@ -187,6 +187,11 @@ impl Task {
         self.session().call(Call::UseMount(pid)).map(drop)
     }
 
+    /// For a `run` task whose cap is automatic: asks for room for so many bytes. [`Gate::cap`] shows what it gets.
+    pub fn reserve_local(&self, bytes: u64) {
+        self.session().say(&FromTask::ReserveLocal(bytes));
+    }
+
     /// For a `run` task: confirms that its program is frozen for [`crate::Event::Held`] with this number.
     pub fn frozen(&self, hold: u32) {
         self.session().say(&FromTask::Frozen(hold));

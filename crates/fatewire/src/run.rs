@@ -1,11 +1,10 @@
 //! `fatewire run`.
 
 use crate::cli::{self, Global, TaskArgs};
-use crate::units;
+use crate::tasks::cap::CapArgs;
 use fatewire_client::{Options, Task, TaskKind};
 use fatewire_files::{Map, Maps};
 use fatewire_pager::{Ending, Exit, Job};
-use fatewire_wire::cap::CAP_BYTES_MIN;
 use std::ffi::OsString;
 use std::process::ExitCode;
 
@@ -20,12 +19,12 @@ const ENDED_BY_FATE: u8 = 123;
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:
   fatewire run --local 64MiB -- redis-server
+  fatewire run --local auto --stall 2% --summary -- python3 job.py
   fatewire run --local 1G --fate process --name build -- make -j8
   fatewire run --local 256MiB --detach --name cache -- redis-server")]
 pub struct Args {
-    /// The most memory that it may take on this machine, over all its processes and the pager
-    #[arg(long, value_name = "SIZE", value_parser = local_size)]
-    local: u64,
+    #[command(flatten)]
+    cap: CapArgs,
     /// Show the program a region or volume as a file, whose reads and writes are touches of this task
     #[arg(long = "map", value_name = "NAME:PATH")]
     maps: Vec<Map>,
@@ -35,6 +34,9 @@ pub struct Args {
     /// Run it as a service and print its name. `logs` shows its output, and its class may restart it
     #[arg(long)]
     detach: bool,
+    /// When it ends, print on stderr how much it stalled and what was local. With --json that is one line of JSON
+    #[arg(long)]
+    summary: bool,
     #[command(flatten)]
     task: TaskArgs,
     /// The program and its arguments
@@ -49,28 +51,26 @@ impl Args {
     }
 }
 
-fn local_size(text: &str) -> Result<u64, String> {
-    let too_small = || format!("a program needs at least {}", units::show_size(CAP_BYTES_MIN));
-    units::size(text).and_then(|bytes| if bytes >= CAP_BYTES_MIN { Ok(bytes) } else { Err(too_small()) })
-}
-
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    let cap = args.cap.cap()?;
+    let options = |maps| Options { local_bytes: cap.first_bytes(), ..args.task.options(global, TaskKind::Run, maps) };
     if args.detach {
-        return crate::tasks::detach::start(global, &args.task.options(global, TaskKind::Run, Vec::new()));
+        return crate::tasks::detach::start(global, &options(Vec::new()));
     }
     let maps = Maps::prepare(&args.maps)?;
-    let options = Options {
-        private_bytes: Job::PRIVATE_BYTES,
-        memory_on: args.memory_on,
-        ..args.task.options(global, TaskKind::Run, maps.names())
-    };
+    let options = Options { private_bytes: Job::PRIVATE_BYTES, memory_on: args.memory_on, ..options(maps.names()) };
     let task = Task::open(&global.dir, &options)?;
     let mapped_devices = fatewire_sys::tenant::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let job = Job { command: &args.command, local_bytes: args.local, mapped_devices: &mapped_devices };
-    let ending =
+    let job = Job { command: &args.command, cap, mapped_devices: &mapped_devices };
+    let (ending, summary) =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let exit = match crate::tasks::ending::record(global, &task, ending)? {
+    // The end is recorded first, since a full pipe behind standard error could delay the summary.
+    let ending = crate::tasks::ending::record(global, &task, ending)?;
+    if args.summary {
+        crate::tasks::summary::print(global, task.name(), &summary);
+    }
+    let exit = match ending {
         Ending::Exit(exit) => exit,
         Ending::Fate(cause) => {
             cli::complain(&format!("task {} was ended: {cause}", task.name()));

@@ -1,5 +1,9 @@
 //! Holds a tenant to its task's fate: frozen while it is held or has no lease, and ended when it fails.
 
+mod law;
+pub(crate) mod sizing;
+
+use std::cmp::max_by_key;
 use std::ffi::OsString;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -10,7 +14,10 @@ use fatewire_client::pipelined::now;
 use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_port::gate::{Gauge, State};
 use fatewire_sys::priority::{self, Priority};
+use fatewire_wire::cap::{Cap, Summary};
+use fatewire_wire::usage::LocalMemory;
 
+use self::sizing::Sizing;
 use crate::abi::PAGE;
 use crate::growth::GROWTH_PAGES_MIN;
 use crate::rack::PrivateRegion;
@@ -28,8 +35,8 @@ const HELD_SLICE: Duration = Duration::from_micros(100);
 pub struct Job<'a> {
     /// The program and its arguments.
     pub command: &'a [OsString],
-    /// The most of its private anonymous memory that may be local.
-    pub local_bytes: u64,
+    /// How much of its memory may be local, until it is resized.
+    pub cap: Cap,
     /// The device numbers of its mapped files, on which asynchronous I/O is restricted.
     pub mapped_devices: &'a [u64],
 }
@@ -51,21 +58,28 @@ impl Job<'_> {
     /// close the task, or crash it, unless its fate has ended it.
     ///
     /// An error means that the program never began. See [`Tenant::start`] for what this takes over.
-    pub fn run(&self, task: &Task, say: &dyn Fn(&str)) -> Result<Ending, Failure> {
-        self.start(task, say).and_then(Supervisor::follow)
+    pub fn run(&self, task: &Task, say: &dyn Fn(&str)) -> Result<(Ending, Summary), Failure> {
+        self.start(task, say).and_then(|mut supervisor| {
+            let (began, ending) = (Instant::now(), supervisor.follow()?);
+            let (stalled, fullest) = (supervisor.tenant.reading().stalled, supervisor.fullest);
+            Ok((ending, Summary { elapsed: began.elapsed(), stalled, last: task.gate().paging(), fullest }))
+        })
     }
 
     fn start<'a>(&self, task: &'a Task, say: &'a dyn Fn(&str)) -> Result<Supervisor<'a>, Failure> {
         let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
+        let cap = task.admission().cap.unwrap_or(self.cap);
         let tenant =
-            Tenant::start(self.command, self.local_bytes, self.mapped_devices, remote, privilege::find(task)?)?;
+            Tenant::start(self.command, cap.first_bytes(), self.mapped_devices, remote, privilege::find(task)?)?;
         Ok(Supervisor {
             task,
             say,
             events,
             tenant,
+            sizing: Sizing::new(cap),
+            fullest: LocalMemory::default(),
             fate: None,
             kill_at: None,
             stopping: false,
@@ -80,6 +94,9 @@ struct Supervisor<'a> {
     say: &'a dyn Fn(&str),
     events: Events,
     tenant: Tenant,
+    sizing: Sizing,
+    /// See [`Summary::fullest`].
+    fullest: LocalMemory,
     /// The cause in the task's notice.
     fate: Option<String>,
     /// When a signal's grace runs out.
@@ -93,7 +110,7 @@ struct Supervisor<'a> {
 }
 
 impl Supervisor<'_> {
-    fn follow(mut self) -> Result<Ending, Failure> {
+    fn follow(&mut self) -> Result<Ending, Failure> {
         let mut exit = loop {
             while let Some(event) = self.events.try_next() {
                 self.obey(event);
@@ -102,7 +119,9 @@ impl Supervisor<'_> {
                 self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
             }
             let limit = self.enforce();
+            let limit = limit.min(self.sizing.tick(self.task, &mut self.tenant, self.wait.is_some()));
             self.tenant.report_stall_share(self.wait.is_some());
+            self.fullest = max_by_key(self.fullest, self.task.gate().paging().local, LocalMemory::total_bytes);
             let exit = self.tenant.turn(Some(self.events.as_fd()), limit);
             for notice in self.tenant.take_notices() {
                 (self.say)(&format!("task {}: {notice}", self.task.name()));
@@ -123,7 +142,7 @@ impl Supervisor<'_> {
         } else if let Exit::Signal { number: libc::SIGTERM, forwarded } = &mut exit {
             *forwarded |= self.stopping;
         }
-        Ok(self.fate.map_or(Ending::Exit(exit), Ending::Fate))
+        Ok(self.fate.take().map_or(Ending::Exit(exit), Ending::Fate))
     }
 
     fn obey(&mut self, event: Event) {

@@ -4,12 +4,13 @@ use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::tenant::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
 use fatewire_sys::{kernel, uffd};
-use fatewire_wire::cap::CAP_BYTES_MIN;
+use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -18,6 +19,7 @@ use crate::overhead::Meter;
 use crate::pager::{Pager, silence};
 use crate::remote::Remote;
 use crate::stalls::Recent;
+use crate::supervise::sizing::Reading;
 use crate::trace::{Tracer, arrivals, filter};
 use crate::{Failure, Privilege};
 
@@ -143,9 +145,23 @@ impl Tenant {
         self.pager.failure()
     }
 
-    /// Changes the most of its memory that may be local.
-    pub fn resize(&mut self, local_bytes: u64) {
+    /// Changes the most of its memory that may be local, and the budget that is published with that.
+    pub fn resize(&mut self, local_bytes: u64, stall_budget: Option<Share>) {
+        self.pager.gauges.stall_budget.store(stall_budget.map_or(0, Share::ppm), Relaxed);
         self.tracer.resize(cap_pages(local_bytes));
+    }
+
+    /// Publishes its figures, and returns the totals of its stalls.
+    pub(crate) fn reading(&self) -> Reading {
+        let Pager { budget, totals, .. } = &*self.pager;
+        self.pager.report();
+        Reading {
+            time: Instant::now(),
+            stalled: totals.stalled(),
+            stall_nanos: totals.stall_nanos.load(Relaxed),
+            remote_stall_nanos: totals.remote_stall_nanos.load(Relaxed),
+            used_bytes: (budget.charged() + budget.overhead()).cast_unsigned() * PAGE,
+        }
     }
 
     /// Publishes the recent share of stalled time, if that is due.

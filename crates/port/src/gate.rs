@@ -10,6 +10,7 @@
 
 use crate::marks::{self, Marks};
 use fatewire_sys::shared::SharedWords;
+use fatewire_wire::cap::{Cap, Share};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
 use fatewire_wire::usage::Paging;
@@ -33,6 +34,8 @@ const LEASE: usize = 2;
 const STOP: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
+const CAP: usize = 6;
+const RESERVED: usize = 7;
 const GAUGES: usize = 8;
 const PAGING: usize = 16;
 const SWITCH: Range<usize> = 32..64;
@@ -253,6 +256,19 @@ impl Gate {
     /// Asks the task to end cleanly.
     pub fn ask_stop(&self) {
         self.word(STOP).store(1, SeqCst);
+    }
+
+    /// The cap that a `run` task has been resized to, if any, and the bytes of local memory that it may have.
+    pub fn cap(&self) -> (Option<Cap>, u64) {
+        let (kind, reserved) = (self.word(CAP).load(SeqCst), self.word(RESERVED).load(SeqCst));
+        let cap = |budget| if budget == 0 { Cap::Fixed(reserved) } else { Cap::Auto(Share::from_ppm(budget)) };
+        (kind.checked_sub(1).map(cap), reserved)
+    }
+
+    /// Sets both. A fixed cap has just as much reserved.
+    pub fn set_cap(&self, cap: Option<Cap>, reserved_bytes: u64) {
+        self.word(RESERVED).store(reserved_bytes, SeqCst);
+        self.word(CAP).store(cap.map_or(0, |cap| 1 + cap.stall_budget().map_or(0, Share::ppm)), SeqCst);
     }
 
     /// Finds the cell of a mapping. This is a search, so a port keeps the result.

@@ -3,6 +3,7 @@
 use crate::Processor;
 use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
+use crate::resize::Sizing;
 use crate::task::{Stage, Task};
 use fatewire_port::gate::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::class::FailsOn;
@@ -47,6 +48,7 @@ impl<H: Host> Processor<H> {
             }
             (FromTask::Frozen(hold), Some(id)) => self.on_frozen(id, hold),
             (FromTask::Signalled, Some(id)) => self.on_signalled(now, id),
+            (FromTask::ReserveLocal(bytes), Some(id)) => self.reserve_local(now, id, bytes),
             (FromTask::Crash(cause), Some(id)) => self.crash(now, id, cause),
             _ => {}
         }
@@ -200,6 +202,7 @@ impl<H: Host> Processor<H> {
             kind: asked.kind,
             grace: admission.mitigation.grace,
             fails_on: admission.mitigation.fails_on,
+            sizing: Sizing::new(&gate, asked.local_bytes, admission.cap),
             gate,
             cells: Vec::new(),
             has_private: admission.private.is_some(),

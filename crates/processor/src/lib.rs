@@ -11,6 +11,7 @@ mod host;
 mod machine;
 mod pending;
 mod questions;
+mod resize;
 mod services;
 mod shell;
 mod shutdown;

@@ -5,6 +5,7 @@ use crate::calls::Admitting;
 use crate::endings::Batch;
 use crate::host::{Chore, ClientId, Host, Local};
 use crate::pending::Pending;
+use crate::resize::Order;
 use crate::services::{Over, Services};
 use crate::shutdown::Shutdown;
 use crate::strays::Strays;
@@ -37,6 +38,8 @@ pub(crate) enum Errand {
     /// It holds the client and its tenant.
     Detach(ClientId, String),
     EndAttempts(Vec<Over>),
+    Resize(TaskId, Order),
+    ReserveLocal(TaskId),
 }
 
 /// One life of a processor blade.
@@ -218,6 +221,8 @@ impl<H: Host> Processor<H> {
             }
             Some(Errand::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
             Some(Errand::Detach(client, _)) => self.detach_answered(client, outcome),
+            Some(Errand::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
+            Some(Errand::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
             Some(Errand::End(tasks)) => self.ends_answered(now, tasks, &outcome),
             Some(Errand::EndAttempts(_)) | None => {}
         }

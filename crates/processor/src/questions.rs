@@ -49,6 +49,10 @@ impl<H: Host> Processor<H> {
             Question::Log(_) | Question::LastSignal | Question::Follow { .. } | Question::Told(..) => {
                 Answer::Refused("these credentials may not ask that".into())
             }
+            Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(asker, &task.tenant)) {
+                Some(task) if task.stage == Stage::Running => return self.resize(now, id, (cap, Some(link))),
+                _ => Answer::Refused("the task has ended, and only a running task can be resized".into()),
+            },
             // Another tenant's task gets the same answer as one that has gone.
             Question::Stop(id, _) | Question::AwaitStop(id)
                 if !self.tasks.get(&id).is_some_and(|task| acts_for(asker, &task.tenant) && !task.forgotten) =>
@@ -99,7 +103,7 @@ impl<H: Host> Processor<H> {
         Some(Usage {
             task: id,
             pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
-            paging: task.gate.paging(),
+            paging: task.sizing.amend(task.gate.paging()),
             waiting,
         })
     }

@@ -1,6 +1,7 @@
 //! The processor's own record of one task.
 
 use crate::host::{ClientId, Signal};
+use crate::resize::Sizing;
 use fatewire_port::gate::{Cell, Gate, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
@@ -51,6 +52,7 @@ pub(crate) struct Task {
     pub killed: Option<String>,
     /// Who waits for it to stop.
     pub stoppers: Vec<LinkId>,
+    pub sizing: Sizing,
 }
 
 impl Task {

@@ -44,6 +44,7 @@ pub fn tenant_served(
         (_, Command::AddTask { task, .. }) => Some(task.tenant.clone()),
         (_, Command::AddService { service, .. }) => Some(service.tenant.clone()),
         (_, Command::Map { task, .. } | Command::Unmap { task, .. } | Command::Grow { task, .. }) => tenant_of(*task),
+        (_, Command::Resize { task, .. } | Command::ReserveLocal { task, .. }) => tenant_of(*task),
         (_, Command::SetMounted { task, .. } | Command::UseMount { task, .. }) => tenant_of(*task),
         _ => None,
     }
@@ -86,6 +87,7 @@ impl Rack {
             Command::Map { task, .. } | Command::Unmap { task, .. } | Command::Grow { task, .. } => {
                 is_part && runs(task)
             }
+            Command::Resize { task, .. } | Command::ReserveLocal { task, .. } => is_part && runs(task),
             Command::SetMounted { task, .. } | Command::UseMount { task, .. } => is_part && runs(task),
             Command::Condemn { tasks } => reigns() || (is_part && tasks.iter().all(|(task, _)| runs(task))),
             Command::EndTasks { tasks } => is_part && tasks.iter().all(|(task, _)| runs(task)),

@@ -296,6 +296,15 @@ impl Rack {
         old
     }
 
+    /// Changes the local memory that a running task is charged for. Its row stays as it is, so no part hears of it.
+    pub(crate) fn set_local_bytes(&mut self, id: TaskId, bytes: u64) {
+        let (row, info) = (&self.state.view.tasks[&id], self.state.tasks.get_mut(&id).expect("it is running"));
+        self.index.task(Way::Out, id, row, Some(info));
+        let frees_some = std::mem::replace(&mut info.local_bytes, bytes) > bytes;
+        self.index.task(Way::In, id, row, Some(info));
+        self.state.services.unsettled |= frees_some && self.has_waiting_service();
+    }
+
     /// A region's info must be there before its groups, and outlast them.
     pub(crate) fn put_region(&mut self, id: RegionId, region: Option<(RegionRow, RegionInfo)>) {
         if let Some(old) = self.state.regions.remove(&id) {

@@ -24,6 +24,7 @@ pub mod query;
 mod rebuild;
 mod regions;
 mod report;
+mod resize;
 mod services;
 mod shares;
 mod state;
@@ -199,6 +200,8 @@ impl Rack {
             Command::EndAttempts(ends) => ends.into_iter().for_each(|(id, nth, how)| self.end_attempt(id, nth, how)),
             Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
+            Command::Resize { task, cap } => self.resize(task, cap)?,
+            Command::ReserveLocal { task, bytes } => return self.reserve_local(task, bytes).map(Some),
             Command::SetMounted { task, mounted } => self.set_mounted(task, mounted)?,
             Command::UseMount { task, pid } => self.use_mount(task, pid)?,
             Command::Tick => self.tick(),

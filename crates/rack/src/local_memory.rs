@@ -32,6 +32,11 @@ impl Rack {
         self.room_on(part).min(self.room_in_quota(tenant))
     }
 
+    /// The largest cap that a tenant's task on a processor blade may have in place of `old`.
+    pub(crate) fn largest_cap(&self, tenant: &str, part: PartId, old: u64) -> u64 {
+        old.saturating_add(self.local_room(tenant, part)).min(self.local_capacity(part)).max(old)
+    }
+
     /// Checks that the cap of a tenant's task on a processor blade may go from `old` to `new`. It may always fall.
     pub(crate) fn check_local(&self, tenant: &str, part: PartId, old: u64, new: u64) -> Step {
         let (more, name, capacity) = (new.saturating_sub(old), self.state.part_name(part), self.local_capacity(part));

@@ -3,6 +3,7 @@
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::state::TaskInfo;
 use crate::{Rack, Step, check_name, invalid};
+use fatewire_wire::cap::Cap;
 use fatewire_wire::command::Refusal;
 use fatewire_wire::service::{Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User};
 use fatewire_wire::view::{Change, PartKind};
@@ -72,6 +73,9 @@ struct Service {
     /// The volumes on whose mounts it has opened files. It starts again only where and when they are mounted.
     #[serde(deserialize_with = "stored::since_5")]
     volumes: BTreeSet<RegionId>,
+    /// The cap that it has been resized to, which replaces the one in its arguments.
+    #[serde(deserialize_with = "stored::since_5")]
+    resized: Option<Cap>,
 }
 
 impl Service {
@@ -84,6 +88,18 @@ impl Services {
     /// Whether a task is the present attempt of a service.
     pub fn is_attempt(&self, task: TaskId) -> bool {
         self.all.values().any(|service| service.task == Some(task))
+    }
+
+    /// Keeps a task's new cap for later attempts, in case it is an attempt.
+    pub fn keep_cap(&mut self, task: TaskId, cap: Cap) {
+        if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
+            (service.resized, service.local_bytes) = (Some(cap), cap.first_bytes());
+        }
+    }
+
+    /// The cap that a service has been resized to.
+    pub fn resized(&self, id: ServiceId) -> Option<Cap> {
+        self.all[&id].resized
     }
 
     /// Notes that a task uses the mount of a volume, in case it is an attempt.
@@ -124,6 +140,7 @@ impl Rack {
             grace: if mitigation.signal == SIGKILL { Duration::ZERO } else { mitigation.grace },
             task: None,
             volumes: BTreeSet::new(),
+            resized: None,
         };
         let part = match on {
             Some(on) => self.named_processor(&service, &on)?,

@@ -8,6 +8,7 @@ use crate::shares::Table;
 use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
 use crate::{Notices, Rack, Step, check_name, invalid};
 use fatewire_spec::compile;
+use fatewire_wire::cap::Cap;
 use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, Reply, TaskEnd, TaskKind};
 use fatewire_wire::derived::Pending;
@@ -31,12 +32,14 @@ impl Rack {
         let name = self.task_name(&tenant, name)?;
         let team = group.as_ref().map(|group| self.team(&tenant, group)).transpose()?;
         let class = self.class_named(class)?;
-        let info = TaskInfo { name, tenant, class, group, kind, private: None, local_bytes, pid, mounted: false };
+        let mut info = TaskInfo { name, tenant, class, group, kind, private: None, local_bytes, pid, mounted: false };
         self.check_table(Table::Admission, &info.tenant, 1)?;
         self.check_mappings(&info, maps.len() + usize::from(private_pages > 0))?;
         self.check_task_quota(&info.tenant)?;
-        self.check_local(&info.tenant, processor.part, 0, local_bytes)?;
         let attempt = self.attempt_of(processor, &info)?;
+        let cap = attempt.and_then(|service| self.state.services.resized(service));
+        info.local_bytes = cap.map_or(local_bytes, Cap::first_bytes);
+        self.check_local(&info.tenant, processor.part, 0, info.local_bytes)?;
         let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
         self.check_link_room(&info.name, &info.tenant, 0, shared.iter().filter(|(_, rule)| can_link(*rule)).count())?;
         let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages, &memory_on)).transpose()?;
@@ -52,7 +55,7 @@ impl Rack {
             self.state.pins.pin_blades(private.region);
         }
         let maps = shared.into_iter().map(|(region, rule)| self.add_mapping(task, region, rule)).collect();
-        Ok(Admission { task, name, mitigation, private, maps })
+        Ok(Admission { task, name, mitigation, private, maps, cap })
     }
 
     pub(crate) fn check_processor(&self, processor: Incarnation) -> Step {

@@ -3,6 +3,7 @@
 //! Commands and outcomes are stored in Raft logs and snapshots, where a variant is its position. Only append variants,
 //! and mark a new field as [`crate::stored`] describes.
 
+use crate::cap::Cap;
 use crate::class::{FailsOn, Spec};
 use crate::derived::Survey;
 use crate::domain::{Cause, Domain, Seeds, Touch};
@@ -127,6 +128,9 @@ pub struct Admission {
     pub private: Option<Attachment>,
     /// In the order of [`NewTask::maps`].
     pub maps: Vec<Attachment>,
+    /// The cap that its service has been resized to, which it has in place of the one that it asked for.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub cap: Option<Cap>,
 }
 
 /// A domain that the active switch holds, and proposes to end.
@@ -362,6 +366,10 @@ pub enum Command {
     SetMounted { task: TaskId, mounted: bool },
     /// The program that process `pid` runs, on the host of the mount `task`, is opening a file there.
     UseMount { task: TaskId, pid: u32 },
+    /// Gives a `run` task another cap, which a service keeps for its later attempts.
+    Resize { task: TaskId, cap: Cap },
+    /// Charges a task whose cap is automatic for as much of `bytes` as fits. Answers [`Reply::Reserved`].
+    ReserveLocal { task: TaskId, bytes: u64 },
 }
 
 /// What a command yields.
@@ -381,6 +389,13 @@ pub enum Reply {
     Edition(u64),
     /// For these tasks, the command waits for the switch's survey. Sending it again says whether that has come.
     Pending(Vec<TaskId>),
+    /// The local memory that a task may now have.
+    Reserved {
+        /// How much that is.
+        bytes: u64,
+        /// Why it is less than was asked for, if it is.
+        shortfall: Option<String>,
+    },
 }
 
 /// Why a command did not take effect. Each text is one line that names the cause and what to do.

@@ -39,6 +39,8 @@ pub enum FromTask {
         /// The timeout for every task, in place of its class's.
         timeout: Option<Duration>,
     },
+    /// A pager whose cap is automatic wants room for this many bytes. The gate shows what it gets.
+    ReserveLocal(u64),
 }
 
 impl FromTask {

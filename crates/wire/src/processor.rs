@@ -3,6 +3,7 @@
 //! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks, and must
 //! read each answer before it asks again on that link.
 
+use crate::cap::Cap;
 use crate::page::Mark;
 use crate::service::{Output, Progress};
 use crate::usage::Paging;
@@ -38,6 +39,8 @@ pub enum Question {
     Told(SwitchEpoch, Vec<GroupId>),
     /// From the standby, which wants to know whether it hears this processor. Answered by `Pong`.
     Ping,
+    /// Gives a `run` task another cap. Answered by `Resized` once the controller has admitted that.
+    Resize(TaskId, Cap),
 }
 
 /// What a task has been told of one extent of a volume.
@@ -87,6 +90,8 @@ pub enum Answer {
     Told(Vec<Told>),
     /// This process lives.
     Pong(Boot),
+    /// The task has its new cap.
+    Resized,
 }
 
 /// What a processor knows about a task, and the controller does not.

@@ -5,6 +5,7 @@ pub mod events;
 pub mod fate;
 mod hosts;
 mod mount;
+pub mod paging;
 pub mod parts;
 pub mod region;
 pub mod scrub;

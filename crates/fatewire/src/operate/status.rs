@@ -1,6 +1,7 @@
 //! `fatewire status`.
 
 use super::Session;
+use super::paging::{by_stall, paging_table};
 use super::region::region_table;
 use super::table::{cell, sections, some_of, table, word};
 use crate::cli::Global;
@@ -75,6 +76,7 @@ fn show(status: &Status, all: bool) -> String {
         brief(&troubled, all, |_| false, |parts| parts.into_iter().map(cause_line).collect()),
         brief(&status.parts, all, |part| part.state == PartHealth::Live && !part.drained, part_table),
         brief(&running, all, |task| task_note(task).is_none(), running_table),
+        brief(&by_stall(&status.tasks), all, |_| false, paging_table),
         ended_table(ended) + &older,
         regions("REGION", &status.regions),
         regions("VOLUME", &status.volumes),

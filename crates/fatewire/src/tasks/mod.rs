@@ -1,9 +1,11 @@
-//! Commands about tasks that run by themselves: `run --detach`, `logs` and `stop`.
+//! Commands about tasks that run by themselves: `run --detach`, `logs`, `resize` and `stop`.
 
+pub mod cap;
 pub mod detach;
 pub mod ending;
 pub mod logs;
 pub mod stop;
+pub mod summary;
 
 use crate::cli::Global;
 use anyhow::{Context, bail};

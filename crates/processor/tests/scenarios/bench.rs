@@ -113,7 +113,7 @@ pub fn admitted(id: u64) -> Outcome {
         stop_timeout: fatewire_wire::stop::DEFAULT_TIMEOUT,
     };
     let (task, name) = (TaskId(id), format!("task{id}"));
-    Ok(Reply::Admitted(Admission { task, name, mitigation, private: Some(private), maps: Vec::new() }))
+    Ok(Reply::Admitted(Admission { task, name, mitigation, private: Some(private), maps: Vec::new(), cap: None }))
 }
 
 impl Bench {

@@ -1,0 +1,42 @@
+//! How a task's paging is put to people, in `status`, in `top` and at the end of `run`.
+
+use super::table::{cell, table};
+use crate::units::show_size;
+use fatewire_rack::status::TaskStatus;
+use fatewire_wire::usage::LocalMemory;
+
+/// A share from 0 to 1, such as `4.2%`.
+pub fn percent(share: f64) -> String {
+    format!("{:.1}%", share * 100.0)
+}
+
+/// The task's cap, with the budget of an automatic one.
+pub fn cap(task: &TaskStatus) -> String {
+    let budget = task.stall_budget.map(|budget| format!(" (auto {})", percent(budget)));
+    show_size(task.local_limit_bytes) + &budget.unwrap_or_default()
+}
+
+/// What is local and why, largest first.
+pub fn reasons(local: &LocalMemory) -> String {
+    let mut reasons: Vec<_> = local.by_reason().into_iter().filter(|(_, bytes)| *bytes > 0).collect();
+    reasons.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
+    let words = |(reason, bytes): (&str, u64)| format!("{} {}", reason.replace('_', " "), show_size(bytes));
+    cell(Some(reasons.into_iter().map(words).collect::<Vec<_>>().join(", ")))
+}
+
+/// The running tasks that have a pager, with those that stall most first.
+pub fn by_stall(tasks: &[TaskStatus]) -> Vec<&TaskStatus> {
+    let mut paged: Vec<_> = tasks.iter().filter(|task| task.local_limit_bytes > 0).collect();
+    paged.sort_by(|a, b| b.stall_share.total_cmp(&a.stall_share).then(b.stall_seconds.total_cmp(&a.stall_seconds)));
+    paged
+}
+
+/// The table of `status`.
+pub fn paging_table(tasks: Vec<&&TaskStatus>) -> String {
+    let row = |task: &&TaskStatus| {
+        let [faults, remote_faults] = [task.faults, task.remote_faults].map(|count| count.to_string());
+        let (stall, stalled) = (percent(task.stall_share), format!("{:.2} s", task.stall_seconds));
+        [task.name.clone(), task.tenant.clone(), cap(task), stall, stalled, faults, remote_faults, reasons(&task.local)]
+    };
+    table("PAGED TASK,TENANT,CAP,STALL,STALLED,FAULTS,REMOTE FAULTS,LOCAL MEMORY", tasks.into_iter().map(row))
+}
