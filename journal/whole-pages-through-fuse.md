@@ -19,11 +19,25 @@ three times within one page. A request does not say whether more of its call fol
 If the call goes on, the rest of the page is read, or taken from the caller's buffers and written, in the same page operation. The
 next request of the same call uses that result. Nothing is acknowledged before it is on the blades.
 
-If a call cannot be looked at, and its request is long enough to have been cut from one buffer, it is answered short.
+## Calls that cannot be seen
+
+At first such a call was answered short if it was long enough to have been cut from one buffer, and otherwise trusted. That tore pages
+for 32-bit programs, for processes that forbid inspection, and for asynchronous calls from outside the task. Now one rule covers all: a
+request that may be a piece of a page gets `EINVAL` unless its call can be seen. The server also reads the calls of i386.
+
+| Caller | Which requests may be pieces |
+| --- | --- |
+| In the task | Those of 256 bytes or more that end within a page. The tracer has already refused unsafe AIO and splices. |
+| Outside it | Any that ends within a page, and any write that starts within one, since an asynchronous call's later pieces are sent even if an earlier one fails. |
+| A kernel thread | None. Otherwise a loop device could not use sectors of 512 bytes. |
+
+Checking the start of every write would put a look at `/proc` on each small write. One `waitid` tells whether the caller is in the task instead.
+Stopping every vectored call in the tracer would have spared a process that forbids inspection its plain unaligned calls, but it would slow each
+`writev` on a socket.
 
 ## Asynchronous calls
 
-We first trusted that short answer for io_uring and AIO too. `tests/tenants/asynchronous.c` showed three wrong results:
+We first trusted a short answer for io_uring and AIO too. `tests/tenants/asynchronous.c` showed three wrong results:
 
 | Call | Result |
 | --- | --- |
@@ -38,9 +52,6 @@ We first trusted that short answer for io_uring and AIO too. `tests/tenants/asyn
 | No rings in a task with maps (chosen) | Programs expect `ENOSYS` from older kernels. |
 | No AIO in such a task | It would refuse aligned requests, and those on other files, which are safe. |
 | Check each `io_submit` in the tracer (chosen) | It costs a stop for each call in such a task. A request on a mapped file passes if every piece must end with a page, so the server never needs to look. |
-
-A 32-bit program's `writev` with many buffers, the same from a process that forbids inspection, and an asynchronous call from outside
-the task can still tear a page.
 
 ## An attempt in the server
 

@@ -2,6 +2,7 @@
 
 use fatewire_sys::mount::device_number;
 use fatewire_sys::ptrace::Tracee;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::fs;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -19,6 +20,45 @@ pub struct Caller {
     /// The device number of the file.
     pub file: u64,
     pub writes: bool,
+}
+
+impl Caller {
+    /// Whether the thread is in the task. This process may wait for exactly those, since it traces them.
+    pub fn is_in_task(self) -> bool {
+        let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        Pid::from_raw(self.thread.cast_signed()).is_some_and(|thread| waitid(WaitId::Pid(thread), only_look).is_ok())
+    }
+
+    /// Whether the thread is one of the kernel's, such as a loop device's.
+    pub fn is_kernel(self) -> bool {
+        fs::read_to_string(format!("/proc/{}/status", self.thread)).is_ok_and(|text| text.contains("\nKthread:\t1\n"))
+    }
+}
+
+/// The calls that read or write, each with its number on x86-64 and on i386.
+const KINDS: [(i64, i64, Kind); 10] = {
+    const fn kind(writes: bool, is_vectored: bool, has_position: bool) -> Kind {
+        Kind { writes, is_vectored, has_position }
+    }
+    [
+        (libc::SYS_read, 3, kind(false, false, false)),
+        (libc::SYS_write, 4, kind(true, false, false)),
+        (libc::SYS_readv, 145, kind(false, true, false)),
+        (libc::SYS_writev, 146, kind(true, true, false)),
+        (libc::SYS_pread64, 180, kind(false, false, true)),
+        (libc::SYS_pwrite64, 181, kind(true, false, true)),
+        (libc::SYS_preadv, 333, kind(false, true, true)),
+        (libc::SYS_pwritev, 334, kind(true, true, true)),
+        (libc::SYS_preadv2, 378, kind(false, true, true)),
+        (libc::SYS_pwritev2, 379, kind(true, true, true)),
+    ]
+};
+
+#[derive(Clone, Copy)]
+struct Kind {
+    writes: bool,
+    is_vectored: bool,
+    has_position: bool,
 }
 
 /// A `read`, a `write`, or one of their variants with a position or several buffers.
@@ -40,25 +80,24 @@ impl Call {
         let line = sleeping_call(thread)?;
         let mut words = line.split_whitespace();
         let number: i64 = words.next()?.parse().ok()?;
-        let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-        let (descriptor, address, count, position) = (argument()?, argument()?, argument()?, argument()?);
-        let (vectored, position) = match number {
-            libc::SYS_read | libc::SYS_write => (false, None),
-            libc::SYS_readv | libc::SYS_writev => (true, None),
-            libc::SYS_pread64 | libc::SYS_pwrite64 => (false, Some(position)),
-            libc::SYS_preadv | libc::SYS_pwritev | libc::SYS_preadv2 | libc::SYS_pwritev2 => {
-                (true, Some(position).filter(|&position| position != u64::MAX))
-            }
-            _ => return None,
-        };
-        let writes = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_pwritev2];
-        if writes.contains(&number) != caller.writes
-            || device_number(format!("/proc/{thread}/fd/{descriptor}")).ok()? != caller.file
+        let values: Vec<u64> =
+            words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect::<Option<_>>()?;
+        let [descriptor, address, count, position, position_high, _, stack, code] = values[..] else { return None };
+        // The line does not name the architecture, but the two have no number in common among these calls.
+        let may_be_32_bit = (stack | code) >> 32 == 0;
+        let (native, _, kind) = KINDS.iter().find(|it| it.0 == number || (may_be_32_bit && it.1 == number))?;
+        let (word_bytes, position) =
+            if *native == number { (8, position) } else { (4, position_high << 32 | position) };
+        let descriptor = descriptor & u64::from(u32::MAX);
+        if kind.writes != caller.writes || device_number(format!("/proc/{thread}/fd/{descriptor}")).ok()? != caller.file
         {
             return None;
         }
-        let buffers = if vectored { read_vector(thread, address, count)? } else { vec![(address, count)] };
-        Some(Self { thread, start: position.or_else(|| file_position(thread, descriptor))?, buffers })
+        let buffers =
+            if kind.is_vectored { read_vector(thread, address, count, word_bytes)? } else { vec![(address, count)] };
+        let start =
+            if kind.has_position && position != u64::MAX { position } else { file_position(thread, descriptor)? };
+        Some(Self { thread, start, buffers })
     }
 
     /// The bytes of the file that it reads or writes.
@@ -99,11 +138,11 @@ fn file_position(thread: i32, descriptor: u64) -> Option<u64> {
     info.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
 }
 
-fn read_vector(thread: i32, address: u64, count: u64) -> Option<Vec<(u64, u64)>> {
+fn read_vector(thread: i32, address: u64, count: u64, word_bytes: usize) -> Option<Vec<(u64, u64)>> {
     let count = usize::try_from(count).ok().filter(|&count| count <= BUFFERS_MAX)?;
-    let bytes = read_memory(thread, address, count * size_of::<libc::iovec>())?;
-    let pairs = bytes.as_chunks::<8>().0.chunks(2);
-    Some(pairs.map(|pair| (u64::from_ne_bytes(pair[0]), u64::from_ne_bytes(pair[1]))).collect())
+    let bytes = read_memory(thread, address, count * 2 * word_bytes)?;
+    let word = |bytes: &[u8]| bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+    Some(bytes.chunks(2 * word_bytes).map(|pair| (word(&pair[..word_bytes]), word(&pair[word_bytes..]))).collect())
 }
 
 fn read_memory(thread: i32, address: u64, length: usize) -> Option<Vec<u8>> {

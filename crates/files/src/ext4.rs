@@ -1,6 +1,7 @@
 //! ext4, on a loop device, on a FUSE file.
 
-use crate::{Device, Error, run, show};
+use crate::fuse::{Users, show};
+use crate::{Device, Error, run};
 use fatewire_sys::mount::{Cached, shut_down};
 use rustix::mount::{UnmountFlags, unmount};
 use std::fs::{self, File};
@@ -38,7 +39,7 @@ impl Mounted {
         let private = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir();
         let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
         let image = private.path().join("volume");
-        let server = show(device, &image)?;
+        let server = show(device, &image, Users::FileSystem)?;
         let mounted = format_and_mount(&image, blank, &path);
         // The loop device holds the file open, so it needs no name from here on.
         unmount(&image, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;

@@ -1,6 +1,6 @@
 //! A FUSE file system whose root is one regular file.
 
-use crate::whole_pages::WholePages;
+use crate::whole_pages::{Unserved, WholePages};
 use crate::{Device, Error};
 use fatewire_sys::mount::device_number;
 use fuser::{
@@ -24,26 +24,35 @@ const THREADS_PER_FILE: usize = 4;
 
 const BLOCK_BYTES: u32 = 4096;
 
+/// Who uses a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Users {
+    /// A task's programs, each of whose calls must be atomic within a page.
+    Programs,
+    /// One file system, which shares the device with nobody.
+    FileSystem,
+}
+
 /// Shows the device at `path`, in this process's mount namespace, until it is unmounted or the process ends.
 ///
 /// A file that is there is covered and left unchanged. If there is none, an empty one is made, and stays.
 /// The thread that is returned ends once the file is unmounted and closed.
-pub fn show(device: Arc<impl Device>, path: &Path) -> Result<JoinHandle<io::Result<()>>, Error> {
+pub fn show(device: Arc<impl Device>, path: &Path, users: Users) -> Result<JoinHandle<io::Result<()>>, Error> {
     match File::create_new(path) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(Error::Path(path.into(), error)),
         _ if !fs::metadata(path).is_ok_and(|found| found.is_file()) => return Err(Error::NotAFile(path.into())),
         _ => {}
     }
-    start(device, path).map_err(Error::Fuse)
+    start(device, path, users).map_err(Error::Fuse)
 }
 
-fn start(device: Arc<impl Device>, path: &Path) -> io::Result<JoinHandle<io::Result<()>>> {
+fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<JoinHandle<io::Result<()>>> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse")?;
     let (fd, user, group) = (fuse.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
     // Whoever can reach the path may use the file, since a program may change its user after it starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
     mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
-    let file = OneFile(device, WholePages::new(device_number(path)?));
+    let file = OneFile(device, WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?));
     let mut config = Config::default();
     config.n_threads = Some(THREADS_PER_FILE);
     let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;
@@ -79,6 +88,13 @@ impl<D: Device> OneFile<D> {
     /// How many of these bytes lie within the file.
     fn fit(&self, offset: u64, bytes: usize) -> usize {
         usize::try_from(self.0.bytes().saturating_sub(offset)).map_or(bytes, |room| room.min(bytes))
+    }
+}
+
+fn errno(cause: &Unserved) -> Errno {
+    match cause {
+        Unserved::MayTear => Errno::EINVAL,
+        Unserved::Device => Errno::EIO,
     }
 }
 
@@ -129,7 +145,7 @@ impl<D: Device> Filesystem for OneFile<D> {
     ) {
         match self.1.read(&*self.0, request.pid(), offset, self.fit(offset, size as usize)) {
             Ok(data) => reply.data(&data),
-            Err(_) => reply.error(Errno::EIO),
+            Err(cause) => reply.error(errno(&cause)),
         }
     }
 
@@ -150,8 +166,8 @@ impl<D: Device> Filesystem for OneFile<D> {
             return reply.error(Errno::ENOSPC);
         }
         match self.1.write(&*self.0, request.pid(), offset, data) {
-            Ok(bytes) => reply.written(bytes.try_into().expect("a request's length is a u32")),
-            Err(_) => reply.error(Errno::EIO),
+            Ok(()) => reply.written(data.len().try_into().expect("a request's length is a u32")),
+            Err(cause) => reply.error(errno(&cause)),
         }
     }
 

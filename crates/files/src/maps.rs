@@ -1,6 +1,7 @@
 //! `run --map`: files that only one task's programs see.
 
-use crate::{Error, Remote, run, show};
+use crate::fuse::{Users, show};
+use crate::{Error, Remote, run};
 use fatewire_client::Task;
 use fatewire_sys::mount::device_number;
 use std::path::PathBuf;
@@ -62,7 +63,7 @@ impl Maps {
     pub fn show(self, task: &Task) -> Result<Vec<u64>, Error> {
         let mut devices = Vec::new();
         for (map, mapping) in self.0.iter().zip(task.maps()) {
-            show(Remote::new(task, mapping), &map.path)?;
+            show(Remote::new(task, mapping), &map.path, Users::Programs)?;
             // Until somebody asks, the kernel takes the owner for root, whom a user namespace lacks, and refuses writes.
             if !rustix::process::geteuid().is_root() {
                 run(Command::new("test").arg("-e").arg(&map.path))?;

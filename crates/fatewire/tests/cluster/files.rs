@@ -316,16 +316,48 @@ fn an_asynchronous_call_on_a_mapped_file_is_done_right_or_refused() {
 }
 
 #[test]
-fn the_server_of_a_mapped_file_takes_no_bytes_from_an_unrelated_call() {
+fn an_asynchronous_call_from_outside_the_task_is_done_right_or_refused() {
     let cluster = with("region", "4MiB");
     let program = crate::tenant::build(&cluster, "asynchronous", &[]);
     // The pager does not check the requests of a process outside the task.
     let _task = start_mapped(&cluster, &["--map", "data:file"], &["sh", "-c", "echo $$ > pid; exec sleep 600"]);
-    let script = format!(
-        "until [ -s pid ]; do sleep 0.05; done
-        {program} a_later_call_adds_nothing_to_a_write/AIO /proc/$(cat pid)/cwd/file other"
-    );
-    assert_eq!(shell(&cluster, &script).ok(), "right\n");
+    shell(&cluster, "until [ -s pid ]; do sleep 0.05; done").ok();
+    let scenes = output(&mut cluster.program(&program)).ok();
+    let wanted = ["a_skewed", "many_buffers", "a_later_call", "aligned"];
+    let scenes: Vec<_> = scenes.lines().filter(|scene| wanted.iter().any(|start| scene.starts_with(start))).collect();
+    assert_eq!(scenes.len(), 8);
+    let play = |scene| shell(&cluster, &format!("OUTSIDE=1 {program} {scene} /proc/$(cat pid)/cwd/file other"));
+    let wrong: Vec<_> = scenes.iter().map(|scene| (scene, play(scene))).filter(|it| it.1.stdout != "right\n").collect();
+    assert!(wrong.is_empty(), "{wrong:#?}");
+    let plain = "echo word > /proc/$(cat pid)/cwd/file; head -c 5 /proc/$(cat pid)/cwd/file";
+    assert_eq!(shell(&cluster, plain).ok(), "word\n");
+}
+
+#[test]
+fn a_32_bit_program_keeps_the_pages_of_a_mapped_file_whole() {
+    let cluster = with("region", "4MiB");
+    let watcher = crate::tenant::build(&cluster, "unseen", &[]);
+    let writer =
+        crate::tenant::build(&cluster, "i386_pieces", &["-m32", "-static", "-nostdlib", "-fno-stack-protector"]);
+    assert_eq!(mapped(&cluster, &format!("{watcher} file {writer}")).ok(), "right\n");
+}
+
+#[test]
+fn a_call_that_could_tear_a_page_is_refused_if_its_process_forbids_inspection() {
+    let cluster = with("region", "4MiB");
+    let program = crate::tenant::build(&cluster, "unseen", &[]);
+    // Without this capability root can see no more of the program than any user.
+    let run = ["--bounding-set", "-sys_ptrace", FATEWIRE, "run", "--local", "16MiB", "--map", "data:file", "--"];
+    assert_eq!(output(cluster.program("setpriv").args(run).args([&program, "file"])).ok(), "right\n");
+}
+
+#[test]
+fn a_loop_device_reads_and_writes_sectors_of_a_mapped_file() {
+    let cluster = with("region", "4MiB");
+    let script = "device=$(losetup --find --show file); exec 3< $device; losetup --detach $device
+        echo word | dd of=$device bs=512 seek=1 conv=sync oflag=direct status=none
+        dd if=$device bs=512 skip=1 count=1 iflag=direct status=none | head -n 1";
+    assert_eq!(mapped(&cluster, script).ok(), "word\n");
 }
 
 #[test]

@@ -1,5 +1,5 @@
 /* asynchronous SCENE FILE OTHER: a call on a mapped file through AIO or io_uring is refused, or is done right.
- * OTHER is an ordinary file. Without arguments it lists its scenes. */
+ * OTHER is an ordinary file, and OUTSIDE is set if this process is not in the task. Without arguments it lists its scenes. */
 #include "check.h"
 
 #include "advise.h"
@@ -21,10 +21,13 @@ static long submit(struct iocb **calls, long count) {
     return taken < 0 ? -errno : taken;
 }
 
+/* A call from outside the task is taken, and may then be refused by the file's server. */
+static long unless_refused(long done) { return done == -EINVAL && getenv("OUTSIDE") ? 0 : done; }
+
 static long result(void) {
     struct io_event done;
     MUST(syscall(SYS_io_getevents, context, 1, 1, &done, NULL) == 1);
-    return done.res;
+    return unless_refused(done.res);
 }
 
 /* Makes one call, and returns its count of bytes, or zero if it is refused in the documented way. */
@@ -39,7 +42,8 @@ static long transfer(int fd, int writes, struct iovec *pieces, int count, size_t
     if (!ring.queues && syscall(SYS_io_uring_setup, 0, &ring.parameters) < 0 && errno == ENOSYS) return 0;
     if (!ring.queues) ring = open_ring(0);
     int code = writes ? IORING_OP_WRITEV : IORING_OP_READV;
-    return ask_ring(&ring, (struct io_uring_sqe){.opcode = code, .fd = fd, .addr = (uintptr_t)pieces, .len = count, .off = offset});
+    struct io_uring_sqe call = {.opcode = code, .fd = fd, .addr = (uintptr_t)pieces, .len = count, .off = offset};
+    return unless_refused(ask_ring(&ring, call));
 }
 
 /* The file holds `done` bytes of this value, and then zeros. */
@@ -92,6 +96,12 @@ static void a_later_call_adds_nothing_to_a_write(void) {
     long taken = submit(&(struct iocb *){&call}, 1);
     MUST(read(ends[0], unrelated, PAGE) == 1);
     expect_written(7, taken == -EINVAL ? 0 : result());
+}
+
+static void aligned_calls_are_served(void) {
+    char *data = memset(map(BYTES, 0), 7, BYTES);
+    MUST(transfer(file, 1, &(struct iovec){data, BYTES}, 1, 0) == BYTES);
+    expect_written(7, BYTES);
 }
 
 static void safe_calls_are_served(void) {
@@ -149,7 +159,7 @@ static const struct scene scenes[] = {
     SCENE_BY(many_buffers_tear_no_page, AIO), SCENE_BY(many_buffers_tear_no_page, RING),
     SCENE_BY(a_later_call_adds_nothing_to_a_write, AIO), SCENE_BY(safe_calls_are_served, AIO),
     SCENE_BY(a_batch_ends_before_its_first_unsafe_request, AIO), SCENE_BY(a_ring_from_elsewhere_takes_no_requests, RING),
-    SCENE_BY(only_a_splice_that_touches_a_mapped_file_is_refused, AIO),
+    SCENE_BY(only_a_splice_that_touches_a_mapped_file_is_refused, AIO), SCENE_BY(aligned_calls_are_served, AIO),
 };
 
 int main(int count, char **arguments) {
