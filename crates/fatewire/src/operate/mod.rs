@@ -13,6 +13,7 @@ mod session;
 pub mod status;
 mod table;
 pub mod tenant;
+pub mod top;
 pub mod volume;
 
 pub use session::Session;

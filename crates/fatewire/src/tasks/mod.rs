@@ -4,6 +4,7 @@ pub mod cap;
 pub mod detach;
 pub mod ending;
 pub mod logs;
+pub mod resize;
 pub mod stop;
 pub mod summary;
 

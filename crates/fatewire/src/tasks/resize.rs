@@ -1,0 +1,47 @@
+//! `fatewire resize`.
+
+use super::Survey;
+use super::cap::CapArgs;
+use crate::cli::Global;
+use crate::operate::paging::percent;
+use crate::units::show_size;
+use anyhow::bail;
+use fatewire_rack::status::TaskHealth;
+use fatewire_wire::cap::Cap;
+use fatewire_wire::processor::Question;
+
+/// Change how much local memory a running program may have
+///
+/// The new cap is in force when this returns, and what exceeds it is evicted in the background. A detached task keeps
+/// it when it is started again.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire resize cache --local 1GiB
+  fatewire resize cache --local auto --stall 2%")]
+pub struct Args {
+    /// The task
+    #[arg(value_name = "TASK")]
+    name: String,
+    #[command(flatten)]
+    cap: CapArgs,
+}
+
+pub fn run(global: &Global, Args { name, cap }: Args) -> anyhow::Result<()> {
+    let (cap, survey) = (cap.cap()?, Survey::take(global, true)?);
+    let task = match survey.find(global, &name)?.task {
+        Some(task) if task.state == TaskHealth::Running => task,
+        Some(_) => bail!("{name} has ended, and only a running task can be resized"),
+        None => bail!("there is no task named {name:?}; `fatewire status` lists them"),
+    };
+    // One earlier change may be ahead of this one.
+    let patience = survey.config.timing.command_deadline() * 2;
+    survey.dial(&task.processor)?.ask_and_wait(&Question::Resize(task.id, cap), patience)?;
+    let (bytes, budget, text) = match cap {
+        Cap::Fixed(bytes) => (Some(bytes), None, format!("{name} may have {} of local memory", show_size(bytes))),
+        Cap::Auto(budget) => {
+            let text = format!("{name} has an automatic cap, and may stall for {}", percent(budget.fraction()));
+            (None, Some(budget.fraction()), text)
+        }
+    };
+    global.print(&serde_json::json!({ "task": name, "local_limit_bytes": bytes, "stall_budget": budget }), || text)
+}
