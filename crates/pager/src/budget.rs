@@ -32,6 +32,8 @@ pub struct Budget {
     cached: AtomicI64,
     /// What the task costs its host besides, as far as it counts against the cap.
     overhead: AtomicI64,
+    /// The shared memory that cannot be evicted, which takes from the cap in the same way.
+    unpaged_shared: AtomicI64,
     /// The value of [`Budget::filled`] at which to measure that again, and whether it has been reached.
     measure_at: AtomicI64,
     awaits_measurement: AtomicBool,
@@ -62,6 +64,7 @@ impl Budget {
             charged,
             cached,
             overhead,
+            unpaged_shared: 0.into(),
             measure_at: (cap / 2).into(),
             awaits_measurement: false.into(),
             pinned,
@@ -90,7 +93,18 @@ impl Budget {
 
     /// The most that may be charged.
     fn limit(&self) -> i64 {
-        (self.cap() - self.overhead()).max((self.cached() + self.paged_min()).min(self.cap()))
+        self.pageable().max((self.cached() + self.paged_min()).min(self.cap()))
+    }
+
+    /// What is left of the cap by the memory that cannot be evicted.
+    fn pageable(&self) -> i64 {
+        self.cap() - self.overhead() - self.unpaged_shared.load(Relaxed)
+    }
+
+    pub fn set_unpaged_shared(&self, pages: i64) {
+        let limit = self.limit();
+        self.unpaged_shared.store(pages, Relaxed);
+        self.tolerate(limit - self.limit());
     }
 
     fn paged_min(&self) -> i64 {
@@ -99,7 +113,7 @@ impl Budget {
 
     /// The most that the cache may take.
     pub fn cache_room(&self) -> i64 {
-        (self.cap() - self.overhead() - self.paged_min()).max(0)
+        (self.pageable() - self.paged_min()).max(0)
     }
 
     pub fn cached(&self) -> i64 {

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use self::hand::Choice;
+pub use self::write::Writer;
 use crate::crew::lock;
 use crate::pager::Pager;
 use crate::{Failure, PAGE_BYTES, growth};
@@ -43,6 +44,9 @@ impl Reclaimer<'_> {
             }
             pager.report();
             pager.reclaimers.rest(0);
+            return Ok(());
+        }
+        if crate::shmem::evict(pager, &mut self.writer, &mut self.data)? {
             return Ok(());
         }
         let Some(Choice { space, relatives, victims, is_worth_caching }) = hand::choose(pager) else {

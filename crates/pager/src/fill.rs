@@ -9,6 +9,7 @@ use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::pager::Pager;
 use crate::readahead::Plan;
+use crate::shmem::Object;
 use crate::slots::{Digest, Slot, Slots};
 use crate::space::Space;
 use crate::table::{State, Table};
@@ -20,6 +21,8 @@ pub const RUN_PAGES_MAX: usize = 32;
 /// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
 pub struct Run {
     pub space: Arc<Space>,
+    /// The shared memory that it goes into, if any. Its pages are then numbered as in that.
+    pub object: Option<Arc<Object>>,
     pub pages: Range<u64>,
     /// One for each page, holding a reference to its slot. It is empty for zeros, as is `data`.
     pub sources: Vec<Source>,
@@ -52,6 +55,7 @@ impl Run {
         let adjacent = plan.pages.chunk_by(|a, b| a + 1 == *b && is_remote(a) == is_remote(b));
         let run = |pages: &[u64]| Self {
             space: Arc::clone(space),
+            object: None,
             pages: pages[0]..pages[0] + pages.len() as u64,
             sources: pages.iter().filter_map(&mut source).collect(),
             data: Vec::new(),
@@ -63,6 +67,10 @@ impl Run {
 
     /// Fills those pages that still want its contents. Returns the run if some of that has to wait.
     pub fn fill(self, pager: &Pager) -> Option<Self> {
+        if let Some(object) = &self.object {
+            object.fill(&self);
+            return None;
+        }
         let space = &self.space;
         let events = space.steady();
         let mut table = space.table();

@@ -1,4 +1,4 @@
-//! Runs an unmodified program with most of its private anonymous memory on memory blades.
+//! Runs an unmodified program with most of its anonymous memory on memory blades.
 //!
 //! The pager is the process that starts the program, and has three kinds of thread:
 //!
@@ -39,6 +39,7 @@ mod readahead;
 pub mod remote;
 mod serve;
 mod shelves;
+mod shmem;
 mod slots;
 mod space;
 mod stalls;
@@ -86,6 +87,8 @@ pub enum Failure {
     Remote(String),
     #[error("page {0} of its private region came back with other contents than were stored")]
     WrongPage(u32),
+    #[error("something outside the task put a page into its shared memory, in the place of one that was remote")]
+    SharedPageReplaced,
     #[error("the pager could not {0}: {1}")]
     Step(&'static str, io::Error),
 }

@@ -63,7 +63,9 @@ impl Meter {
             self.next = place + 1;
         }
         let (cached, status) = (pager.budget.cached(), fs::read_to_string("/proc/self/status").unwrap_or_default());
-        let own = (pages(&status, "RssAnon:") - cached).max(0) + pages(&status, "RssShmem:") + kernel_pages(&status);
+        // The pager maps the task's shared memory too.
+        let rings = (pages(&status, "RssShmem:") - pager.objects.local_pages()).max(0);
+        let own = (pages(&status, "RssAnon:") - cached).max(0) + rings + kernel_pages(&status);
         let now = own + self.spaces.values().sum::<i64>();
         self.estimate = now + (self.estimate - now).max(0) * (DECAY_SHARE - 1) / DECAY_SHARE;
         self.last = Instant::now();

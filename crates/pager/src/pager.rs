@@ -18,7 +18,8 @@ use crate::fill::Run;
 use crate::fork::Sharing;
 use crate::growth::{Growth, Parallelism};
 use crate::remote::Remote;
-use crate::slots::{DigestKey, Slots};
+use crate::shmem::Objects;
+use crate::slots::{DigestKey, Slot, Slots};
 use crate::space::{Fault, Origin, Space};
 use crate::stalls::Totals;
 use crate::streams::Streams;
@@ -76,6 +77,7 @@ pub struct Pager {
     pub clock: AtomicU64,
     pub streams: Mutex<Streams>,
     pub sharing: Sharing,
+    pub objects: Objects,
     /// Whether some space has starved since the tracer last looked.
     pub has_starved: AtomicBool,
     /// Whether direct I/O could be writing to any page without a pin, so that none may be evicted.
@@ -121,6 +123,7 @@ impl Pager {
             clock: 0.into(),
             streams: Mutex::default(),
             sharing: Sharing::default(),
+            objects: Objects::default(),
             has_starved: false.into(),
             eviction_barred: false.into(),
             failure: OnceLock::new(),
@@ -180,6 +183,16 @@ impl Pager {
         let spaces = crew::read(&self.spaces);
         let keyed = spaces.values().filter_map(|space| Some((key(space)?, space)));
         keyed.min_by(|a, b| a.0.cmp(&b.0)).map(|(_, space)| Arc::clone(space))
+    }
+
+    /// Gives up a reference to each of these slots, and empties the list.
+    pub fn release_slots(&self, released: &mut Vec<Slot>) {
+        if !released.is_empty() {
+            let (mut slots, mut freed) = (lock(&self.slots), std::mem::take(released));
+            freed.retain(|slot| slots.release(*slot));
+            drop(slots);
+            freed.into_iter().for_each(|slot| self.cache.forget(slot, &self.budget));
+        }
     }
 
     /// Has a page brought in, as a fault on it would.

@@ -134,7 +134,7 @@ fn file_kind(id: Tracee, fd: u64) -> Option<(FileType, u32, u32)> {
 }
 
 /// The address range at the start of a line of `maps`.
-fn addresses(line: &str) -> Option<Range<u64>> {
+pub fn addresses(line: &str) -> Option<Range<u64>> {
     let (start, end) = line.split_once(' ')?.0.split_once('-')?;
     Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
 }

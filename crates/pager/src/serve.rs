@@ -20,6 +20,7 @@ use crate::fetch::Fetcher;
 use crate::fill::{RUN_PAGES_MAX, Run};
 use crate::pager::{Pager, REQUESTS, ring, silence};
 use crate::polling::Polling;
+use crate::shmem::{self, Served};
 use crate::space::{CROWD, Fault, Space};
 use crate::table::{Entry, State};
 use crate::{Failure, PAGE_BYTES, ZEROS, fork, growth, holds, readahead};
@@ -237,11 +238,21 @@ impl Server<'_> {
     }
 
     /// Sets about a fault. Returns false if it has to wait.
-    fn serve(&mut self, &Fault { ref space, address, write, heard, is_held }: &Fault) -> Result<bool, Failure> {
+    fn serve(&mut self, fault: &Fault) -> Result<bool, Failure> {
+        let &Fault { ref space, address, write, heard, is_held } = fault;
         let (pager, page) = (self.pager, address / PAGE);
         let events = space.steady();
         if events.closed {
             return Ok(true);
+        }
+        if pager.objects.is_any() {
+            let served = shmem::serve(pager, fault, self.fetcher.room());
+            if !matches!(served, Served::Private) {
+                drop(events);
+                pager.make_room();
+                let Served::By(runs) = served else { return Ok(false) };
+                return runs.into_iter().try_for_each(|run| self.fetcher.start(run)).map(|()| true);
+            }
         }
         let mut table = space.table();
         let entry = table.get(page);

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLoc
 use std::time::Instant;
 
 use fatewire_sys::anchor::Anchor;
+use fatewire_sys::maps::Maps;
 use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::uffd::{Message, Uffd};
@@ -69,6 +70,8 @@ pub struct Space {
     pub slept_faults: AtomicU64,
     pub hold_events: Mutex<Vec<OwnedFd>>,
     pub page_map: OnceLock<File>,
+    /// Its mappings, from when it may first have had paged shared memory.
+    pub maps: OnceLock<Maps>,
     /// Whether it has anonymous mappings that are not paged. One could take the place of a victim's mapping.
     pub has_unregistered: AtomicBool,
     /// Whether its pages can be taken only by moving them, and not by having the kernel reclaim them.
@@ -136,6 +139,7 @@ impl Space {
             slept_faults: 0.into(),
             hold_events: Mutex::default(),
             page_map: OnceLock::new(),
+            maps: OnceLock::new(),
             has_unregistered: false.into(),
             must_move_pages: false.into(),
             evictor: Mutex::default(),
@@ -358,12 +362,6 @@ impl Drop for TableGuard<'_> {
         if self.table.is_paused() != self.space.is_paused.load(Relaxed) {
             self.space.is_paused.store(self.table.is_paused(), Relaxed);
         }
-        if !self.table.released.is_empty() {
-            let mut slots = lock(&pager.slots);
-            let mut freed = std::mem::take(&mut self.table.released);
-            freed.retain(|slot| slots.release(*slot));
-            drop(slots);
-            freed.into_iter().for_each(|slot| pager.cache.forget(slot, &pager.budget));
-        }
+        pager.release_slots(&mut self.table.released);
     }
 }

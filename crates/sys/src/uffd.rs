@@ -36,11 +36,16 @@ mod request {
 
 /// Whether this kernel can move pages out of a mapping, as Linux can from 6.8.
 pub fn can_move_pages() -> io::Result<bool> {
+    Ok(open_own()?.1 & FEATURE_MOVE != 0)
+}
+
+/// A userfaultfd of this process's own address space, and the features that the kernel offers.
+fn open_own() -> io::Result<(Uffd, u64)> {
     // SAFETY: the call takes only flags, and returns a new descriptor.
     let fd = unsafe { crate::raw::new_fd(libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC | USER_MODE_ONLY)) }?;
-    let mut api = [API, 0, 0];
-    Uffd(fd).call(request::API, &mut api)?;
-    Ok(api[1] & FEATURE_MOVE != 0)
+    let (uffd, mut api) = (Uffd(fd), [API, 0, 0]);
+    uffd.call(request::API, &mut api)?;
+    Ok((uffd, api[1]))
 }
 
 /// Opens the device from which any process that holds it can make a userfaultfd that also serves its system calls.
@@ -94,6 +99,11 @@ pub enum FillError {
 pub struct Uffd(OwnedFd);
 
 impl Uffd {
+    /// One for this process's own addresses, which is why it stays within this crate.
+    pub(crate) fn for_this_process() -> io::Result<Self> {
+        open_own().map(|(uffd, _)| uffd)
+    }
+
     /// Turns on the events that the pager relies on. Needs `CAP_SYS_PTRACE`.
     pub fn enable(&self) -> io::Result<()> {
         // The descriptor may come from another user, and these request numbers mean something else to a device.
@@ -116,6 +126,11 @@ impl Uffd {
         // No page is ever write-protected. That mode only lets the page map say which mappings are registered.
         let mode = REGISTER_MISSING | REGISTER_WP;
         Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, mode, 0])?)
+    }
+
+    /// Reports every fault on a hole in the shared memory at `range`. The page map does not show it as registered.
+    pub fn register_shared(&self, range: Range<u64>) -> io::Result<()> {
+        Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, REGISTER_MISSING, 0])?)
     }
 
     /// Leaves `range` to the kernel again, which fills its missing pages with zeros.

@@ -3,7 +3,7 @@
 use crate::cap::Share;
 use serde::{Deserialize, Serialize};
 
-/// A task's local memory, by the reason for which it is local. The first four count against the cap.
+/// A task's local memory, by the reason for which it is local. The first four and the last take room within the cap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LocalMemory {
     /// Pages that the pager may evict.
@@ -41,7 +41,7 @@ impl LocalMemory {
         self.by_reason().iter().fold(0, |sum, (_, bytes)| sum.saturating_add(*bytes))
     }
 
-    /// The part that cannot be evicted, and does not count against the cap.
+    /// The part that is the program's own and cannot be evicted.
     pub fn pinned_bytes(&self) -> u64 {
         self.locked_bytes.saturating_add(self.unpaged_process_bytes).saturating_add(self.shared_bytes)
     }

@@ -27,6 +27,7 @@ mod run_debug;
 mod run_fate;
 mod run_memory;
 mod run_sandboxes;
+mod run_shared;
 mod run_signals;
 mod run_small;
 mod services;

@@ -26,6 +26,12 @@ pub enum Call {
     Map {
         flags: u64,
     },
+    /// The same for a shared anonymous mapping.
+    MapShared {
+        flags: u64,
+    },
+    /// A `madvise` that makes holes in shared memory.
+    Remove,
     Break,
     Remap {
         source: Range<u64>,
@@ -187,6 +193,8 @@ impl Tracer {
 
         match (&call, result) {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
+            (&Call::MapShared { flags }, _) => return self.exit_shared_mmap(id, &space, registers, flags),
+            (Call::Remove, _) => return self.exit_removal(id, &registers),
             (Call::Receive, _) => {
                 result.map_or(Ok(()), |_| self.check_all_descriptors(id))?;
                 self.release(id);
@@ -288,6 +296,7 @@ impl Tracer {
     pub(super) fn release(&mut self, id: Tracee) {
         let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
         self.accesses.remove(&id);
+        self.release_shared(id);
         self.thread(id).peeked = HashMap::default();
         let Some(image) = self.image(id) else { return };
         if image.owner.take_if(|owner| *owner == id).is_none() {

@@ -15,7 +15,7 @@ use super::calls::has;
 use super::{Handled, Hitch, Tracer};
 
 /// The file systems that are known to pin the buffers of direct I/O, and to mark them dirty after a read. Any other is assumed not to.
-const PINNING: &[&str] = &[
+pub(super) const PINNING: &[&str] = &[
     "bcachefs", "btrfs", "devtmpfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "vfat",
     "xfs",
 ];
@@ -41,6 +41,7 @@ pub(super) struct Scans {
 impl Tracer {
     /// Stops eviction if the descriptor, which has or is about to get `O_DIRECT`, is on such a file system.
     pub(super) fn check_direct_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
+        self.bar_shared(super::shmem::Reason::DirectIo)?;
         if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.bar_and_await_evictions() }
     }
 
@@ -109,7 +110,7 @@ fn descriptor_field(id: Tracee, fd: &str, label: &str, radix: u32) -> Option<u64
     u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(label))?.trim(), radix).ok()
 }
 
-fn is_direct(id: Tracee, fd: &str) -> bool {
+pub(super) fn is_direct(id: Tracee, fd: &str) -> bool {
     descriptor_field(id, fd, "flags:", 8).is_some_and(|flags| has(flags, libc::O_DIRECT))
 }
 

@@ -4,6 +4,7 @@ use fatewire_sys::ring::REGISTER_FILES;
 use fatewire_sys::tenant::Instruction;
 
 use super::kept::{FUTEX_OPERATION, FUTEX_WRITES};
+use super::shmem::FUTEX2_CALLS;
 use crate::abi::UNTRACED;
 
 pub const MADV_GUARD_INSTALL: i32 = 102;
@@ -42,6 +43,21 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
         (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE)]),
         (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED), IsNot(argument(2), PROT_WRITE, 0)]),
+        (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED | MAP_ANONYMOUS)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_REMOVE)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_COLLAPSE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_REMOVE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_COLLAPSE)]),
+        (SYS_mlock, &[]),
+        (SYS_mlock2, &[]),
+        (SYS_remap_file_pages, &[]),
+        (SYS_process_vm_writev, &[]),
+        (SYS_shmat, &[]),
+        (SYS_memfd_create, &[]),
+        (FUTEX2_CALLS[0], &[]),
+        (FUTEX2_CALLS[1], &[]),
+        (FUTEX2_CALLS[2], &[]),
+        (FUTEX2_CALLS[3], &[]),
         (SYS_brk, &[IsNot(argument(0), -1, 0)]),
         (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
         (SYS_mremap, &[]),
@@ -116,6 +132,7 @@ const LOAD: u16 = 0x20;
 const AND: u16 = 0x54;
 const IF_EQUAL: u16 = 0x15;
 const IF_AT_LEAST: u16 = 0x35;
+const IF_ANY_SET: u16 = 0x45;
 const RETURN: u16 = 0x06;
 
 fn step(code: u16, k: u32) -> Instruction {
@@ -141,9 +158,10 @@ pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     ];
     // Waits and wakes are among the most frequent calls, so they get their verdict first.
     let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
-    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 4), step(LOAD, argument(2))]);
-    program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 2, 0));
-    program.extend([step(LOAD, argument(1)), step(AND, FUTEX_OPERATION)]);
+    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 5), step(LOAD, argument(2))]);
+    program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 3, 0));
+    let unless_private = branch(IF_ANY_SET, libc::FUTEX_PRIVATE_FLAG.cast_unsigned(), 0, FUTEX_WRITES.len() + 2);
+    program.extend([step(LOAD, argument(1)), unless_private, step(AND, FUTEX_OPERATION)]);
     for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {
         program.push(branch(IF_EQUAL, operation.cast_unsigned(), FUTEX_WRITES.len() - index, 0));
     }

@@ -10,6 +10,7 @@ use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use super::calls::{is_present, span};
 use super::{Handled, Hitch, Tracer};
 use crate::abi::PAGE;
+use crate::shmem::Hold;
 use crate::space::Space;
 use crate::table::State;
 
@@ -98,7 +99,7 @@ impl Tracer {
                 return Ok(Some(0));
             }
             // Reading would wait for a file system, whose server may be a process that the tracer has stopped.
-            if !is_present(space, page) {
+            if !is_present(space, page) && self.windows(id, page..page + 1)?.is_empty() {
                 return Ok(None);
             }
         }
@@ -107,6 +108,7 @@ impl Tracer {
 
     /// Keeps a page local, and waits until its contents are. Returns false if the tenant has never touched it.
     fn keep(&mut self, id: Tracee, space: &Arc<Space>, page: u64) -> Result<bool, Hitch> {
+        self.hold_shared_of(id, space, page..page + 1, Hold::pages)?;
         let mut table = space.table();
         let kept = &mut self.thread(id).kept;
         if !kept.contains(&page) {
@@ -131,6 +133,7 @@ impl Tracer {
 
     /// Lets go of every page but that of the exit word and `also`.
     fn keep_only(&mut self, id: Tracee, also: Option<u64>) {
+        self.release_shared(id);
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
         let (mut table, thread) = (space.table(), self.thread(id));
         let pages: Vec<u64> = std::iter::once(thread.exit_word / PAGE).chain(also).collect();

@@ -41,6 +41,8 @@ impl Tracer {
         let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
         self.pause_eviction(id, space)?;
         let is_shared = self.image(id).is_some_and(|image| image.users > 1) && self.processes_sharing(id) > 1;
+        // Shared memory is reported when it moves, but has no place in this table.
+        let is_object = !self.windows(id, source.start..source.start + 1)?.is_empty();
         let _events = space.caught_up().ok_or(Hitch::Wait)?;
         let mut table = space.table();
         let moves_remote_pages = table.has_remote_pages(source.clone());
@@ -52,7 +54,7 @@ impl Tracer {
                 source.end.min(in_place.end)..in_place.end
             },
             risks_unreported_move: is_shared && (moves_remote_pages || is_fixed),
-            length_after_move: in_place.end - in_place.start,
+            length_after_move: if is_object { 0 } else { in_place.end - in_place.start },
         });
         // The kernel fills the growth of a locked mapping before it reports the move, and until then no fault can be
         // answered. Such a mapping is wholly local, so it can do without the pager for the length of the call.

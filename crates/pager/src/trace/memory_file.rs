@@ -11,6 +11,7 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 use super::calls::{Call, span};
 use super::{Handled, Hitch, Tracer};
 use crate::abi::PAGE;
+use crate::shmem::Hold;
 use crate::space::Space;
 use crate::table::State;
 
@@ -33,6 +34,7 @@ impl Tracer {
 
     /// Waits until these pages are local, and keeps them so until the thread's call ends.
     pub(super) fn bring_in(&mut self, id: Tracee, space: Arc<Space>, pages: Range<u64>) -> Handled {
+        self.hold_shared_of(id, &space, pages.clone(), Hold::pages)?;
         let access = match self.accesses.remove(&id) {
             Some(access) if Arc::ptr_eq(&access.space, &space) && access.pages == pages => access,
             _ => Access::begin(space, pages),

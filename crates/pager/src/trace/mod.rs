@@ -26,6 +26,7 @@ mod remainder;
 mod rings;
 mod screen;
 mod served;
+mod shmem;
 mod shrink;
 mod signals;
 mod sleepers;
@@ -85,6 +86,7 @@ pub struct Tracer {
     /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
     first_to_go: HashSet<Tracee>,
     helpers: helpers::Helpers,
+    shared: shmem::Shared,
     pub unpaged: unpaged::Unpaged,
     /// Where debuggers call, unless someone else has taken its name.
     door: Option<OwnedFd>,
@@ -247,6 +249,7 @@ impl Tracer {
             direct_scans: direct::Scans::default(),
             first_to_go: HashSet::default(),
             helpers: helpers::Helpers::default(),
+            shared: shmem::Shared::default(),
             unpaged: unpaged::Unpaged::default(),
             door: debug::listen().ok(),
             session: None,
@@ -287,6 +290,7 @@ impl Tracer {
         self.relieve_starvation();
         self.count_unpaged();
         self.scan_descriptors();
+        let is_fetching = self.review_shared();
         let overdue: Vec<_> = self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT).collect();
         for (place, _) in overdue {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
@@ -294,7 +298,9 @@ impl Tracer {
                 self.pager.fail(Failure::LostEvictor);
             }
         }
-        (!self.frozen && !self.waiting.is_empty()) || !self.bereaved.is_empty() || !self.starved.is_empty()
+        (!self.frozen && (is_fetching || !self.waiting.is_empty()))
+            || !self.bereaved.is_empty()
+            || !self.starved.is_empty()
     }
 
     /// Makes sure that no thread runs any more of its own code until [`Tracer::thaw`].
@@ -455,6 +461,7 @@ impl Tracer {
     /// The thread has ended or begun another program.
     fn leave_image(&mut self, id: Tracee) {
         self.abandon_call(id);
+        self.forget_shared_holds(id);
         let Some(thread) = self.threads.get_mut(&id) else { return };
         let kept = std::mem::take(&mut thread.kept);
         let Some(image) = thread.image.take().and_then(|place| self.images.get_mut(&place)) else { return };
@@ -466,6 +473,7 @@ impl Tracer {
             self.unevictable -= image.unevictable;
             self.images.remove(&space.place);
             self.pager.remove_space(&space);
+            self.close_shared(&space);
             // It may be waiting on the userfaultfd, which nobody will read again.
             let is_its_evictor =
                 |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);

@@ -37,6 +37,7 @@ impl Tracer {
             libc::SYS_io_submit => self.enter_submit(id),
             libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => self.enter_splice(id),
             libc::SYS_kill => self.enter_kill(id),
+            _ if let Some(handled) = self.enter_shared_call(id, number) => handled,
             libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {
                 self.enter_shared_mmap(id, id.registers()?)
             }

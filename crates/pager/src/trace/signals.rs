@@ -106,7 +106,8 @@ impl Tracer {
         }
         let space = Arc::clone(&image.space);
         if !matches!(self.thread(id).phase, Phase::Dumping { .. }) {
-            let bytes = space.table().remote_pages(0..u64::MAX).count() as u64 * PAGE;
+            let private = space.table().remote_pages(0..u64::MAX).count();
+            let bytes = (private + self.remote_shared_pages(id)) as u64 * PAGE;
             if bytes > proc::core_limit(id).min(proc::available_bytes() / 2) {
                 return self.resume(id, Resume::Run(signal));
             }
@@ -116,6 +117,7 @@ impl Tracer {
             self.thread(id).phase = Phase::Dumping { asked: Vec::new() };
         }
         self.pause_eviction(id, &space)?;
+        self.hold_all_shared(id)?;
         let Phase::Dumping { asked } = &mut self.thread(id).phase else { return Ok(()) };
         let table = space.table();
         let next = table.remote_pages(asked.first().copied().unwrap_or(0)..u64::MAX).next();

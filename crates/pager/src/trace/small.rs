@@ -112,7 +112,7 @@ impl Tracer {
     }
 
     /// Attaches to a small process, which then makes its call again.
-    fn attach_before(&mut self, id: Tracee, call: Registers) -> Handled {
+    pub(super) fn attach_before(&mut self, id: Tracee, call: Registers) -> Handled {
         if self.begin_attaching(id, again(call))? { Ok(()) } else { self.screen_call(id) }
     }
 

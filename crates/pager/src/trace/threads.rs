@@ -79,6 +79,9 @@ impl Tracer {
         if self.thread(child).leads_process {
             self.helpers.add_process(child);
         }
+        if let Some(place) = place.filter(|_| forked && exists) {
+            self.inherit_shared(id, child, place)?;
+        }
         place.inspect(|place| self.join_image(child, *place));
         self.set_exit_word(child, exit_word);
         if !exists {

@@ -74,7 +74,7 @@ impl Tracer {
         }
     }
 
-    fn say_once(&mut self, reason: String, subject: &str) {
+    pub(super) fn say_once(&mut self, reason: String, subject: &str) {
         let notice = format!("{subject}{reason}");
         if self.unpaged.given.insert(reason) {
             self.unpaged.notices.push(notice);
@@ -163,10 +163,12 @@ impl Tracer {
     /// fork, if more than the cap would have to be fetched. Eviction must be paused.
     pub(super) fn prepare_unpaged_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<bool, Hitch> {
         let (cap, obstacle) = (self.pager.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
-        if space.table().remote_pages(0..u64::MAX).nth(usize::try_from(cap).unwrap_or(0)).is_some() {
+        let room = usize::try_from(cap).unwrap_or(0).checked_sub(self.remote_shared_pages(id));
+        if room.is_none_or(|room| space.table().remote_pages(0..u64::MAX).nth(room).is_some()) {
             self.say_once(format!("{obstacle}, so a large process's `fork` fails with EAGAIN"), "");
             return refuse(id, &id.registers()?, libc::EAGAIN).map(|()| false);
         }
+        self.share_with_unpaged_child(id)?;
         self.fetch_everything(space)?;
         self.say_once(obstacle.to_string(), "a new child keeps its memory local, past the cap: ");
         self.unpaged.due.get_or_insert_with(Instant::now);

@@ -1,0 +1,302 @@
+/* One way to reach shared memory. Usage: shared NAME [FILE]
+ * Each is written for 4 MiB of local memory, and prints "right" if the program saw only the latest data. */
+#include "check.h"
+#include <linux/futex.h>
+#include <linux/io_uring.h>
+#include <sys/shm.h>
+#include <sys/uio.h>
+
+enum { PAGES = 512, BYTES = PAGES * PAGE, LARGE = 16 * MIB, SHARED = MAP_SHARED | MAP_ANONYMOUS };
+
+static const char *program, *file_name;
+/* A core dump is read through this. */
+uint64_t (*volatile dumped)[WORDS];
+
+static char *share(size_t bytes) {
+    char *memory = mmap(NULL, bytes, RW, SHARED, -1, 0);
+    MUST(memory != MAP_FAILED);
+    return memory;
+}
+
+static char *fill(char *memory, size_t pages) {
+    for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, i + 1);
+    return memory;
+}
+
+static void verify(const char *memory, size_t from, size_t to, const char *when) {
+    for (size_t i = from; i < to; i++) expect(memory + i * PAGE, i + 1, when);
+}
+
+static void verify_zeros(const char *memory, size_t from, size_t to, const char *when) {
+    for (size_t i = from; i < to; i++) expect(memory + i * PAGE, 0, when);
+}
+
+static void push(void) { MUST(!munmap(fill(map(LARGE, 0), LARGE / PAGE), LARGE)); }
+
+static size_t count_local(void *memory, size_t pages) {
+    unsigned char states[pages];
+    size_t count = 0;
+    MUST(!mincore(memory, pages * PAGE, states));
+    for (size_t i = 0; i < pages; i++) count += states[i] & 1;
+    return count;
+}
+
+/* Pushes everything else out, until all of these pages have gone. */
+static char *chill(char *memory, size_t pages) {
+    for (int attempt = 0; count_local(memory, pages); attempt++) MUST(attempt < 200), push();
+    return memory;
+}
+
+static char *remote(void) { return chill(fill(share(BYTES), PAGES), PAGES); }
+
+static void must_stay_local(char *memory) {
+    verify(memory, 0, PAGES, "before pushing");
+    for (int i = 0; i < 4; i++) push();
+    MUST(count_local(memory, PAGES) == PAGES);
+    verify(memory, 0, PAGES, "after pushing");
+}
+
+static long futex(void *word, int operation, int value, void *other, int last) {
+    return syscall(SYS_futex, word, operation, value, NULL, other, last);
+}
+
+static void wait_for_input(void) {
+    dprintf(1, "ready\n");
+    MUST(getchar() == '\n');
+}
+
+static void every_kind_of_anonymous_mapping_is_paged(void) {
+    char *populated = mmap(NULL, LARGE, RW, SHARED | MAP_POPULATE, -1, 0), *reserved = mmap(NULL, BYTES, PROT_NONE, SHARED, -1, 0);
+    char *device = mmap(NULL, BYTES, RW, MAP_SHARED, open("/dev/zero", O_RDWR), 0);
+    MUST(!mprotect(reserved, BYTES, RW));
+    char *all[] = {populated, reserved, device};
+    for (int i = 0; i < 3; i++) verify_zeros(all[i], 0, PAGES, "at first"), verify(chill(fill(all[i], PAGES), PAGES), 0, PAGES, "later");
+}
+
+static void a_child_keeps_what_its_parent_has_unmapped(void) {
+    char *memory = remote(), byte;
+    int tube[2];
+    MUST(!pipe(tube));
+    pid_t child = fork();
+    if (!child) MUST(read(tube[0], &byte, 1) == 1), verify(chill(memory, PAGES), 0, PAGES, "in the child"), _exit(0);
+    MUST(!munmap(memory, BYTES));
+    /* The pager looks for unmapped memory ten times a second. */
+    for (double end = micros() + 4e5; micros() < end;) verify(remote(), 0, PAGES, "in the parent");
+    MUST(write(tube[1], "", 1) == 1);
+    reap(child);
+}
+
+static void children_that_exec_or_are_killed_leave_it_whole(void) {
+    char *memory = remote();
+    for (int round = 0; round < 20; round++) {
+        pid_t child = fork();
+        if (!child && round % 2) verify(memory, round, round + 9, "before an exec"), execl(program, program, "", NULL);
+        while (!child) verify(memory, 0, PAGES, "before a kill"), push();
+        if (round % 2) reap(child);
+        else usleep(round * 500), MUST(!kill(child, SIGKILL) && waitpid(child, NULL, 0) == child);
+    }
+    verify(memory, 0, PAGES, "afterwards");
+}
+
+static void a_removal_is_followed_as_far_as_it_gets(void) {
+    char *memory = remote(), *whole = mremap(memory, 0, BYTES, MREMAP_MAYMOVE);
+    MUST(!munmap(memory + 10 * PAGE, PAGE) && mmap(memory + 100 * PAGE, PAGE, RW, ANON | MAP_FIXED, -1, 0) != MAP_FAILED);
+    MUST(madvise(memory + 1, BYTES, MADV_REMOVE) && errno == EINVAL);
+    MUST(madvise(memory + 5 * PAGE, 15 * PAGE, MADV_REMOVE) && errno == ENOMEM);
+    MUST(madvise(memory + 50 * PAGE, 100 * PAGE, MADV_REMOVE) && errno == EINVAL);
+    struct iovec range = {whole, BYTES};
+    MUST(syscall(SYS_process_madvise, syscall(SYS_pidfd_open, getpid(), 0), &range, 1, MADV_REMOVE, 0) < 0 && errno == EINVAL);
+    for (size_t i = 0; i < PAGES; i++) {
+        int is_removed = (i >= 5 && i < 20 && i != 10) || (i >= 50 && i < 100);
+        expect(whole + i * PAGE, is_removed ? 0 : i + 1, "after the removals");
+    }
+}
+
+static void a_futex_waiter_is_woken_after_any_pressure(void) {
+    char *memory = share(BYTES);
+    stamp(memory, 7);
+    pid_t child = fork();
+    if (!child) _exit(futex(memory, FUTEX_WAIT, 7, NULL, 0));
+    /* It is moved to a futex in another page, which nothing then keeps local. */
+    stamp(memory + 9 * PAGE, 1);
+    while (syscall(SYS_futex, memory, FUTEX_CMP_REQUEUE, 0, 1, memory + 9 * PAGE, 7) != 1) usleep(1000);
+    MUST(futex(memory + 20 * PAGE, FUTEX_WAKE, 1, NULL, 0) == 0);
+    MUST(futex(chill(memory + 9 * PAGE, 1), FUTEX_WAKE, 1, NULL, 0) == 1);
+    reap(child);
+    /* The kernel would fail a call whose page left at the wrong moment. */
+    for (int i = 0; i < 4; i++) push();
+    MUST(count_local(memory + 9 * PAGE, 1));
+}
+
+static void the_kernel_writes_to_remote_futexes(void) {
+    char *memory = chill(fill(share(BYTES), 2), 2);
+    int *word = (int *)(memory + PAGE), add = FUTEX_OP(FUTEX_OP_ADD, 5, FUTEX_OP_CMP_EQ, 0);
+    MUST(futex(memory, FUTEX_WAKE_OP | FUTEX_PRIVATE_FLAG, 1, word, add) == 0 && *word == 7);
+    word = (int *)(memory + 300 * PAGE);
+    MUST(futex(word, FUTEX_LOCK_PI, 0, NULL, 0) == 0 && *word == getpid());
+}
+
+static void robust_mutexes_in_remote_pages_are_released(void) {
+    char *memory = share(BYTES);
+    pthread_mutexattr_t kind;
+    MUST(!pthread_mutexattr_init(&kind) && !pthread_mutexattr_setpshared(&kind, 1) && !pthread_mutexattr_setrobust(&kind, 1));
+    for (int ending = 0; ending < 3; ending++) {
+        for (int i = 0; i < 8; i++) MUST(!pthread_mutex_init((void *)(memory + i * 32 * PAGE), &kind));
+        pid_t child = fork();
+        if (!child) {
+            for (int i = 0; i < 8; i++) MUST(!pthread_mutex_lock((void *)(memory + i * 32 * PAGE)));
+            chill(memory, PAGES);
+            if (ending == 1) raise(SIGKILL);
+            if (ending == 2) execl(program, program, "", NULL);
+            _exit(0);
+        }
+        int status;
+        MUST(waitpid(child, &status, 0) == child && status == (ending == 1 ? SIGKILL : 0));
+        for (int i = 0; i < 8; i++) {
+            pthread_mutex_t *mutex = (void *)(memory + i * 32 * PAGE);
+            MUST(pthread_mutex_trylock(mutex) == EOWNERDEAD && !pthread_mutex_consistent(mutex) && !pthread_mutex_unlock(mutex));
+        }
+    }
+}
+
+static void the_memory_file_and_other_processes_read_remote_pages(void) {
+    char *memory = remote(), copy[8 * PAGE];
+    MUST(pread(open("/proc/self/mem", O_RDONLY), copy, sizeof copy, (off_t)memory) == sizeof copy);
+    verify(copy, 0, 8, "through the memory file");
+    struct iovec here = {memset(copy, 0, sizeof copy), sizeof copy}, there = {chill(memory, PAGES), sizeof copy};
+    MUST(process_vm_readv(getpid(), &here, 1, &there, 1, 0) == sizeof copy);
+    verify(copy, 0, 8, "through process_vm_readv");
+}
+
+static void locked_memory_stays_local(void) {
+    char *some = remote(), *all = remote();
+    MUST(!mlock(some, BYTES));
+    must_stay_local(some);
+    verify(chill(all, PAGES), 0, PAGES, "beside locked memory");
+    pid_t child = fork();
+    if (!child) _exit(mlockall(MCL_CURRENT | MCL_ONFAULT));
+    reap(child);
+    must_stay_local(all);
+}
+
+static void direct_reads_land_in_it(void) {
+    char *memory = remote(), *later;
+    MUST(write(open(file_name, O_WRONLY), fill(map(BYTES, 0), PAGES), BYTES) == BYTES);
+    MUST(read(open(file_name, O_RDONLY | O_DIRECT), memset(memory, 1, BYTES), BYTES) == BYTES);
+    must_stay_local(memory);
+    later = fill(share(BYTES), PAGES);
+    must_stay_local(later);
+}
+
+static void a_ring_keeps_it_local(void) {
+    char *memory = remote();
+    MUST(syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){0}) >= 0);
+    must_stay_local(memory);
+}
+
+static void a_write_by_another_process_keeps_it_local(void) {
+    char *memory = remote();
+    struct iovec here = {fill(map(PAGE, 0), 1), PAGE}, there = {memory, PAGE};
+    MUST(process_vm_writev(getpid(), &here, 1, &there, 1, 0) == PAGE);
+    must_stay_local(memory);
+}
+
+static void a_descriptor_of_a_device_keeps_it_local(void) {
+    MUST(open("/dev/fuse", O_RDWR) >= 0);
+    must_stay_local(fill(share(BYTES), PAGES));
+}
+
+static void the_newer_futex_calls_keep_it_local(void) {
+    char *memory = remote();
+    struct futex_waitv waiter = {.val = 9, .uaddr = (uintptr_t)memory, .flags = FUTEX_32};
+    MUST(syscall(SYS_futex_waitv, &waiter, 1, 0, NULL, 0) < 0 && errno == EAGAIN);
+    must_stay_local(memory);
+}
+
+static void rearranged_pages_come_back_first(void) {
+    char *memory = remote();
+    MUST(!remap_file_pages(memory, PAGE, 0, 300, 0));
+    expect(memory, 301, "after remap_file_pages");
+    MUST(!remap_file_pages(memory, PAGE, 0, 0, 0));
+    must_stay_local(memory);
+}
+
+static void whoever_opens_its_file_finds_it_whole(void) {
+    char *memory = remote(), path[99];
+    snprintf(path, sizeof path, "/proc/self/map_files/%lx-%lx", (size_t)memory, (size_t)memory + BYTES);
+    int file = open(path, O_RDWR);
+    char *copy = map(BYTES, 0);
+    MUST(read(file, copy, BYTES) == BYTES);
+    verify(copy, 0, PAGES, "read from the file");
+    must_stay_local(mmap(NULL, BYTES, RW, MAP_PRIVATE, file, 0));
+}
+
+/* The remaining scenes need something of the test. */
+
+static void forks_past_the_limit(void) {
+    char *memory = fill(share(BYTES), PAGES), byte;
+    int tube[2];
+    MUST(!pipe(tube));
+    chill(memory, PAGES);
+    for (int i = 0; i < 40; i++) {
+        pid_t child = fork();
+        MUST(child >= 0);
+        if (child) continue;
+        MUST(!close(tube[1]) && read(tube[0], &byte, 1) == 0);
+        /* The last children are the ones that are not paged. */
+        verify(memory, 0, i == 39 ? PAGES : 0, "in a child");
+        _exit(0);
+    }
+    push();
+    MUST(!close(tube[1]));
+    for (int status; wait(&status) > 0;) MUST(!status);
+    verify(memory, 0, PAGES, "in the parent");
+}
+
+static void crashes(void) {
+    dumped = (void *)remote();
+    abort();
+}
+
+static void unmaps(void) {
+    char *memory = chill(fill(share(LARGE), LARGE / PAGE), LARGE / PAGE);
+    wait_for_input();
+    MUST(!munmap(memory, LARGE));
+    wait_for_input();
+}
+
+static void fills_a_segment_and_a_memfd(void) {
+    int segment = shmget(IPC_PRIVATE, LARGE, 0600), file = memfd_create("kept", 0);
+    char *attached = shmat(segment, NULL, 0), copy[PAGE];
+    MUST(attached != MAP_FAILED && !shmctl(segment, IPC_RMID, NULL) && !ftruncate(file, LARGE));
+    char *mapped = fill(mmap(NULL, LARGE, RW, MAP_SHARED, file, 0), LARGE / PAGE), *paged = fill(map(4 * LARGE, 0), LARGE / 1024);
+    fill(attached, LARGE / PAGE);
+    wait_for_input();
+    verify(shmat(segment, NULL, 0), 0, LARGE / PAGE, "in the segment");
+    verify(mapped, 0, LARGE / PAGE, "in the memfd");
+    verify(paged, 0, LARGE / 1024, "beside them");
+    MUST(pread(file, copy, PAGE, 0) == PAGE);
+    verify(copy, 0, 1, "read from the memfd");
+}
+
+#define SCENE(name) {#name, name}
+static const struct { const char *name; void (*play)(void); } scenes[] = {
+    SCENE(forks_past_the_limit), SCENE(crashes), SCENE(unmaps), SCENE(fills_a_segment_and_a_memfd),
+    SCENE(every_kind_of_anonymous_mapping_is_paged), SCENE(a_child_keeps_what_its_parent_has_unmapped),
+    SCENE(children_that_exec_or_are_killed_leave_it_whole), SCENE(a_removal_is_followed_as_far_as_it_gets),
+    SCENE(a_futex_waiter_is_woken_after_any_pressure), SCENE(the_kernel_writes_to_remote_futexes),
+    SCENE(robust_mutexes_in_remote_pages_are_released), SCENE(the_memory_file_and_other_processes_read_remote_pages),
+    SCENE(locked_memory_stays_local), SCENE(direct_reads_land_in_it), SCENE(a_ring_keeps_it_local),
+    SCENE(a_write_by_another_process_keeps_it_local), SCENE(a_descriptor_of_a_device_keeps_it_local),
+    SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
+    SCENE(whoever_opens_its_file_finds_it_whole),
+};
+enum { UNLISTED = 4 };
+
+int main(int count, char **arguments) {
+    program = arguments[0], file_name = arguments[count - 1];
+    for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
+        if (count == 1 && i >= UNLISTED) puts(scenes[i].name);
+        else if (count > 1 && !strcmp(arguments[1], scenes[i].name)) scenes[i].play(), puts("right");
+    }
+}

@@ -1,0 +1,105 @@
+//! Paging of shared memory.
+//!
+//! The kernel keeps a file behind each shared anonymous mapping. The pager opens that file as an [`Object`], with one
+//! table for all the processes that map it. A page is evicted by making a hole in the file, and comes back into the
+//! file. Each mapping is registered with its address space's userfaultfd, so a thread that meets a hole waits.
+//!
+//! The pager keeps no record of who maps what. It asks the kernel at each fault, and if the answer is out of date by
+//! the time that the page comes, the page still goes to its own place in its own file.
+
+mod evict;
+mod hold;
+mod object;
+mod serve;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, RwLock};
+
+use fatewire_sys::maps::Mapping;
+
+pub use self::evict::evict;
+pub use self::hold::Hold;
+pub use self::object::Object;
+pub use self::serve::{Served, serve};
+use crate::abi::PAGE;
+use crate::crew;
+use crate::space::{Space, addresses, pages};
+
+/// A task's paged shared memory.
+#[derive(Default)]
+pub struct Objects {
+    /// By their files.
+    all: RwLock<BTreeMap<(u64, u64), Arc<Object>>>,
+    is_any: AtomicBool,
+    /// Their pages that are local, and those of them that may be evicted.
+    local: AtomicI64,
+    evictable: AtomicI64,
+    balance: evict::Balance,
+}
+
+/// The part of an object that one mapping shows.
+pub struct Window {
+    pub object: Arc<Object>,
+    /// The object's pages.
+    pub pages: Range<u64>,
+    /// The page of the address space at which they begin.
+    pub first: u64,
+}
+
+impl Objects {
+    /// Whether there is any. This is all that a task without one pays on a fault.
+    pub fn is_any(&self) -> bool {
+        self.is_any.load(SeqCst)
+    }
+
+    pub fn local_pages(&self) -> i64 {
+        self.local.load(Relaxed)
+    }
+
+    pub fn all(&self) -> Vec<Arc<Object>> {
+        crew::read(&self.all).values().cloned().collect()
+    }
+
+    pub fn add(&self, object: &Arc<Object>) {
+        crew::write(&self.all).insert(object.file, Arc::clone(object));
+        self.is_any.store(true, SeqCst);
+    }
+
+    /// Forgets an object that no address space maps any more.
+    pub fn remove(&self, object: &Object) {
+        let mut all = crew::write(&self.all);
+        all.remove(&object.file);
+        self.is_any.store(!all.is_empty(), SeqCst);
+        drop(all);
+        object.close();
+    }
+
+    pub fn behind(&self, mapping: &Mapping) -> Option<Arc<Object>> {
+        // A System V segment is on the same device, and has its id for the number of its file.
+        let is_possible = mapping.is_shared && !mapping.name.starts_with(b"/SYSV");
+        crew::read(&self.all).get(&mapping.file).filter(|_| is_possible).cloned()
+    }
+
+    /// What these pages of an address space show of the objects, in order.
+    pub fn within(&self, space: &Space, range: Range<u64>) -> io::Result<Vec<Window>> {
+        let mut windows = Vec::new();
+        let Some(maps) = space.maps.get().filter(|_| self.is_any()) else { return Ok(windows) };
+        let Range { mut start, end } = addresses(range.start.min(u64::MAX / PAGE)..range.end.min(u64::MAX / PAGE));
+        while start < end
+            && let Some(mapping) = maps.next_shared(start)?.filter(|mapping| mapping.addresses.start < end)
+        {
+            let shown = mapping.addresses.start.max(start)..mapping.addresses.end.min(end);
+            if let Some(object) = self.behind(&mapping) {
+                // A mapping may have been made to reach past the end of its file.
+                let offset = |address: u64| (mapping.offset + (address - mapping.addresses.start)).min(object.bytes());
+                let pages = pages(offset(shown.start)..offset(shown.end));
+                windows.push(Window { object, pages, first: shown.start / PAGE });
+            }
+            start = shown.end;
+        }
+        Ok(windows)
+    }
+}

@@ -1,0 +1,127 @@
+//! Keeping shared pages in place while the kernel does something to them for which it cannot wait.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::Object;
+use crate::crew::lock;
+use crate::pager::ring;
+use crate::readahead::Plan;
+use crate::space::Space;
+use crate::table::State;
+
+/// How many pages a hold has on their way at a time.
+const FETCH_PAGES: usize = 256;
+
+/// Pages of an object that are not evicted for as long as this value lives.
+pub struct Hold {
+    object: Arc<Object>,
+    pages: Range<u64>,
+    kind: Kind,
+    /// The pages before this one are known to be ready.
+    next: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Pages,
+    Whole,
+    Removal,
+}
+
+impl Hold {
+    /// Holds a few pages, which are ready once each is in the file.
+    pub fn pages(object: Arc<Object>, pages: Range<u64>) -> Self {
+        Self::new(object, pages, Kind::Pages)
+    }
+
+    /// Holds a whole object, which is ready once every hole in its file stands for zeros.
+    pub fn whole(object: Arc<Object>) -> Self {
+        let pages = 0..object.pages;
+        Self::new(object, pages, Kind::Whole)
+    }
+
+    /// Keeps pages from entering or leaving the file while the tenant has these removed from it.
+    pub fn for_removal(object: Arc<Object>, pages: Range<u64>) -> Self {
+        Self::new(object, pages, Kind::Removal)
+    }
+
+    fn new(object: Arc<Object>, pages: Range<u64>, kind: Kind) -> Self {
+        let mut contents = object.lock();
+        contents.pauses += u32::from(kind != Kind::Pages);
+        contents.removals += u32::from(kind == Kind::Removal);
+        if kind == Kind::Pages {
+            for page in pages.clone() {
+                contents.table.keep(page);
+            }
+        } else if kind == Kind::Removal {
+            // These fetches are cancelled, and their threads will fault again.
+            for (page, entry) in contents.table.used_pages(pages.clone()).collect::<Vec<_>>() {
+                if entry.state() == State::Fetching {
+                    contents.table.set(page, State::Absent);
+                }
+            }
+        }
+        drop(contents);
+        Self { object, next: pages.start, pages, kind }
+    }
+
+    pub fn object(&self) -> &Arc<Object> {
+        &self.object
+    }
+
+    pub fn covers(&self, object: &Arc<Object>, pages: &Range<u64>) -> bool {
+        Arc::ptr_eq(&self.object, object) && self.pages.start <= pages.start && pages.end <= self.pages.end
+    }
+
+    /// Says whether the pages are ready, and asks for some of those that are not. `space` is any of the task's.
+    pub fn is_ready(&mut self, space: &Arc<Space>) -> bool {
+        let (object, mut contents) = (&self.object, self.object.lock());
+        if self.kind == Kind::Removal {
+            return contents.table.census().moving == 0;
+        }
+        let (table, left) = (&contents.table, self.next..self.pages.end);
+        let is_missing = |page: &u64| !table.get(*page).is_local();
+        let mut missing: Vec<u64> = if self.kind == Kind::Whole {
+            table.used_pages(left).map(|(page, _)| page).filter(is_missing).take(FETCH_PAGES).collect()
+        } else {
+            left.filter(is_missing).take(FETCH_PAGES).collect()
+        };
+        let Some(first) = missing.first() else { return true };
+        self.next = *first;
+        missing.retain(|page| table.get(*page).state() == State::Absent && contents.removals == 0);
+        for page in &missing {
+            contents.table.set(*page, State::Fetching);
+        }
+        let runs = object.runs(space, &contents.table, &Plan { pages: missing, is_scan: false, awaited: None });
+        drop(contents);
+        if !runs.is_empty() {
+            let mut errands = lock(&object.pager.errands);
+            errands.extend(runs);
+            object.pager.errands_waiting.store(errands.len(), Relaxed);
+            drop(errands);
+            ring(&object.pager.request_bell);
+            object.pager.make_room();
+        }
+        false
+    }
+
+    /// Takes note that the kernel has removed this many of the pages, from the first on. They read as zeros.
+    pub fn note_removed(&self, count: u64) {
+        self.object.lock().table.discard(self.pages.start..self.pages.end.min(self.pages.start.saturating_add(count)));
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut contents = self.object.lock();
+        contents.pauses -= u32::from(self.kind != Kind::Pages);
+        contents.removals -= u32::from(self.kind == Kind::Removal);
+        if self.kind == Kind::Pages {
+            for page in self.pages.clone() {
+                contents.table.let_go(page);
+            }
+        }
+    }
+}

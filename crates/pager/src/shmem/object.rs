@@ -1,0 +1,142 @@
+//! One piece of shared memory: its file, and the table that says where each of its pages is.
+
+use std::fs::File;
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use fatewire_sys::shmem::Shmem;
+
+use crate::abi::PAGE;
+use crate::crew::lock;
+use crate::pager::Pager;
+use crate::space::Space;
+use crate::table::{Census, Table};
+
+pub struct Object {
+    pub(super) pager: Arc<Pager>,
+    pub memory: Shmem,
+    /// The numbers of its file's device and of the file.
+    pub file: (u64, u64),
+    pub pages: u64,
+    contents: Mutex<Contents>,
+}
+
+/// A thread that waits for one of an object's pages.
+pub(super) struct Waiter {
+    pub page: u64,
+    pub space: Arc<Space>,
+    /// Where that address space has the page.
+    pub mapped_at: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Contents {
+    /// Its pages are numbered from the start of the file. They are filled under its lock, so none is ever `Filling`.
+    pub table: Table,
+    pub waiters: Vec<Waiter>,
+    /// The next page for the clock's hand.
+    pub hand: u64,
+    /// How many [`super::Hold`]s keep all of it from being evicted, and how many also keep it from being filled.
+    pub pauses: u32,
+    pub removals: u32,
+    /// Whether it will never be evicted again.
+    pub stays_local: bool,
+    /// What the budget has been told, and how many pages were local then.
+    booked: Census,
+    local: i64,
+}
+
+impl Contents {
+    pub fn may_evict(&self) -> bool {
+        !self.stays_local && self.pauses == 0
+    }
+}
+
+impl Object {
+    pub fn new(pager: &Arc<Pager>, file: File) -> io::Result<Arc<Self>> {
+        let about = file.metadata()?;
+        let pages = about.len().div_ceil(PAGE);
+        let memory = Shmem::new(file, usize::try_from(pages * PAGE).map_err(io::Error::other)?)?;
+        let mut contents = Contents::default();
+        contents.table.map(0..pages);
+        let (pager, file) = (Arc::clone(pager), (about.dev(), about.ino()));
+        Ok(Arc::new(Self { pager, memory, file, pages, contents: contents.into() }))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.pages * PAGE
+    }
+
+    pub(super) fn lock(&self) -> Locked<'_> {
+        Locked { pager: &self.pager, contents: lock(&self.contents) }
+    }
+
+    /// Evicts no more of it. Returns whether the evictions that were under way have ended.
+    pub fn keep_local(&self) -> bool {
+        let mut contents = self.lock();
+        contents.stays_local = true;
+        contents.table.census().moving == 0
+    }
+
+    /// How many pages it has local, if they stay so. The budget does not count those with the paged ones.
+    pub fn kept_pages(&self) -> i64 {
+        let contents = self.lock();
+        if contents.stays_local { contents.local } else { 0 }
+    }
+
+    pub fn remote_pages(&self) -> usize {
+        self.lock().table.remote_pages(0..self.pages).count()
+    }
+
+    /// Gives back all that it holds. Someone outside the task may be waiting to open it, and must not find zeros.
+    pub(super) fn close(&self) {
+        let mut contents = self.lock();
+        contents.stays_local = true;
+        let is_whole = contents.table.census().moving == 0 && !contents.table.has_remote_pages(0..self.pages);
+        contents.table.clear();
+        drop(contents);
+        if !is_whole {
+            // It fails only if someone has sealed the file, which needs a descriptor.
+            let _ = self.memory.destroy();
+        }
+    }
+}
+
+/// Locked contents, whose changes reach the task's budget and slots when they are unlocked.
+pub(super) struct Locked<'a> {
+    pager: &'a Pager,
+    contents: MutexGuard<'a, Contents>,
+}
+
+impl Deref for Locked<'_> {
+    type Target = Contents;
+
+    fn deref(&self) -> &Contents {
+        &self.contents
+    }
+}
+
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut Contents {
+        &mut self.contents
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        let (pager, contents) = (self.pager, &mut *self.contents);
+        let census = contents.table.census();
+        let (local, booked) =
+            (census.charged + census.pinned, if contents.stays_local { Census::default() } else { census });
+        if (local, booked) != (contents.local, contents.booked) {
+            pager.budget.record(contents.booked, booked);
+            pager.objects.evictable.fetch_add(booked.charged - contents.booked.charged, Relaxed);
+            pager.objects.local.fetch_add(local - contents.local, Relaxed);
+            (contents.local, contents.booked) = (local, booked);
+        }
+        pager.release_slots(&mut contents.table.released);
+    }
+}

@@ -1,0 +1,132 @@
+//! Answering faults on shared memory.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use fatewire_sys::uffd::FillError;
+
+use super::object::{Object, Waiter};
+use crate::abi::PAGE;
+use crate::crew::lock;
+use crate::fill::Run;
+use crate::pager::Pager;
+use crate::readahead::{self, Plan};
+use crate::space::{Fault, Space};
+use crate::table::{Entry, State, Table};
+use crate::{Failure, PAGE_BYTES, ZEROS};
+
+/// What became of a fault.
+pub enum Served {
+    /// It is on private memory.
+    Private,
+    /// It must be tried again.
+    Later,
+    /// It is answered once these runs have been filled.
+    By(Vec<Run>),
+}
+
+/// Sets about a fault, if it is on shared memory. The server's link has room for `link_room` reads.
+pub fn serve(pager: &Pager, fault: &Fault, link_room: usize) -> Served {
+    let (space, mapped_at) = (&fault.space, fault.address / PAGE);
+    let must_not_wait = match space.table() {
+        table if table.mapped.contains(&mapped_at) => return Served::Private,
+        table => table.overdraft.allows(mapped_at, fault.heard, Instant::now()),
+    };
+    // A forked child has its mappings opened before it has a process.
+    let is_born = space.process.get().is_some();
+    let Some(maps) = space.maps.get() else { return if is_born { Served::Private } else { Served::Later } };
+    let mapping = match maps.at(fault.address) {
+        Ok(Some(mapping)) if !mapping.is_shared => return Served::Private,
+        found => found.ok().flatten(),
+    };
+    let place = mapping.and_then(|mapping| {
+        let offset = mapping.offset + (fault.address - mapping.addresses.start);
+        pager.objects.behind(&mapping).filter(|object| offset < object.bytes()).map(|object| (object, offset))
+    });
+    let try_again = || {
+        if fault.is_held {
+            space.release(mapped_at..mapped_at + 1)
+        } else {
+            space.wake(mapped_at..mapped_at + 1)
+        }
+        Served::By(Vec::new())
+    };
+    // The mapping has changed since the fault.
+    let Some((object, offset)) = place else { return try_again() };
+
+    let (mut contents, page) = (object.lock(), offset / PAGE);
+    let entry = contents.table.get(page);
+    let free = if contents.stays_local { usize::MAX } else { usize::try_from(pager.budget.free()).unwrap_or(0) };
+    match entry.state() {
+        _ if contents.removals > 0 => return Served::Later,
+        State::Moving | State::Dropped | State::Filling => return Served::Later,
+        State::Absent if (free == 0 && !must_not_wait) || (entry.slot.is_some() && link_room == 0) => {
+            return Served::Later;
+        }
+        State::Absent | State::Fetching => {}
+        // The fault is an old one, or only for the page tables, or else the tenant has had the page removed.
+        State::Resident | State::Pinned => {
+            if !fault.is_held {
+                let _ = object.memory.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
+            }
+            return try_again();
+        }
+    }
+    contents.waiters.push(Waiter { page, space: Arc::clone(space), mapped_at });
+    let table = &mut contents.table;
+    let (most, is_ready) = ((free / 2).min(link_room).max(1), |entry: Entry| entry.slot.is_none() || link_room > 0);
+    let plan = readahead::plan(table, offset, fault.write, most, pager.budget.now(), is_ready);
+    table.stalls.begin(page, fault.heard, entry.slot.is_some());
+    pager.objects.balance.refaults.fetch_add(entry.slot.is_some().into(), Relaxed);
+    Served::By(object.runs(space, table, &plan))
+}
+
+impl Object {
+    /// Cuts a plan into runs that go into this object.
+    pub(super) fn runs(self: &Arc<Self>, space: &Arc<Space>, table: &Table, plan: &Plan) -> Vec<Run> {
+        let mut runs = Run::all(space, table, &mut lock(&self.pager.slots), plan);
+        for run in &mut runs {
+            run.object = Some(Arc::clone(self));
+        }
+        runs
+    }
+
+    /// Fills those pages of a run that still want its contents, and wakes whoever waits for any of them.
+    pub fn fill(&self, run: &Run) {
+        let mut contents = self.lock();
+        let table = &mut contents.table;
+        let is_wanted = |(index, page): &(usize, u64)| {
+            let entry = table.get(*page);
+            entry.state() == State::Fetching && entry.slot == run.sources.get(*index).map(|source| source.slot)
+        };
+        let wanted: Vec<(usize, u64)> = run.pages.clone().enumerate().filter(is_wanted).collect();
+        let data = if run.data.is_empty() { &ZEROS[..] } else { &run.data };
+        for mut left in wanted.chunk_by(|a, b| a.0 + 1 == b.0) {
+            while let [(index, page), ..] = *left {
+                let (count, state) =
+                    match self.memory.fill(page * PAGE, &data[index * PAGE_BYTES..][..left.len() * PAGE_BYTES]) {
+                        Ok(bytes) => (bytes / PAGE_BYTES, State::Resident),
+                        // It was touched before its mapping was registered, or by a process that is not paged.
+                        Err(FillError::Present) if run.sources.is_empty() => (1, State::Resident),
+                        Err(FillError::Present) => {
+                            self.pager.fail(Failure::SharedPageReplaced);
+                            (1, State::Absent)
+                        }
+                        // Memory is short, or the file has been cut. Whoever wants the pages faults again.
+                        Err(_) => (left.len(), State::Absent),
+                    };
+                for (_, page) in left.split_off(..count).unwrap_or_default() {
+                    table.set(*page, state);
+                }
+            }
+        }
+        table.released.extend(run.sources.iter().map(|source| source.slot));
+        table.stalls.end(&run.pages, &self.pager.totals);
+        let waiters: Vec<Waiter> = contents.waiters.extract_if(.., |waiter| run.pages.contains(&waiter.page)).collect();
+        drop(contents);
+        for Waiter { space, mapped_at, .. } in waiters {
+            space.wake(mapped_at..mapped_at + 1);
+        }
+    }
+}

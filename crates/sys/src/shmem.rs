@@ -1,0 +1,116 @@
+//! Putting pages into a tenant's shared memory, and taking them out, through the file that the kernel keeps behind it.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::ptr;
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+use rustix::pipe::{self, PipeFlags, SpliceFlags};
+
+use crate::raw::check;
+use crate::uffd::{FillError, Uffd};
+
+/// A shared memory file, with a lease that makes anyone else who opens it wait.
+///
+/// This process maps the file and never touches the mapping. It is there because only a userfaultfd adds a page to a
+/// file in one step. A `write` that is cut short would let others see zeros.
+#[derive(Debug)]
+pub struct Shmem {
+    file: File,
+    uffd: Uffd,
+    start: u64,
+    bytes: usize,
+}
+
+/// How [`Shmem::take`] failed.
+#[derive(Debug)]
+pub enum TakeError {
+    /// The file still has every page.
+    Refused(io::Error),
+    /// Some pages may have been lost.
+    Lost(io::Error),
+}
+
+impl Shmem {
+    /// Takes the lease, and maps the first `bytes` of a file that is open for writing.
+    pub fn new(file: File, bytes: usize) -> io::Result<Self> {
+        control(&file, libc::F_SETLEASE, libc::F_WRLCK)?;
+        // Without an owner, the kernel sends no signal when someone waits for the lease.
+        control(&file, libc::F_SETOWN, 0)?;
+        let (uffd, protection) = (Uffd::for_this_process()?, ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel picks the address, so nothing is mapped over.
+        let mapping = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, MapFlags::SHARED, &file, 0) }?;
+        let this = Self { file, uffd, start: mapping as u64, bytes };
+        for advice in [Advice::LinuxDontFork, Advice::LinuxDontDump] {
+            // SAFETY: the mapping is this value's own, and the advice changes no contents.
+            unsafe { mm::madvise(mapping, bytes, advice) }?;
+        }
+        this.uffd.register_shared(this.start..this.start + bytes as u64)?;
+        Ok(this)
+    }
+
+    /// Fills holes from `data`. Returns the bytes filled, which may be fewer than given.
+    pub fn fill(&self, offset: u64, data: &[u8]) -> Result<usize, FillError> {
+        assert!(offset + data.len() as u64 <= self.bytes as u64, "a fill stays within the file");
+        self.uffd.fill(self.start + offset, data)
+    }
+
+    /// Turns these runs of small pages into holes, and leaves their last contents in `data`, one after another.
+    ///
+    /// A pipe holds on to the pages while the kernel removes them from the file and from every mapping. They are
+    /// read only after that, so no store is missed. The kernel does not check whether they are pinned.
+    pub fn take(&self, runs: &[Range<u64>], data: &mut [u8]) -> Result<(), TakeError> {
+        let mut pages = self.hold(runs, data.len()).map_err(TakeError::Refused)?;
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        for run in runs {
+            let punch = || fallocate(&self.file, punch, run.start, run.end - run.start);
+            rustix::io::retry_on_intr(punch).map_err(|error| TakeError::Lost(error.into()))?;
+        }
+        pages.read_exact(data).map_err(TakeError::Lost)
+    }
+
+    fn hold(&self, runs: &[Range<u64>], bytes: usize) -> io::Result<File> {
+        let (reader, writer) = pipe::pipe_with(PipeFlags::CLOEXEC)?;
+        pipe::fcntl_setpipe_size(&writer, bytes)?;
+        for &Range { start: mut offset, end } in runs {
+            while offset < end {
+                let left = usize::try_from(end - offset).map_err(io::Error::other)?;
+                if pipe::splice(&self.file, Some(&mut offset), &writer, None, left, SpliceFlags::NONBLOCK)? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+        }
+        Ok(reader.into())
+    }
+
+    /// Whether nobody else has opened the file, or is waiting to.
+    pub fn is_leased(&self) -> bool {
+        control(&self.file, libc::F_GETLEASE, 0).is_ok_and(|lease| lease == libc::F_WRLCK.into())
+    }
+
+    /// Lets others open the file.
+    pub fn end_lease(&self) {
+        // It fails only if the lease has ended already.
+        let _ = control(&self.file, libc::F_SETLEASE, libc::F_UNLCK);
+    }
+
+    /// Cuts the file to nothing, so that whoever still reaches it gets an error in place of zeros.
+    pub fn destroy(&self) -> io::Result<()> {
+        self.file.set_len(0)
+    }
+}
+
+impl Drop for Shmem {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is this value's own, and nothing refers to it.
+        let _ = unsafe { mm::munmap(self.start as *mut _, self.bytes) };
+    }
+}
+
+fn control(file: &File, command: i32, argument: i32) -> io::Result<i64> {
+    // SAFETY: each command that is used here takes an integer.
+    check(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) })
+}
