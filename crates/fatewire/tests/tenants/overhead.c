@@ -27,8 +27,12 @@ int main(int count, char **arguments) {
         MUST(!ftruncate(file, extra) && (unpaged = mmap(NULL, extra, RW, MAP_PRIVATE, file, 0)) != MAP_FAILED);
     } else if (!strcmp(arguments[2], "tables")) {
         stride = 2 * MIB;
-        unpaged = mmap(NULL, extra / PAGE * stride, RW, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-        MUST(unpaged != MAP_FAILED);
+        /* One page is mapped over and over, so that it takes nothing but page tables. */
+        int file = memfd_create("repeated", 0);
+        char *start = map(extra / PAGE * stride, MAP_NORESERVE);
+        MUST(!ftruncate(file, PAGE));
+        for (size_t i = 0; i < extra / PAGE; i++) MUST(mmap(start + i * stride, PAGE, RW, MAP_SHARED | MAP_FIXED, file, 0) != MAP_FAILED);
+        unpaged = start;
     }
     for (size_t i = 0; i < extra / PAGE; i++) unpaged[i * stride] = 1;
 
