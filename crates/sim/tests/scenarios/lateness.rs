@@ -120,3 +120,12 @@ fn no_copy_moves_while_both_are_slow() {
         assert_eq!(members(it), first);
     });
 }
+
+#[test]
+fn no_copy_moves_to_a_blade_behind_the_same_slow_link() {
+    play_on(Class::MIRRORED, true, |it| {
+        let first = members(it);
+        write_slowly(it, &[it.b, it.c], 12);
+        assert_eq!(members(it), first);
+    });
+}

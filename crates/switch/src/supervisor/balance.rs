@@ -156,8 +156,9 @@ impl Balancer {
             tracing::info!(?shift, "asking to move a region away from busy neighbours");
             base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
         }
-        for shift in self.disks.choose(now, self.settings.window, base.uplink.view()) {
-            tracing::warn!(?shift, "asking to move a volume's copy off a slow disk");
+        let has_slow_link = |part| base.watch.has_slow_link(part);
+        for shift in self.disks.choose(now, self.settings.window, base.uplink.view(), has_slow_link) {
+            tracing::warn!(?shift, "asking to move a volume's copy off a slow disk or link");
             base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
         }
     }

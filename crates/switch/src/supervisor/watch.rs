@@ -8,7 +8,7 @@ use fatewire_wire::machine::RollCall;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The longest sleep, so that silence is noticed about when it runs out.
@@ -27,6 +27,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A part that has been quiet for this many heartbeats is overdue.
 const HEARTBEATS_UNTIL_OVERDUE: u32 = 2;
+
+/// A link counts as slow if a heartbeat's answer took this long, and the topology's slack. A request would be late too.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// What is known of one life of one part.
 pub struct Peer {
@@ -50,6 +53,9 @@ pub struct Peer {
     /// Since when that link has owed an answer, and whether one has been given up since the blade last spoke.
     asked_at: Option<Time>,
     stale: bool,
+    /// When each heartbeat that a blade has yet to answer on that link was sent, and how long the last answer took.
+    unanswered: VecDeque<Time>,
+    round_trip: Duration,
 }
 
 impl Peer {
@@ -158,6 +164,8 @@ impl Watch {
             sweep_at: Time(0),
             asked_at: None,
             stale: false,
+            unanswered: VecDeque::new(),
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -190,6 +198,11 @@ impl Watch {
 
     pub fn quiet(&self, part: PartId) -> Duration {
         self.peers.get(&part).map_or(Duration::ZERO, |peer| self.attention.clock().since(peer.heard_at))
+    }
+
+    /// Whether the blade answers even its heartbeats late, which do not wait for its disk.
+    pub fn has_slow_link(&self, part: PartId) -> bool {
+        self.peers.get(&part).is_some_and(|peer| peer.round_trip >= SLOW_ROUND_TRIP + self.slack)
     }
 
     pub fn hung_up(&self, part: PartId) -> bool {
@@ -246,6 +259,11 @@ impl Watch {
                 if is_blade(row)
                     && let Ok(message) = decode(frame) =>
             {
+                if matches!(message, FromBlade::Pong | FromBlade::Groups(_))
+                    && let Some(sent) = peer.unanswered.pop_front()
+                {
+                    peer.round_trip = now.since(sent);
+                }
                 match message {
                     FromBlade::Failed(reason) => peer.failed = Some(reason),
                     FromBlade::Groups(mut groups) => {
@@ -298,8 +316,10 @@ impl Watch {
                         io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });
                     }
                     peer.dials += 1;
+                    peer.unanswered.clear();
                     link
                 });
+                peer.unanswered.extend(is_blade(row).then_some(now));
                 if !is_blade(row) {
                     io.say(link, &Question::Ping);
                 } else if self.reign.0 != 0 && peer.sweep_at <= now {

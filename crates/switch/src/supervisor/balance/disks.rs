@@ -2,11 +2,13 @@
 //!
 //! A copy is judged only against the other copies of the same pages, so nothing moves when all disks are slow. A blade
 //! that a copy has had to leave is offered no other slow copy for a long time, so no copy goes back and forth.
+//!
+//! A slow link delays a copy as a slow disk does, and delays every other blade of that host too. So those are offered none.
 
 use crate::mail::{Activity, Lag};
 use fatewire_wire::command::{Shift, Way};
 use fatewire_wire::view::{PartKind, View};
-use fatewire_wire::{GroupId, Incarnation, Time};
+use fatewire_wire::{GroupId, Incarnation, PartId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -52,13 +54,19 @@ impl Disks {
     }
 
     /// Closes a window, and returns the moves that are due.
-    pub fn choose(&mut self, now: Time, length: Duration, view: &View) -> Vec<Shift> {
+    pub fn choose(
+        &mut self,
+        now: Time,
+        length: Duration,
+        view: &View,
+        has_slow_link: impl Fn(PartId) -> bool,
+    ) -> Vec<Shift> {
         self.scores.retain(|(group, life), _| view.groups.get(group).is_some_and(|row| row.members.contains(life)));
         self.distrusted_until.retain(|_, until| now < *until);
         let due = self.judge(length).into_iter();
         let slow: BTreeSet<_> = due.filter_map(|(group, life)| Some((view.groups.get(&group)?.region, life))).collect();
         self.distrusted_until.extend(slow.iter().map(|(_, life)| (*life, now + DISTRUST)));
-        let disks = view.parts.iter().filter(|(_, row)| row.kind == PartKind::Storage);
+        let disks = view.parts.iter().filter(|(id, row)| row.kind == PartKind::Storage && !has_slow_link(**id));
         let trusted = disks.filter_map(|(id, _)| view.life(*id)).filter(|it| !self.distrusted_until.contains_key(it));
         let to: Vec<_> = trusted.map(|life| life.part).collect();
         let shift = |(region, from): (_, Incarnation)| Shift {
@@ -73,7 +81,7 @@ impl Disks {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::{Epoch, PartId};
+    use fatewire_wire::Epoch;
 
     /// The first window after which a copy is due to move, if `waits` gives the milliseconds for which each is late.
     fn first_move(waits: impl Fn(u32) -> [u64; 2]) -> Option<(u32, PartId)> {
