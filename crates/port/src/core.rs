@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
-/// How often requests' ages and the gate are looked at while any is outstanding. The bell makes it sooner.
+/// The least time between two looks at the requests' ages.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request that has waited this long says why.
@@ -128,6 +128,9 @@ pub struct Core {
     serials: Serials,
     links: Links,
     next_review: Time,
+    /// No request needs a review before this, so the port does not wake for one. On a crowded host, where every answer
+    /// is late, such wake-ups would take the cores from the answers.
+    needs_review_at: Time,
     waiting: Option<String>,
     /// When a request last passed its deadline, and why.
     gave_up: (Time, String),
@@ -148,6 +151,7 @@ impl Core {
             serials: Serials(now.0),
             links: Links::default(),
             next_review: now,
+            needs_review_at: now,
             waiting: None,
             gave_up: Default::default(),
             replaced: None,
@@ -219,8 +223,11 @@ impl Core {
     ) -> Result<(), Error> {
         self.check_open()?;
         let since = if queued < self.gave_up.0 { queued } else { now };
-        if since < now && self.is_late(now, since) {
-            return Err(Error::TimedOut(self.gave_up.1.clone()));
+        if since < now {
+            if self.is_late(now, since) {
+                return Err(Error::TimedOut(self.gave_up.1.clone()));
+            }
+            self.needs_review_at = now;
         }
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
@@ -292,7 +299,7 @@ impl Core {
         if now >= self.next_review || self.waiting.is_some() && self.outstanding() == 0 {
             self.review(now, io, &mut done);
         }
-        let mut next = if self.outstanding() == 0 { Time::NEVER } else { self.next_review };
+        let mut next = if self.outstanding() == 0 { Time::NEVER } else { self.next_review.max(self.needs_review_at) };
         if self.any_unsent && self.gate.state() == State::Open {
             self.any_unsent = false;
             for index in 0..self.slots.len() {
@@ -466,6 +473,8 @@ impl Core {
         }
         let oldest = self.taken().map(|(_, slot)| slot).min_by_key(|slot| slot.since);
         let waiting = oldest.filter(|slot| now.since(slot.since) >= PATIENCE).map(|slot| self.reason(slot));
+        let quiet_for = self.options.deadline.map_or(PATIENCE, |deadline| deadline.min(PATIENCE));
+        self.needs_review_at = oldest.map_or(now, |slot| slot.since) + quiet_for;
         self.publish(waiting);
     }
 

@@ -216,6 +216,17 @@ fn a_deadline_names_the_reason_and_closes_the_link_before_the_slot_is_reused() {
 }
 
 #[test]
+fn a_port_with_a_late_answer_sleeps_until_it_must_say_why_or_give_up() {
+    for (deadline, millis) in [(None, 1000), (Some(5000), 1000), (Some(300), 300)] {
+        let mut scene = Scene::writing(Options { deadline: deadline.map(Duration::from_millis), ..Options::default() });
+        let due = scene.now + Duration::from_millis(millis);
+        assert_eq!([scene.pass(0), scene.pass(150)], [due; 2]);
+        scene.pass(millis - 150);
+        assert!(scene.port.waiting().is_some() || matches!(scene.done[..], [(1, Err(Error::TimedOut(_)))]));
+    }
+}
+
+#[test]
 fn a_wait_for_room_counts_only_if_another_request_passed_its_deadline_meanwhile() {
     let mut scene = Scene::writing(Options { deadline: Some(Duration::from_secs(2)), ..Options::default() });
     let queue = |scene: &mut Scene, token, at| {
