@@ -52,6 +52,15 @@ pub struct Reading {
 
 type Heard<T> = Vec<Result<T, Unreached>>;
 
+/// What a replica's link has brought.
+enum News<'a> {
+    /// The body of the answer to the call with this serial.
+    Answer(u64, &'a [u8]),
+    /// An earlier life of the replica may have accepted the link, so the call is worth sending again.
+    LinkEnded,
+    Unreached(Unreached),
+}
+
 /// Links to every controller replica.
 pub struct Client {
     config: Config,
@@ -137,7 +146,7 @@ impl Client {
         }
     }
 
-    /// Each replica's account of itself, by name.
+    /// Each replica's account of itself, by name. A replica that is slow to give it is waited for.
     pub fn reports(&mut self) -> Reports {
         let heard = self.gather(&Call::Report, self.patience(), false, |_| false);
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
@@ -167,58 +176,75 @@ impl Client {
         retry: bool,
         enough: impl Fn(&Heard<T>) -> bool,
     ) -> Heard<T> {
-        self.gather_from(None, call, retry, |heard| if enough(heard) { Duration::ZERO } else { patience })
+        self.gather_while(call, retry, |heard| if enough(heard) { Duration::ZERO } else { patience })
     }
 
-    /// The same from one replica, or from all. After each answer, `patience` may shorten the time that is left.
-    fn gather_from<T: DeserializeOwned>(
+    /// The same, where after each answer `patience` may shorten the time that is left.
+    fn gather_while<T: DeserializeOwned>(
         &mut self,
-        only: Option<usize>,
         call: &Call,
         retry: bool,
         patience: impl Fn(&Heard<T>) -> Duration,
     ) -> Heard<T> {
-        self.last.serial += 1;
-        let serial = self.last.serial;
+        let serial = self.next_serial();
         let frame = calls::frame(serial, call);
-        let Self { driver, replicas, .. } = self;
-        let mut heard: Heard<T> = replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
-        let mut answered: Vec<_> = (0..replicas.len()).map(|index| only.is_some_and(|only| only != index)).collect();
-        let mut ask_at: Vec<_> = answered.iter().map(|skipped| if *skipped { Time::NEVER } else { Time(0) }).collect();
+        let mut heard: Heard<T> = self.replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
+        let (mut answered, mut ask_at) = (vec![false; heard.len()], vec![Time(0); heard.len()]);
         let mut left = patience(&heard);
         while !left.is_zero() && (retry || answered.contains(&false)) {
             let (start, step) = (now(), left.min(WAIT_STEP));
-            for ((endpoint, link), at) in replicas.iter_mut().zip(&mut ask_at).filter(|(_, at)| **at <= now()) {
-                let link = *link.get_or_insert_with(|| driver.dial(endpoint));
-                driver.send(link, &frame, &[]);
+            for (index, at) in ask_at.iter_mut().enumerate().filter(|(_, at)| **at <= now()) {
+                self.send(index, &frame);
                 *at = Time::NEVER;
             }
-            driver.poll(ask_at.iter().copied().fold(start + step, Time::min), |now, event, driver| {
-                let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
-                let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
-                let (Endpoint { name, .. }, open) = &mut replicas[index];
-                heard[index] = match event {
-                    Event::Frame(_, frame) => match calls::split(frame) {
-                        Ok((answers, body)) if answers == serial => calls::answer(body).map_err(Unreached::Said),
-                        _ => return,
-                    },
-                    _ => {
-                        *open = None;
-                        Err(match driver.take_failure() {
-                            Some(error) if error.refused() => Unreached::Down(name.clone()),
-                            // The link may be one that an earlier life of the replica accepted.
-                            Some(LinkError::Ended) | None => return ask_at[index] = now + RETRY_DELAY,
-                            Some(LinkError::Io(_) | LinkError::TimedOut) => Unreached::Silent(name.clone()),
-                            Some(error) => Unreached::Said(format!("{name}: {error}")),
-                        })
-                    }
+            self.listen(ask_at.iter().copied().fold(start + step, Time::min), |index, news| {
+                heard[index] = match news {
+                    News::Answer(to, body) if to == serial => calls::answer(body).map_err(Unreached::Said),
+                    News::Answer(..) => return,
+                    News::LinkEnded => return ask_at[index] = now() + RETRY_DELAY,
+                    News::Unreached(why) => Err(why),
                 };
                 answered[index] = true;
-                ask_at[index] = if retry { now + RETRY_DELAY } else { Time::NEVER };
+                ask_at[index] = if retry { now() + RETRY_DELAY } else { Time::NEVER };
             });
             left = left.saturating_sub(now().since(start).min(step)).min(patience(&heard));
         }
         heard
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.last.serial += 1;
+        self.last.serial
+    }
+
+    /// Sends a frame to the replica with this index, and dials it if need be.
+    fn send(&mut self, index: usize, frame: &[u8]) {
+        let (endpoint, link) = &mut self.replicas[index];
+        let link = *link.get_or_insert_with(|| self.driver.dial(endpoint));
+        self.driver.send(link, frame, &[]);
+    }
+
+    /// Waits until some replica has news or the time has come, and passes each piece on with the replica's index.
+    fn listen(&mut self, until: Time, mut hear: impl FnMut(usize, News<'_>)) {
+        let Self { driver, replicas, .. } = self;
+        driver.poll(until, |_, event, driver| {
+            let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
+            let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
+            if let Event::Frame(_, frame) = event {
+                return calls::split(frame)
+                    .into_iter()
+                    .for_each(|(serial, body)| hear(index, News::Answer(serial, body)));
+            }
+            let (Endpoint { name, .. }, open) = &mut replicas[index];
+            *open = None;
+            let why = match driver.take_failure() {
+                Some(error) if error.refused() => Unreached::Down(name.clone()),
+                Some(LinkError::Ended) | None => return hear(index, News::LinkEnded),
+                Some(LinkError::Io(_) | LinkError::TimedOut) => Unreached::Silent(name.clone()),
+                Some(error) => Unreached::Said(format!("{name}: {error}")),
+            };
+            hear(index, News::Unreached(why));
+        });
     }
 }
 

@@ -17,7 +17,7 @@ pub struct Args {}
 pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
     let config = global.config()?;
     let credentials = config.caller(global.tenant.as_deref())?;
-    let reports = Client::new(&config, &credentials)?.reports();
+    let reports = Client::new(&config, &credentials)?.prompt_reports();
     let running = config.of_kind(PartKind::Controller).filter_map(|part| {
         let informed = reports[&part.name].as_ref().ok()?.racks.iter().all(|rack| rack.trouble.is_none());
         Some(((!informed, part.host != config.host), part, part.http?))
