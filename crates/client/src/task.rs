@@ -120,6 +120,12 @@ impl Task {
         self.attach(Call::Grow { pages, lanes })
     }
 
+    /// Gives back the extents of a `run` task's private region that lie within these pages. Only the pager needs this.
+    #[doc(hidden)]
+    pub fn shrink(&self, pages: std::ops::Range<u64>) -> Result<(), Error> {
+        self.attach(Call::Shrink(pages)).map(drop)
+    }
+
     /// A new port, for one thread. Its requests give up after thirty seconds, except those of a `run` task.
     pub fn port(&self) -> Result<Port, Error> {
         self.port_with(self.port_options())

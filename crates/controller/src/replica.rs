@@ -167,7 +167,8 @@ impl Replica {
         self.query_within(rack, caller, query, switch::PATIENCE).await
     }
 
-    async fn query_within(
+    /// The same, where the switch has only this long to answer.
+    pub async fn query_within(
         &self,
         rack: RackId,
         caller: Identity,
@@ -183,15 +184,16 @@ impl Replica {
         Ok(answer)
     }
 
-    /// A status that is current if a majority confirms it in time, and otherwise says why none did.
-    async fn status(
+    /// A status that is current if a majority confirms it in time, and otherwise says why none did. The caller must have
+    /// been admitted.
+    pub async fn status(
         self: &Arc<Self>,
         rack: RackId,
         caller: Identity,
         tasks: bool,
         within: Duration,
     ) -> Result<Reading, String> {
-        let (_permit, group) = (self.admit_query(&caller).await?, self.group(rack)?);
+        let group = self.group(rack)?;
         group.has_caught_up()?;
         let deadline = Instant::now() + within.min(self.config.timing.command_deadline());
         let confirmation = async {
@@ -233,9 +235,9 @@ impl Replica {
         }
     }
 
-    /// Every replica's account of itself.
-    pub async fn reports(&self) -> Reports {
-        let (peers, deadline) = (&self.peers, Instant::now() + self.peers.campaign());
+    /// Every replica's account of itself, as far as it comes `within` this time.
+    pub async fn reports(&self, within: Duration) -> Reports {
+        let (peers, deadline) = (&self.peers, Instant::now() + within);
         let ask = async |id| {
             let name = peers.name(id).to_owned();
             let report =
@@ -294,7 +296,11 @@ impl Replica {
                 calls::frame(serial, &answer.await)
             }
             Call::Status { rack, tasks, within } => {
-                calls::frame(serial, &self.status(rack, caller, tasks, within).await)
+                let answer = async {
+                    let _permit = self.admit_query(&caller).await?;
+                    self.status(rack, caller, tasks, within).await
+                };
+                calls::frame(serial, &answer.await)
             }
             Call::Peer(rack, call) => match self.group(rack) {
                 Ok(group) => group.answer(serial, call).await,

@@ -1,4 +1,6 @@
-//! Growing the private region ahead of need.
+//! Growing the private region ahead of need, and shrinking it when the need has passed.
+
+pub mod shrink;
 
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -22,6 +24,8 @@ const LANES_MIN: u16 = 2;
 const CORES_PER_LANE: usize = 16;
 /// How long a refusal is believed. The tenant's other tasks may give room back.
 const REFUSAL_STANDS: Duration = Duration::from_millis(100);
+/// How long a task that is refused room at its last slots waits for the tenant's other tasks to give freed memory back.
+const ROOM_WAIT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(50);
 
 /// What is known of the region's limit.
@@ -31,6 +35,8 @@ pub struct Growth {
     refusal: Option<(String, Instant)>,
     /// When it last failed to grow around a stall, which says nothing of a smaller step.
     stall_refusal: Option<Instant>,
+    /// Since when it has been nearly full, and has been refused more.
+    full_since: Option<Instant>,
 }
 
 /// How much the faults of different threads have been mixed since the region last grew.
@@ -70,9 +76,21 @@ pub fn grow_ahead(pager: &Pager) {
     let Some(mut growth) = turn else { return };
     let (mut step, lanes, mut waited) =
         ((capacity() / 2).max(GROWTH_PAGES_MIN), pager.parallelism.take_lanes(pager.cores), false);
-    while is_due() && growth.refusal.as_ref().is_none_or(|(_, when)| when.elapsed() > REFUSAL_STANDS) {
+    while is_due() {
+        if let Some((cause, _)) = growth.refusal.clone().filter(|(_, when)| when.elapsed() <= REFUSAL_STANDS) {
+            if !is_urgent() || growth.full_since.get_or_insert_with(Instant::now).elapsed() >= ROOM_WAIT {
+                break;
+            }
+            pager.remote.set_waiting(&format!("its private region cannot grow: {cause}"));
+            std::thread::sleep(RETRY);
+            waited = true;
+            continue;
+        }
         match pager.remote.grow(capacity().saturating_add(step.next_multiple_of(GRAIN_PAGES)), lanes) {
-            Ok(()) => lock(&pager.slots).extend(pager.remote.stripes()),
+            Ok(()) => {
+                lock(&pager.slots).extend(pager.remote.stripes());
+                growth.full_since = None;
+            }
             Err(NoRoom::Refused(_)) if step > GRAIN_PAGES => step /= 2,
             Err(NoRoom::Refused(cause)) => growth.refusal = Some((cause, Instant::now())),
             Err(NoRoom::Later(reason)) if is_urgent() => {

@@ -40,6 +40,12 @@ impl Remote for Heap {
         Ok(())
     }
 
+    fn shrink(&self, pages: u32) -> bool {
+        lock(&self.stripes).retain(|end| *end <= pages);
+        self.pages.iter().for_each(|shard| lock(shard).retain(|page, _| *page < pages));
+        true
+    }
+
     fn report(&self, _: &fatewire_wire::usage::Paging) {}
 
     fn set_waiting(&self, _: &str) {}

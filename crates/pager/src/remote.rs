@@ -19,6 +19,10 @@ pub trait Remote: Send + Sync {
     /// Asks for at least `pages` pages in all, in stripes that `lanes` threads can serve in parallel. It may block.
     fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom>;
 
+    /// Gives up the stripes beyond `pages`, to which no request is in flight. They are gone even if this returns false,
+    /// which means that it must be called again before their room is given back. It may block.
+    fn shrink(&self, pages: u32) -> bool;
+
     /// Publishes where the tenant's memory is.
     fn report(&self, paging: &Paging);
 

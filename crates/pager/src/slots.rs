@@ -1,5 +1,7 @@
 //! Which pages of the private region are in use, by how many address spaces, and with what contents.
 
+mod closing;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -78,6 +80,9 @@ pub struct Slots {
     pub late_links: usize,
     capacity: u32,
     used: u32,
+    /// The most that `used` has been lately.
+    peak: u32,
+    closed: Option<closing::Closed>,
 }
 
 impl Slots {
@@ -97,6 +102,7 @@ impl Slots {
     pub fn extend(&mut self, ends: impl IntoIterator<Item = u32>) {
         for end in ends {
             if end > self.capacity {
+                self.reopen();
                 self.ends.push(end);
                 self.empty.push_back(std::mem::replace(&mut self.capacity, end)..end);
             }
@@ -171,6 +177,9 @@ impl Slots {
     }
 
     fn take_free(&mut self) -> Option<Slot> {
+        if !self.late.is_empty() || (self.stale.is_empty() && self.empty.is_empty()) {
+            self.reopen();
+        }
         let mut stale = self.stale.first().map(|range| range.start);
         if !self.late.is_empty() {
             let empty = self.empty.iter().position(|range| !self.is_stalled(range.start));
@@ -181,6 +190,7 @@ impl Slots {
         let page = stale.or_else(|| self.take_empty())?;
         self.stale_count -= u32::from(stale.is_some());
         self.used += 1;
+        self.peak = self.peak.max(self.used);
         Some(Slot::at(page))
     }
 
@@ -221,8 +231,7 @@ impl Slots {
         record.references = record.references.checked_sub(1).expect("a slot is released once for each reference");
         let is_free = record.references == 0;
         if is_free {
-            self.stale.insert(slot.page()..slot.page() + 1);
-            self.stale_count += 1;
+            self.put_stale(slot.page()..slot.page() + 1);
             self.used -= 1;
         }
         is_free
@@ -240,7 +249,7 @@ impl Slots {
 
     pub fn discarded(&mut self, range: Range<u32>) {
         self.used -= range.end - range.start;
-        self.empty.push_back(range);
+        self.put_empty(range);
     }
 }
 

@@ -15,6 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::abi::PAGE;
+use crate::growth::shrink::Shrinker;
 use crate::overhead::Meter;
 use crate::pager::{Pager, silence};
 use crate::remote::Remote;
@@ -65,6 +66,7 @@ pub struct Tenant {
     pager: Arc<Pager>,
     tracer: Tracer,
     meter: Meter,
+    shrinker: Shrinker,
     recent: Recent,
     signals: Signals,
     first: Child,
@@ -117,6 +119,7 @@ impl Tenant {
         Ok(Self {
             pager,
             tracer,
+            shrinker: Shrinker::new(),
             meter: Meter::new(),
             recent: Recent::new(Instant::now()),
             signals,
@@ -222,6 +225,7 @@ impl Tenant {
         };
         let mut limit = limit.min(self.tracer.keep_time()).min(self.tracer.keep_shrinking());
         if !self.tracer.frozen {
+            self.shrinker.tick(&self.pager);
             limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
         }
         let limit = match self.active.elapsed() {

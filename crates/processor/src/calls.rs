@@ -102,6 +102,7 @@ impl<H: Host> Processor<H> {
             Call::Grow { pages, lanes } => {
                 self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
             }
+            Call::Shrink(pages) => self.propose(now, Command::Shrink { task: id, pages }, Errand::Attach(id)),
             Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
             Call::SetMounted(mounted) => {
                 self.propose(now, Command::SetMounted { task: id, mounted }, Errand::Call(client))
@@ -237,7 +238,7 @@ impl<H: Host> Processor<H> {
         self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));
     }
 
-    /// Passes on the outcome of a `Map`, a `Grow`, or the `Unmap` of `unmapped`.
+    /// Passes on the outcome of a `Map`, a `Grow`, a `Shrink`, or the `Unmap` of `unmapped`.
     pub(crate) fn mapping_answered(&mut self, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let answer = match (outcome, unmapped) {

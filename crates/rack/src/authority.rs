@@ -43,7 +43,13 @@ pub fn tenant_served(
         (Identity::Tenant(tenant), _) => Some(tenant.clone()),
         (_, Command::AddTask { task, .. }) => Some(task.tenant.clone()),
         (_, Command::AddService { service, .. }) => Some(service.tenant.clone()),
-        (_, Command::Map { task, .. } | Command::Unmap { task, .. } | Command::Grow { task, .. }) => tenant_of(*task),
+        (
+            _,
+            Command::Map { task, .. }
+            | Command::Unmap { task, .. }
+            | Command::Grow { task, .. }
+            | Command::Shrink { task, .. },
+        ) => tenant_of(*task),
         (_, Command::Resize { task, .. } | Command::ReserveLocal { task, .. }) => tenant_of(*task),
         (_, Command::SetMounted { task, .. } | Command::UseMount { task, .. }) => tenant_of(*task),
         _ => None,
@@ -84,9 +90,10 @@ impl Rack {
                 }
                 reigns()
             }
-            Command::Map { task, .. } | Command::Unmap { task, .. } | Command::Grow { task, .. } => {
-                is_part && runs(task)
-            }
+            Command::Map { task, .. }
+            | Command::Unmap { task, .. }
+            | Command::Grow { task, .. }
+            | Command::Shrink { task, .. } => is_part && runs(task),
             Command::Resize { task, .. } | Command::ReserveLocal { task, .. } => is_part && runs(task),
             Command::SetMounted { task, .. } | Command::UseMount { task, .. } => is_part && runs(task),
             Command::Condemn { tasks } => reigns() || (is_part && tasks.iter().all(|(task, _)| runs(task))),

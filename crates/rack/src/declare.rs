@@ -1,5 +1,6 @@
 //! Declarations: checking a proposed domain against the committed rows, and ending it in one step.
 
+use crate::history::aftermath::Outcome;
 use crate::history::{Death, Incident};
 use crate::state::Shelf;
 use crate::story::Story;
@@ -112,11 +113,20 @@ impl Rack {
             incident.deaths.push(Death { part: self.state.part_name(life.part).to_owned(), epoch: life.epoch, cause });
             self.edit_part(life.part, |row| row.state = PartState::Dead);
         }
+        for (id, _) in domain.broken.iter().filter(|(_, how)| matches!(how, Break::Lost(_))) {
+            for extent in &self.state.view.regions[id].extents {
+                self.state.history.settle_copy(extent.group, Outcome::Lost);
+            }
+        }
+        let had_copy = |part, id: &GroupId| self.view().groups[id].members.iter().any(|life| life.part == part);
+        let hurt = |part| self.index.groups_on.of(part).filter(move |id| had_copy(part, id));
+        let hurt = seeds.parts.keys().flat_map(|life| hurt(life.part)).collect();
         for (id, link, cause) in story.causes() {
             let row = &self.view().tasks[&id];
             let reachable = self.view().life(row.processor).is_some();
             let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), mounts: Vec::new(), ..*row });
             unconfirmed.extend(reachable.then_some(id));
+            incident.aftermath.unnotified.extend((!reachable).then_some(id));
             incident.fallen.push((self.retire(id, row), link));
         }
         for (id, how) in &domain.broken {
@@ -128,6 +138,7 @@ impl Rack {
         seeds.parts.keys().for_each(|life| self.bury(life.part));
         incident.chain = story.chain;
         self.state.history.declared(incident, unconfirmed);
+        self.follow_rebuild(hurt);
     }
 
     fn break_region(&mut self, id: RegionId, how: &Break, cause: String) {
@@ -146,6 +157,7 @@ impl Rack {
     /// Takes a dead part out of its groups, and drops the tasks whose notices it never confirmed.
     fn bury(&mut self, part: PartId) {
         for task in self.index.tasks_on.list(part) {
+            self.state.history.settle_notice(task, false);
             self.end_task(task, &command::TaskEnd::exited(0));
         }
         let storage = self.view().parts[&part].kind == PartKind::Storage;

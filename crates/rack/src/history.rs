@@ -1,5 +1,9 @@
 //! The recent past: events, and the tasks that have ended. Each list is bounded, and drops its oldest entry when full.
 
+pub(crate) mod aftermath;
+pub(crate) mod timeline;
+
+use self::aftermath::Aftermath;
 use crate::Rack;
 use crate::authority::may_see;
 use crate::query::{Event, EventKind, Why};
@@ -7,7 +11,7 @@ use crate::state::{RegionInfo, TaskInfo, count};
 use crate::story::Chain;
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Events other than declarations. They are kept apart, so that a busy day does not push out its one incident.
 const NOTES_MAX: usize = 2048;
@@ -57,6 +61,8 @@ pub(crate) struct Incident {
     /// The link in `chain` of each region in `broken`.
     #[serde(deserialize_with = "stored::since_5")]
     pub broken_links: Vec<usize>,
+    #[serde(deserialize_with = "stored::since_5")]
+    pub aftermath: Aftermath,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +87,9 @@ pub(crate) struct History {
     /// The incident of each failed task whose notice has not been confirmed.
     awaited: BTreeMap<TaskId, u64>,
     exited: VecDeque<Exit>,
+    /// The incidents some of whose mirror groups still lack a copy.
+    #[serde(deserialize_with = "stored::since_5")]
+    rebuilding: BTreeSet<u64>,
 }
 
 impl History {
@@ -118,15 +127,6 @@ impl History {
         (incident.unix_ns, incident.unconfirmed) = (self.unix_ns, unconfirmed.len());
         self.awaited.extend(unconfirmed.into_iter().map(|task| (task, self.last_seq)));
         self.incidents.insert(self.last_seq, incident);
-    }
-
-    pub fn confirmed(&mut self, task: TaskId) {
-        let Some(seq) = self.awaited.remove(&task) else { return };
-        let Some(incident) = self.incidents.get_mut(&seq) else { return };
-        incident.unconfirmed -= 1;
-        if incident.unconfirmed == 0 {
-            self.note(EventKind::Notified, "every failed task has had its notice".to_owned()).follows = Some(seq);
-        }
     }
 
     /// Failed tasks, newest first, each with its incident and link.
@@ -211,11 +211,8 @@ impl Rack {
         note.tenant = Some(tenant.to_owned());
     }
 
-    /// The events that are still kept and that `asker` may see, with a sequence number above `after`, oldest first.
-    pub fn events(&self, asker: &Identity, after: u64) -> Vec<Event> {
-        let History { notes, incidents, .. } = &self.state.history;
-        let later = after.saturating_add(1)..;
-        let blank = |event, seq: &u64, unix_ns| Event {
+    fn blank_event(&self, event: EventKind, seq: u64, unix_ns: u64) -> Event {
+        Event {
             event,
             unix_ns,
             rack: self.state.settings.rack,
@@ -224,10 +221,17 @@ impl Rack {
             epoch: None,
             tasks: Vec::new(),
             regions: Vec::new(),
-            seq: *seq,
+            seq,
             follows: None,
             silent_ns: None,
-        };
+        }
+    }
+
+    /// The events that are still kept and that `asker` may see, with a sequence number above `after`, oldest first.
+    pub fn events(&self, asker: &Identity, after: u64) -> Vec<Event> {
+        let History { notes, incidents, .. } = &self.state.history;
+        let later = after.saturating_add(1)..;
+        let blank = |event, seq: &u64, unix_ns| self.blank_event(event, *seq, unix_ns);
         let mut events = Vec::new();
         for (seq, incident) in incidents.range(later.clone()) {
             events.extend(incident.events(asker, blank(EventKind::Declared, seq, incident.unix_ns)));

@@ -177,13 +177,14 @@ impl Rack {
             Command::Grow { task, pages, lanes } => {
                 return self.grow(task, pages, lanes).map(Reply::Attached).map(Some);
             }
+            Command::Shrink { task, pages } => return self.shrink(task, pages).map(Reply::Attached).map(Some),
             Command::AddService { processor, caller, service } => {
                 return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
             }
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
-            Command::Whole { group, epoch, floor, .. } => self.whole(group, epoch, floor)?,
+            Command::Whole { group, epoch, floor, copied, .. } => self.whole(group, epoch, floor, copied)?,
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.settle(group, epoch, members, floor, lost_writes)?;
             }

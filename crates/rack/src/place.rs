@@ -286,7 +286,8 @@ impl Rack {
         let mut groups = Vec::new();
         for Planned { pages, pipeline, blades } in plan {
             let group = GroupId(self.next_id());
-            row.extents.push(Extent { first: row.extents.last().map_or(0, Extent::end), pages, group, pipeline });
+            let first = row.extents.last().map_or(0, Extent::end).max(info.retired_end);
+            row.extents.push(Extent { first, pages, group, pipeline });
             let row = GroupRow {
                 region: id,
                 tenant: TenantId::of(&info.tenant),
@@ -302,7 +303,7 @@ impl Rack {
             };
             groups.push((group, row));
         }
-        info.pages = row.extents.last().map_or(0, Extent::end);
+        info.pages = row.extents.iter().map(|extent| u64::from(extent.pages)).sum();
         self.put_region(id, Some((row, info)));
         groups.into_iter().for_each(|(group, row)| self.put_group(group, Some(row)));
     }

@@ -1,5 +1,6 @@
 //! Read-only questions about a rack, and their answers.
 
+pub use crate::history::timeline::Timeline;
 use crate::status::Status;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Quota, RegionName};
@@ -7,6 +8,7 @@ use fatewire_wire::domain::{Domain, Seeds};
 use fatewire_wire::view::Detect;
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// What can be asked of a rack. A tenant's answers leave out other tenants' things.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,7 @@ pub enum Answer {
 pub enum EventKind {
     /// A part or a task was declared dead, with its domain.
     Declared,
-    /// Processors have confirmed the last notice of a declaration.
+    /// The last notice of a declaration has been confirmed, or its processor has died.
     Notified,
     /// A part joined for the first time.
     Joined,
@@ -131,14 +133,26 @@ pub struct Description {
     pub regions: Vec<Casualty>,
     /// Named regions and volumes that lose a copy, and do not break.
     pub hurt: Vec<Casualty>,
+    /// Tasks that live on, and whose private memory loses a copy.
+    pub private: Vec<Casualty>,
+    /// Those of the hurt volumes that have no copy of some page left to reach.
+    pub unavailable: Vec<Casualty>,
 }
 
 impl Description {
+    /// The hurt regions and volumes that can still be used.
+    pub fn hurt_but_available(&self) -> Vec<Casualty> {
+        let unavailable: BTreeSet<_> = self.unavailable.iter().map(|it| (&it.tenant, &it.name)).collect();
+        self.hurt.iter().filter(|it| !unavailable.contains(&(&it.tenant, &it.name))).cloned().collect()
+    }
+
     /// Adds the domain of another rack.
-    pub fn append(&mut self, Self { tasks, regions, hurt }: Self) {
+    pub fn append(&mut self, Self { tasks, regions, hurt, private, unavailable }: Self) {
         self.tasks.extend(tasks);
         self.regions.extend(regions);
         self.hurt.extend(hurt);
+        self.private.extend(private);
+        self.unavailable.extend(unavailable);
     }
 }
 

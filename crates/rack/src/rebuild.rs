@@ -3,7 +3,9 @@
 //! The controller names a newcomer, the switch copies to it, and [`Rack::whole`] makes it a member. The same three
 //! steps repair a death, empty a drained blade, separate copies that share a host and carry out a move.
 
+use crate::history::aftermath::Outcome;
 use crate::index::holders;
+use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::place::hosts::Hosts;
 use crate::place::{Ring, Wish};
 use crate::query::EventKind;
@@ -40,7 +42,7 @@ pub(crate) struct Repairs {
     awaited: BTreeMap<PartId, u8>,
     /// For groups being moved, the blade that the newcomer replaces.
     leaving: BTreeMap<GroupId, PartId>,
-    /// The groups and pages made whole in the present spell of rebuilding.
+    /// The groups made whole in the present spell of rebuilding, and the pages of data that were copied for that.
     spell: Option<(usize, u64)>,
 }
 
@@ -104,6 +106,7 @@ impl Rack {
     /// Runs after every command.
     pub(crate) fn start_rebuilds(&mut self) {
         self.follow_hosts();
+        self.settle_needless_rebuilds();
         for pipeline in (0..self.state.settings.pipelines).map(PipelineId) {
             while self.index.rebuilding.of(&pipeline) < REBUILDS_PER_PIPELINE_MAX {
                 let Some((_, id)) = self.index.needy.of(pipeline).next() else { break };
@@ -120,7 +123,14 @@ impl Rack {
             }
             (Some((groups, pages)), 0) => {
                 self.state.repairs.spell = None;
-                let mut text = format!("{} ({}) got a new copy", count(groups, "mirror group"), show(pages));
+                let (whole, size) = (count(groups, "mirror group"), show(pages));
+                let (kind, mut text) = match groups {
+                    _ if !self.follows(RULES_OF_PROTOCOL_2) => {
+                        (EventKind::Rebuilt, format!("{whole} ({size}) got a new copy"))
+                    }
+                    0 => (EventKind::Changed, "no copy is being built any more, and none was finished".to_owned()),
+                    _ => (EventKind::Rebuilt, format!("{whole} got a new copy, for which {size} of data was copied")),
+                };
                 if let stuck @ 1.. = self.state.repairs.parked.len() {
                     text += &format!("; {stuck} still wait for a blade");
                 }
@@ -129,7 +139,7 @@ impl Rack {
                 {
                     text += &format!("; the copies of {colocated} share a host");
                 }
-                self.log(EventKind::Rebuilt, text);
+                self.log(kind, text);
             }
             _ => {}
         }
@@ -164,7 +174,7 @@ impl Rack {
         self.view().groups.get(&id).filter(|row| row.epoch == epoch).ok_or(Refusal::Stale(self.view().version))
     }
 
-    pub(crate) fn whole(&mut self, id: GroupId, epoch: Epoch, floor: Position) -> Step {
+    pub(crate) fn whole(&mut self, id: GroupId, epoch: Epoch, floor: Position, copied: u32) -> Step {
         let row = self.group_at(id, epoch)?;
         let newcomer = row.newcomer.ok_or(Refusal::Stale(self.view().version))?;
         let mut members: Vec<_> = row.members.iter().copied().filter(|life| life.part != newcomer.part).collect();
@@ -185,9 +195,14 @@ impl Rack {
         }
         members.push(newcomer);
         if let Some((groups, pages)) = self.state.repairs.spell {
-            self.state.repairs.spell = Some((groups + 1, pages + u64::from(row.pages)));
+            // An old log does not say how much was copied.
+            let copied = if self.follows(RULES_OF_PROTOCOL_2) { copied } else { row.pages };
+            self.state.repairs.spell = Some((groups + 1, pages + u64::from(copied)));
         }
         self.set_members(id, members, former, floor);
+        if !self.lacks_a_copy(id) {
+            self.state.history.settle_copy(id, Outcome::Rebuilt);
+        }
         Ok(())
     }
 

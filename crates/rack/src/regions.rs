@@ -36,7 +36,15 @@ impl Rack {
     pub(crate) fn blank_region(&self, shelf: Shelf, tenant: &str, name: &str, class: &str) -> Step<RegionInfo> {
         self.check_table(Table::Protection, tenant, 1)?;
         let spread = self.state.class(class).placement == Placement::Spread;
-        Ok(RegionInfo { name: name.into(), tenant: tenant.into(), class: class.into(), shelf, pages: 0, spread })
+        Ok(RegionInfo {
+            name: name.into(),
+            tenant: tenant.into(),
+            class: class.into(),
+            shelf,
+            pages: 0,
+            spread,
+            retired_end: 0,
+        })
     }
 
     pub(crate) fn create(&mut self, new: NewRegion) -> Step {

@@ -42,6 +42,7 @@ impl Rack {
             degraded_groups: view.groups.values().filter(lacking).count() as u64 + colocated,
             colocated_groups: colocated,
             rebuilding_groups: self.index.rebuilding.total(),
+            stalled_groups: 0,
             copied_bytes: 0,
             removed: self.state.removed.iter().cloned().collect(),
         };
@@ -239,6 +240,7 @@ impl Rack {
             kind: if kind == TaskKind::Mount { TaskKind::Export } else { kind },
             group,
             exit_status: None,
+            held: false,
             waiting: None,
             maps: Vec::new(),
             private: None,
@@ -282,7 +284,7 @@ impl Rack {
         let domain = &self.visible_part(asker, domain);
         let mut story = Story::of(&self.state, seeds, domain);
         let hurt = domain.hurt.iter().filter(|(id, _)| !domain.broken.contains_key(id));
-        let hurt = hurt.map(|(id, blade)| (*id, story.hurt(&self.state, *id, *blade))).collect();
+        let hurt: BTreeMap<_, _> = hurt.map(|(id, blade)| (*id, story.hurt(&self.state, *id, *blade))).collect();
         let casualty = |name: &String, tenant: &String, link: &usize| Casualty {
             name: name.clone(),
             tenant: tenant.clone(),
@@ -296,11 +298,31 @@ impl Rack {
                 .collect()
         };
         let task = |(id, link)| self.state.tasks.get(id).map(|info| casualty(&info.name, &info.tenant, link));
+        let survivor = |(id, link): (&RegionId, &usize)| {
+            let info = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Private)?;
+            let owner = self.view().mappings[&self.index.maps_of_region.of(*id).next()?].task;
+            let cause = story.chain.line("its private memory", *link);
+            (!domain.failed.contains_key(&owner))
+                .then(|| Casualty { cause, ..casualty(&info.name, &info.tenant, link) })
+        };
         Description {
+            private: hurt.iter().filter_map(survivor).collect(),
+            unavailable: hurt.keys().filter_map(|id| self.unavailable_after(seeds, *id)).collect(),
             tasks: story.tasks.iter().filter_map(task).collect(),
             regions: regions(&story.regions),
             hurt: regions(&hurt),
         }
+    }
+
+    /// The volume, if these deaths would leave some page of it with no copy that can be reached.
+    fn unavailable_after(&self, seeds: &Seeds, id: RegionId) -> Option<Casualty> {
+        let info = self.state.regions.get(&id).filter(|info| info.shelf == Shelf::Volume)?;
+        let dies = |part: PartId| seeds.parts.keys().any(|life| life.part == part);
+        let mut groups = self.view().regions[&id].extents.iter().map(|extent| &self.view().groups[&extent.group]);
+        let group = groups.find(|group| present(&self.state, group).all(dies))?;
+        let holders = self.names(group.members.iter().map(|life| life.part)).join(" or ");
+        let cause = format!("it has no other copy, so its users wait or get errors until {holders} returns");
+        Some(Casualty { name: info.name.clone(), tenant: info.tenant.clone(), cause })
     }
 
     /// The specification, who uses it, and how full the switch's tables are.

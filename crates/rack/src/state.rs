@@ -122,6 +122,10 @@ pub(crate) struct RegionInfo {
     /// Its size, which a lost region keeps, and stays charged for.
     pub pages: u64,
     pub spread: bool,
+    /// Where the extents end that a private region has dropped. It grows beyond them, so that a switch with old rows
+    /// cannot take a write to a new extent for one to a dropped extent.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub retired_end: u64,
 }
 
 impl RegionInfo {

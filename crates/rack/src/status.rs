@@ -1,5 +1,9 @@
 //! What `status` and the web page show. Serialised as JSON, these types are the documented interface.
 
+mod condition;
+
+pub use condition::{Condition, Severity};
+
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::switch::Health;
 use fatewire_wire::usage::LocalMemory;
@@ -45,6 +49,8 @@ pub struct RackStatus {
     pub colocated_groups: u64,
     /// Mirror groups with a copy being built.
     pub rebuilding_groups: u64,
+    /// Mirror groups that keep requests waiting.
+    pub stalled_groups: u64,
     /// What the active switch has copied to rebuild and repair.
     pub copied_bytes: u64,
     /// Parts that the operator has removed.
@@ -182,6 +188,8 @@ pub struct TaskStatus {
     pub group: Option<String>,
     /// The status of a task that exited.
     pub exit_status: Option<i32>,
+    /// The switch holds it until the controller has ruled on a death in its domain.
+    pub held: bool,
     /// Why it is waiting, if it is.
     pub waiting: Option<String>,
     /// The regions and volumes that it maps.
@@ -250,6 +258,13 @@ pub struct ExtentStatus {
     pub rebuilt_pages: u32,
 }
 
+impl PartStatus {
+    /// Its cause as a line that stands alone.
+    pub fn complaint(&self) -> Option<String> {
+        self.cause.as_ref().map(|cause| format!("{} on host {}: {cause}", self.name, self.host))
+    }
+}
+
 impl RegionStatus {
     /// Takes `state`, for that reason, if it is worse than what is known.
     pub(crate) fn worsen(&mut self, state: RegionHealth, cause: impl FnOnce() -> String) {
@@ -287,6 +302,7 @@ impl Status {
         let copied = crate::state::bytes(health.pipelines.iter().map(|counters| counters.copied).sum());
         for rack in &mut self.racks {
             (rack.serving, rack.copied_bytes, rack.trouble) = (health.serving, copied, health.trouble.clone());
+            rack.stalled_groups = health.stalled.len() as u64;
         }
 
         let operations: BTreeMap<_, _> = health.blade_operations.iter().copied().collect();
@@ -306,6 +322,7 @@ impl Status {
 
         let held: BTreeSet<_> = health.held.iter().collect();
         for task in self.tasks.iter_mut().filter(|task| task.state == TaskHealth::Running && held.contains(&task.id)) {
+            task.held = true;
             task.waiting.get_or_insert_with(|| "held until the controller rules on a death in its domain".to_owned());
         }
 

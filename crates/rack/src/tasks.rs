@@ -13,8 +13,9 @@ use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Admission, Attachment, FAILED_STATUS, NewTask, Refusal, Reply, TaskEnd, TaskKind};
 use fatewire_wire::derived::Pending;
 use fatewire_wire::domain::Cause;
-use fatewire_wire::view::{MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
+use fatewire_wire::view::{Extent, MappingRow, PartKind, PartState, RegionState, Rule, TaskRow, TaskState};
 use fatewire_wire::*;
+use std::ops::Range;
 
 /// The longest text kept of a cause that a processor reports.
 const CAUSE_CHARS_MAX: usize = 400;
@@ -209,6 +210,27 @@ impl Rack {
         Ok(self.attachment(mapping))
     }
 
+    /// Drops the extents of a pager's private region that lie within `pages`. The first extent always stays.
+    pub(crate) fn shrink(&mut self, task: TaskId, pages: Range<u64>) -> Step<Attachment> {
+        let info = self.running(task)?;
+        let Some(mapping) = info.private.filter(|_| info.kind == TaskKind::Run) else {
+            return invalid("only the private region of a `run` task can shrink");
+        };
+        let id = self.view().mappings[&mapping].region;
+        self.check_uncontested(id)?;
+        let (mut row, mut region) = (self.view().regions[&id].clone(), self.state.regions[&id].clone());
+        let is_within = |extent: &mut Extent| pages.start <= extent.first && extent.end() <= pages.end;
+        for extent in row.extents.extract_if(1.., is_within) {
+            self.put_group(extent.group, None);
+            region.pages -= u64::from(extent.pages);
+            region.retired_end = region.retired_end.max(extent.end());
+        }
+        if row != self.view().regions[&id] {
+            self.put_region(id, Some((row, region)));
+        }
+        Ok(self.attachment(mapping))
+    }
+
     pub(crate) fn condemn(&mut self, task: TaskId, cause: Cause) {
         if let Some(row) = self.view().tasks.get(&task).filter(|row| row.state == TaskState::Running) {
             let cause = match cause {
@@ -256,7 +278,7 @@ impl Rack {
             }
             TaskState::Failed(_) => {
                 self.put_task(task, None, None);
-                self.state.history.confirmed(task);
+                self.state.history.settle_notice(task, true);
             }
             TaskState::Condemned(_) => {}
         }

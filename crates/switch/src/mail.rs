@@ -95,7 +95,7 @@ pub(crate) struct Testimony {
 /// A change of membership that a group asks for.
 #[derive(Clone, Debug)]
 pub(crate) enum Commit {
-    Whole { floor: Position },
+    Whole { floor: Position, copied: u32 },
     Settle { members: Vec<Incarnation>, floor: Position, exposed: Option<Exposed> },
 }
 

@@ -281,7 +281,15 @@ pub enum Command {
     Declare { switch: SwitchEpoch, proposal: Proposal },
     /// The newcomer of the group at `epoch` is whole, and for a volume durable up to `floor`. It becomes a member,
     /// in place of an earlier life of itself, and of absent or draining members that are no longer needed.
-    Whole { switch: SwitchEpoch, group: GroupId, epoch: Epoch, floor: Position },
+    /// `copied` counts the pages of data that it was sent.
+    Whole {
+        switch: SwitchEpoch,
+        group: GroupId,
+        epoch: Epoch,
+        floor: Position,
+        #[serde(deserialize_with = "stored::since_5")]
+        copied: u32,
+    },
     /// The members of a volume's group at `epoch` become exactly `members`, all durable up to `floor`; the rest become
     /// former. The tasks in `lost_writes` are condemned. Only old logs name any, since `Resume` finds them.
     Settle {
@@ -370,6 +378,9 @@ pub enum Command {
     Resize { task: TaskId, cap: Cap },
     /// Charges a task whose cap is automatic for as much of `bytes` as fits. Answers [`Reply::Reserved`].
     ReserveLocal { task: TaskId, bytes: u64 },
+    /// Drops the extents of a `run` task's private region that lie within `pages`. Answers [`Reply::Attached`].
+    /// Their page numbers are never used again, so this does no harm if it takes effect late or twice.
+    Shrink { task: TaskId, pages: std::ops::Range<u64> },
 }
 
 /// What a command yields.

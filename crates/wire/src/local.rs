@@ -73,6 +73,8 @@ pub enum Call {
     Grow { pages: u64, lanes: u16 },
     /// Ends the task cleanly, with this exit status. Answered by `Done` once that is committed.
     Close(i32),
+    /// See [`crate::command::Command::Shrink`]. Answered by `Attached`.
+    Shrink(std::ops::Range<u64>),
     /// For a mount: see [`crate::command::Command::SetMounted`]. Answered by `Done`.
     SetMounted(bool),
     /// For a mount: see [`crate::command::Command::UseMount`]. Answered by `Done`.

@@ -169,7 +169,7 @@ pub struct RegionRow {
     pub state: RegionState,
     /// Rises at `untaint` and `reset`.
     pub generation: Generation,
-    /// In page order, with no gaps. A lost region has none.
+    /// In page order, with gaps only where a private region has shrunk. A lost region has none.
     pub extents: Vec<Extent>,
 }
 

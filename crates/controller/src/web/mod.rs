@@ -2,9 +2,9 @@
 //!
 //! The server has a thread of its own, so that no browser competes with Raft for a worker.
 
-mod incidents;
 mod metrics;
 mod model;
+mod tasks;
 
 use crate::replica::Replica;
 use fatewire_wire::{Identity, RackId};
@@ -36,10 +36,13 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
                       frame-ancestors 'none'; base-uri 'none'; require-trusted-types-for 'script'";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("page.css", "text/css; charset=utf-8", include_str!("page/page.css")),
     ("page.js", SCRIPT, include_str!("page/page.js")),
+    ("deaths.js", SCRIPT, include_str!("page/deaths.js")),
+    ("feed.js", SCRIPT, include_str!("page/feed.js")),
+    ("tasks.js", SCRIPT, include_str!("page/tasks.js")),
     ("graph.js", SCRIPT, include_str!("page/graph.js")),
     ("text.js", SCRIPT, include_str!("page/text.js")),
 ];
@@ -98,7 +101,13 @@ impl Server {
                     replica.admit_query(&viewer).await.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?;
                 match path {
                     ["fleet"] => json(Ok(model::fleet(replica, viewer).await)),
-                    ["racks", id] => json(model::rack(replica, viewer, rack(id)?).await),
+                    ["racks", id] => {
+                        let wanted = tasks::Selection::parse(request.uri().query().unwrap_or_default());
+                        json(model::rack(replica, viewer, rack(id)?, wanted).await)
+                    }
+                    ["racks", id, "incidents", seq] => {
+                        json(model::incident(replica, viewer, rack(id)?, seq.parse().map_err(|_| missing())?).await)
+                    }
                     ["racks", id, "what-if", part] => json(model::what_if(replica, viewer, rack(id)?, part).await),
                     _ => Err(missing()),
                 }

@@ -1,10 +1,13 @@
-//! What the page is sent. Tasks come in cohorts, so an answer grows with the kinds of task and not with their number.
+//! What the page is sent. Tasks come in cohorts and in short lists, so an answer does not grow with their number, except
+//! where it names who dies.
 
-use super::incidents::{self, Incident};
+use super::tasks::{self, Selection, TaskList, pattern};
 use crate::replica::Replica;
 use crate::roster;
-use fatewire_rack::query::{Answer, Casualty, Query};
-use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status, TaskHealth};
+use fatewire_rack::query::{Answer, Casualty, Description, Query, Timeline};
+use fatewire_rack::status::{
+    Condition, PartHealth, PartStatus, RackStatus, RegionHealth, RegionStatus, Role, Status, TaskHealth, TaskStatus,
+};
 use fatewire_wire::domain::{Edge, Seeds, Verdict};
 use fatewire_wire::switch::{self, Question};
 use fatewire_wire::view::PartKind;
@@ -12,6 +15,13 @@ use fatewire_wire::{Identity, MapId, RackId};
 use futures_util::future::join_all;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long other replicas and the switch have to answer. With the processor blades' share, it stays under a second.
+const PATIENCE: Duration = Duration::from_millis(550);
+const PROCESSOR_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Serialize)]
 pub struct Fleet {
@@ -25,6 +35,9 @@ pub struct Fleet {
 struct Tile {
     #[serde(flatten)]
     rack: RackStatus,
+    condition: Condition,
+    /// A line for each part, region and volume that is at fault.
+    problems: Vec<String>,
     parts: Vec<Part>,
 }
 
@@ -44,42 +57,34 @@ struct Part {
 impl From<PartStatus> for Part {
     fn from(part: PartStatus) -> Self {
         let PartStatus { name, kind, state, role, drained, tasks, operations, .. } = part;
-        Self {
-            name,
-            kind,
-            state,
-            role,
-            drained,
-            tasks,
-            operations,
-            capacity: part.capacity_bytes,
-            placed: part.placed_bytes,
-        }
+        let (capacity, placed) = (part.capacity_bytes, part.placed_bytes);
+        Self { name, kind, state, role, drained, tasks, operations, capacity, placed }
     }
 }
 
 #[derive(Serialize)]
 pub struct Detail {
+    tasks: TaskList,
     cohorts: Vec<Cohort>,
     regions: Vec<Region>,
     /// The switch answered, so an edge that shows no touch has none.
     touches_known: bool,
-    incidents: Vec<Incident>,
+    incidents: Vec<Timeline>,
 }
 
-/// A tenant's running tasks whose names differ only in their numbers.
+/// A tenant's running tasks that pass the filter, and whose names differ only in their numbers.
 #[derive(Debug, Default, Serialize)]
 struct Cohort {
     tenant: String,
     pattern: String,
-    /// The first of them.
-    example: String,
+    /// The first of them, or under a filter all of them.
+    names: Vec<String>,
     count: u64,
     classes: BTreeSet<String>,
     /// How many have private memory on each blade.
     private: BTreeMap<String, u64>,
-    /// Why the private memory of the first of them that is degraded is so.
-    degraded: Option<String>,
+    /// The worst state of their private memory, and why, unless all of it is healthy.
+    trouble: Option<(RegionHealth, Option<String>)>,
     /// By the name of the region.
     edges: BTreeMap<String, Edges>,
 }
@@ -104,110 +109,130 @@ struct Region {
     blades: Vec<String>,
 }
 
+/// A [`Description`], in which those that share a cause and a pattern of name are gathered.
 #[derive(Serialize)]
-pub struct Forecast {
-    cohorts: Vec<Doomed>,
-    broken: Vec<Casualty>,
-    hurt: Vec<Casualty>,
+pub struct Toll {
+    tasks: Vec<Casualties>,
+    broken: Vec<Casualties>,
+    unavailable: Vec<Casualties>,
+    hurt: Vec<Casualties>,
+    private: Vec<Casualties>,
 }
 
-/// The share of a cohort that would die, with the chain that reaches its first task.
 #[derive(Serialize)]
-struct Doomed {
+struct Casualties {
+    tenant: String,
     pattern: String,
-    count: u64,
-    #[serde(flatten)]
-    first: Casualty,
+    cause: String,
+    names: Vec<String>,
 }
 
-/// A name with `*` for each run of digits.
-fn pattern(name: &str) -> String {
-    let mut letters: Vec<_> = name.chars().map(|letter| if letter.is_ascii_digit() { '*' } else { letter }).collect();
-    letters.dedup_by(|one, other| one == other && *one == '*');
-    letters.into_iter().collect()
-}
-
-async fn status(replica: &Replica, viewer: Identity, rack: RackId, tasks: bool) -> Result<Status, String> {
-    match replica.query(rack, viewer, Query::Status { tasks }).await? {
-        Answer::Status(status) => Ok(status),
-        _ => unreachable!("each query has its own answer"),
+impl From<Description> for Toll {
+    fn from(mut told: Description) -> Self {
+        told.hurt = told.hurt_but_available();
+        let gather = |casualties: Vec<Casualty>| {
+            let mut alike = BTreeMap::<_, Vec<_>>::new();
+            for Casualty { name, tenant, cause } in casualties {
+                alike.entry((tenant, pattern(&name), cause)).or_default().push(name);
+            }
+            alike
+                .into_iter()
+                .map(|((tenant, pattern, cause), names)| Casualties { tenant, pattern, cause, names })
+                .collect()
+        };
+        let [tasks, broken, unavailable, hurt, private] =
+            [told.tasks, told.regions, told.unavailable, told.hurt, told.private].map(gather);
+        Self { tasks, broken, unavailable, hurt, private }
     }
 }
 
+fn status_in(answer: Answer) -> Status {
+    let Answer::Status(status) = answer else { unreachable!("each query has its own answer") };
+    status
+}
+
 /// Every rack, with its parts.
-pub async fn fleet(replica: &Replica, viewer: Identity) -> Fleet {
-    let groups = replica.groups();
-    let is_tenant = viewer != Identity::Operator;
-    let statuses = join_all(groups.keys().map(async |rack| {
-        let mut status = status(replica, viewer.clone(), *rack, is_tenant).await?;
+pub async fn fleet(replica: &Arc<Replica>, viewer: Identity) -> Fleet {
+    let (groups, is_tenant) = (replica.groups(), viewer != Identity::Operator);
+    let within = PATIENCE + replica.config.timing.slack() * 2;
+    let readings = join_all(groups.keys().map(|rack| replica.status(*rack, viewer.clone(), is_tenant, within)));
+    let (readings, reports) = tokio::join!(readings, replica.reports(within));
+    let mut racks = Vec::new();
+    for (rack, reading) in groups.keys().zip(readings) {
+        let (said, stale) = match reading {
+            Ok(reading) => (Some(status_in(reading.answer)), reading.stale),
+            Err(why) => (None, Some(why)),
+        };
+        let mut status = roster::complete(&replica.config, &reports, *rack, said, stale);
         // A processor's own count covers every tenant.
         for part in status.parts.iter_mut().filter(|_| is_tenant) {
             let runs = status.tasks.iter().filter(|it| it.state == TaskHealth::Running && it.processor == part.name);
             part.tasks = runs.count() as u64;
         }
-        Ok::<_, String>(status)
-    }));
-    let (statuses, reports) = tokio::join!(statuses, replica.reports());
-    let mut racks = Vec::new();
-    for ((rack, group), said) in groups.iter().zip(statuses) {
-        let stale = said.as_ref().err().cloned().or(group.report().trouble);
-        let Status { racks: whole, parts, .. } = roster::complete(&replica.config, &reports, *rack, said.ok(), stale);
-        racks.extend(
-            whole.into_iter().next().map(|rack| Tile { rack, parts: parts.into_iter().map(Part::from).collect() }),
-        );
+        let rack = status.racks.remove(0);
+        let (condition, problems) = (status.condition(&rack), problems(&status));
+        racks.push(Tile { rack, condition, problems, parts: status.parts.into_iter().map(Part::from).collect() });
     }
     let tenant = if let Identity::Tenant(name) = viewer { Some(name) } else { None };
     Fleet { tenant, replica: replica.peers.name(replica.peers.me).to_owned(), racks }
 }
 
-/// Who touches what in one rack, and what has happened there.
-pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId) -> Result<Detail, String> {
-    let (status, touches, events) = tokio::join!(
-        status(replica, viewer.clone(), rack, true),
-        replica.ask_switch(rack, Question::Touches),
-        replica.query(rack, viewer, Query::Events { after: 0 }),
-    );
-    let (status, Answer::Events(events)) = (status?, events?) else { unreachable!("each query has its own answer") };
-    let touches = match touches {
-        Some(switch::Answer::Touches(touches)) => Some(touches.iter().map(|it| (it.mapping, it.edge)).collect()),
-        _ => None,
+fn problems(status: &Status) -> Vec<String> {
+    let broken = |noun: &str, region: &RegionStatus| {
+        let cause = region.cause.as_ref().filter(|_| region.state > RegionHealth::Degraded)?;
+        Some(format!("{noun} {} is {}: {cause}", region.name, format!("{:?}", region.state).to_lowercase()))
     };
-    let cohorts = cohorts(&status, touches.as_ref().unwrap_or(&BTreeMap::new()));
-    let named = status.regions.into_iter().map(|it| (it, false)).chain(status.volumes.into_iter().map(|it| (it, true)));
-    let regions = named.map(|(it, volume)| Region {
-        tenant: it.tenant,
-        name: it.name,
-        volume,
-        state: it.state,
-        cause: it.cause,
-        class: it.class,
-        bytes: it.bytes,
-        blades: it.blades,
-    });
-    Ok(Detail {
-        cohorts,
-        regions: regions.collect(),
-        touches_known: touches.is_some(),
-        incidents: incidents::of(&events),
-    })
+    let regions = status.regions.iter().filter_map(|region| broken("region", region));
+    let volumes = status.volumes.iter().filter_map(|volume| broken("volume", volume));
+    status.parts.iter().filter_map(PartStatus::complaint).chain(regions).chain(volumes).collect()
 }
 
-fn cohorts(status: &Status, touches: &BTreeMap<MapId, Edge>) -> Vec<Cohort> {
+/// One rack's tasks, what they touch, and what has happened there.
+pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Selection) -> Result<Detail, String> {
+    let (group, slack) = (replica.running(rack)?, replica.config.timing.slack() * 2);
+    let (status, touches, incidents) = tokio::join!(
+        replica.query_within(rack, viewer.clone(), Query::Status { tasks: true }, PATIENCE),
+        timeout(PATIENCE + slack, replica.ask_switch(rack, Question::Touches)),
+        group.read(move |rack| rack.timelines(&viewer)),
+    );
+    let (mut status, incidents, credentials) = (status_in(status?), incidents?, replica.credentials.clone());
+    let touches: Option<BTreeMap<_, _>> = match touches {
+        Ok(Some(switch::Answer::Touches(touches))) => Some(touches.iter().map(|it| (it.mapping, it.edge)).collect()),
+        _ => None,
+    };
+    let assemble = move || {
+        status.tasks.retain(|task| wanted.matches(task));
+        let cohorts = cohorts(&status.tasks, touches.as_ref().unwrap_or(&BTreeMap::new()), wanted.is_filtered());
+        let tasks = tasks::list(&credentials, &mut status, &wanted, PROCESSOR_PATIENCE + slack);
+        let named = status.regions.into_iter().map(|it| (it, false));
+        let regions = named.chain(status.volumes.into_iter().map(|it| (it, true))).map(|(it, volume)| {
+            let RegionStatus { tenant, name, state, cause, class, bytes, blades, .. } = it;
+            Region { tenant, name, volume, state, cause, class, bytes, blades }
+        });
+        Detail { tasks, cohorts, regions: regions.collect(), touches_known: touches.is_some(), incidents }
+    };
+    tokio::task::spawn_blocking(assemble).await.map_err(|error| error.to_string())
+}
+
+fn cohorts(tasks: &[TaskStatus], touches: &BTreeMap<MapId, Edge>, with_names: bool) -> Vec<Cohort> {
     let mut cohorts = BTreeMap::new();
-    for task in status.tasks.iter().filter(|task| task.state == TaskHealth::Running) {
+    for task in tasks.iter().filter(|task| task.state == TaskHealth::Running) {
         let cohort = cohorts.entry((&task.tenant, pattern(&task.name))).or_insert_with_key(|(_, pattern)| Cohort {
             tenant: task.tenant.clone(),
             pattern: pattern.clone(),
-            example: task.name.clone(),
             ..Cohort::default()
         });
+        if with_names || cohort.count == 0 {
+            cohort.names.push(task.name.clone());
+        }
         cohort.count += 1;
         cohort.classes.insert(task.class.clone());
         for blade in task.private.iter().flat_map(|region| &region.blades) {
             *cohort.private.entry(blade.clone()).or_default() += 1;
         }
-        if let Some(private) = task.private.as_ref().filter(|region| region.state == RegionHealth::Degraded) {
-            cohort.degraded = cohort.degraded.take().or_else(|| private.cause.clone());
+        let worst = cohort.trouble.as_ref().map_or(RegionHealth::Healthy, |(state, _)| *state);
+        if let Some(private) = task.private.as_ref().filter(|region| region.state > worst) {
+            cohort.trouble = Some((private.state, private.cause.clone()));
         }
         for (mapping, region) in &task.maps {
             let (edges, edge) = (cohort.edges.entry(region.clone()).or_default(), touches.get(mapping));
@@ -223,23 +248,15 @@ fn cohorts(status: &Status, touches: &BTreeMap<MapId, Edge>) -> Vec<Cohort> {
 }
 
 /// Who would die with a part.
-pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Forecast, String> {
+pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Toll, String> {
     let (name, missing) = (part.to_owned(), format!("{part} is not a live part of rack {rack}"));
     let life = replica.running(rack)?.read(move |rack| rack.view().life(rack.view().part_named(&name)?.0)).await?;
     let parts = [(life.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
-    let domain = replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() }).await?;
-    let mut cohorts = BTreeMap::new();
-    for first in domain.tasks {
-        let place = cohorts.entry((first.tenant.clone(), pattern(&first.name)));
-        place.or_insert_with_key(|(_, pattern)| Doomed { pattern: pattern.clone(), count: 0, first }).count += 1;
-    }
-    Ok(Forecast { cohorts: cohorts.into_values().collect(), broken: domain.regions, hurt: domain.hurt })
+    replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() }).await.map(Toll::from)
 }
 
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn numbered_tasks_share_a_pattern() {
-        assert_eq!(["web-12", "web-3", "a1b22", "book"].map(super::pattern), ["web-*", "web-*", "a*b*", "book"]);
-    }
+/// Who died in one declaration.
+pub async fn incident(replica: &Replica, viewer: Identity, rack: RackId, seq: u64) -> Result<Toll, String> {
+    let told = replica.running(rack)?.read(move |rack| rack.casualties(&viewer, seq)).await?;
+    told.map(Toll::from).ok_or_else(|| "the rack no longer remembers this incident".to_owned())
 }

@@ -119,23 +119,31 @@ pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
     let names = |casualties: &[Casualty]| casualties.iter().map(|it| it.name.clone()).collect::<Vec<_>>();
     let value = json!({
         "parts": parts, "rack": rack, "tasks": names(&told.tasks), "regions": names(&told.regions),
-        "hurt": names(&told.hurt), "outages": outages, "details": told,
+        "hurt": names(&told.hurt), "private": names(&told.private), "unavailable": names(&told.unavailable),
+        "outages": outages, "details": told,
     });
     global.print(&value, || sections([forecast(&told), outages.join("\n")]))
 }
 
-fn forecast(Description { tasks, regions, hurt }: &Description) -> String {
+fn forecast(told: &Description) -> String {
+    let Description { tasks, regions, private, unavailable, .. } = told;
     let rows = |header: &str, casualties: &[Casualty]| {
         table(&format!("{header},TENANT,CAUSE"), casualties.iter().cloned().map(|it| [it.name, it.tenant, it.cause]))
     };
+    let hurt = [&told.hurt_but_available()[..], private].concat();
     let (failing, breaking, hurting) = (tasks.len(), regions.len(), hurt.len());
+    let mut totals = format!(
+        "tasks that would fail: {failing}; regions that would break: {breaking}; that would lose a copy: {hurting}"
+    );
+    if !unavailable.is_empty() {
+        totals += &format!("; volumes that would be unavailable: {}", unavailable.len());
+    }
     sections([
-        format!(
-            "tasks that would fail: {failing}; regions that would break: {breaking}; that would lose a copy: {hurting}"
-        ),
+        totals,
         rows("WOULD FAIL", tasks),
         rows("WOULD BREAK", regions),
-        rows("WOULD LOSE A COPY", hurt),
+        rows("WOULD BE UNAVAILABLE", unavailable),
+        rows("WOULD LOSE A COPY", &hurt),
     ])
 }
 

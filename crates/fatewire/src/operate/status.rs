@@ -7,7 +7,7 @@ use super::table::{cell, sections, some_of, table, word};
 use crate::cli::Global;
 use crate::units::show_size;
 use fatewire_net::now;
-use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status, TaskHealth, TaskStatus};
+use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus};
 use std::time::Duration;
 
 /// How long the controller and the switches have to answer. With the processor blades' share, it stays under a second.
@@ -69,11 +69,10 @@ fn show(status: &Status, all: bool) -> String {
         let healthy = |region: &fatewire_rack::status::RegionStatus| region.state == RegionHealth::Healthy;
         brief(regions, all, healthy, |rows| region_table(noun, rows))
     };
-    let troubled: Vec<_> = status.parts.iter().filter_map(|part| Some((part, part.cause.as_ref()?))).collect();
-    let cause_line = |(part, cause): &(&PartStatus, &String)| format!("{} on host {}: {cause}\n", part.name, part.host);
+    let troubled: Vec<_> = status.parts.iter().filter_map(PartStatus::complaint).collect();
     sections([
         status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
-        brief(&troubled, all, |_| false, |parts| parts.into_iter().map(cause_line).collect()),
+        brief(&troubled, all, |_| false, |lines| lines.into_iter().map(|line| format!("{line}\n")).collect()),
         brief(&status.parts, all, |part| part.state == PartHealth::Live && !part.drained, part_table),
         brief(&running, all, |task| task_note(task).is_none(), running_table),
         brief(&by_stall(&status.tasks), all, |_| false, paging_table),
@@ -84,29 +83,8 @@ fn show(status: &Status, all: bool) -> String {
 }
 
 fn headline(status: &Status, rack: &RackStatus) -> String {
-    let parts = || status.parts.iter().filter(|part| part.rack == rack.rack);
-    let regions = status.regions.iter().chain(&status.volumes).filter(|region| region.rack == rack.rack);
     let running = status.tasks.iter().filter(|task| task.rack == rack.rack && task.state == TaskHealth::Running);
-    let troubles = [
-        ("parts not live", parts().filter(|part| part.state != PartHealth::Live).count() as u64),
-        ("regions broken", regions.filter(|region| region.state > RegionHealth::Degraded).count() as u64),
-        ("mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
-        ("degraded mirror groups whose copies share a host", rack.colocated_groups),
-        ("copies being built", rack.rebuilding_groups),
-    ];
-    let mut notes: Vec<_> = troubles.iter().filter(|(_, n)| *n > 0).map(|(what, n)| format!("{what}: {n}")).collect();
-    notes.extend(rack.trouble.clone());
-    match &rack.stale {
-        Some(why) => notes.insert(0, format!("STALE ({why})")),
-        None if !rack.serving => {
-            let silent = parts().find(|part| part.role == Some(Role::Active) && part.state == PartHealth::Suspect);
-            let silent = silent.map(|switch| format!("the active switch, {}, does not answer", switch.name));
-            notes.insert(0, silent.unwrap_or_else(|| "no switch is serving".to_owned()));
-        }
-        None if notes.is_empty() => notes.push("healthy".to_owned()),
-        None => {}
-    }
-    format!("rack {}: {}; tasks running: {}", rack.rack, notes.join("; "), running.count())
+    format!("rack {}: {}; tasks running: {}", rack.rack, status.condition(rack).summary, running.count())
 }
 
 fn part_table(parts: Vec<&PartStatus>) -> String {

@@ -12,6 +12,18 @@ const LAUNCH: &str = "exec chromium --headless --no-sandbox --disable-gpu --disa
     --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' --user-data-dir=browser --remote-debugging-pipe \
     3<&0 4>&1 >/dev/null 2>&1";
 
+/// Brings an element into view and returns its middle. From then on, `missed` says whether the mouse was pressed or
+/// released anywhere else. That goes by the selector, so an element that was replaced in between does not count as missed.
+const AIM: &str = "selector => {
+    const target = document.querySelector(selector);
+    target.scrollIntoView({ block: 'center' });
+    window.missed = false;
+    document.onmousedown = document.onmouseup = event => { window.missed ||= !event.target.closest(selector) };
+    document.documentElement.onclick = event => { if (window.missed) { event.preventDefault(); event.stopPropagation() } };
+    const { x, y, width, height } = target.getBoundingClientRect();
+    return width > 0 && { x: x + width / 2, y: y + height / 2 };
+}";
+
 /// A browser with one tab.
 pub struct Browser {
     child: Child,
@@ -65,34 +77,58 @@ impl Browser {
             .take()
     }
 
+    /// The text of the first element that matches, or none if there is no such element.
+    pub fn text(&mut self, selector: &str) -> String {
+        let found = self.evaluate(&format!("document.querySelector({}).textContent", json!(selector)));
+        found.as_str().unwrap_or_default().to_owned()
+    }
+
     /// The text of the first element that matches, once it contains `wanted`.
     #[track_caller]
     pub fn wait_text(&mut self, selector: &str, wanted: &str) -> String {
         let mut text = String::new();
         wait_until(&format!("{selector} to say {wanted:?}"), || {
-            let found = self.evaluate(&format!("document.querySelector({}).textContent", json!(selector)));
-            text = found.as_str().unwrap_or_default().to_owned();
+            text = self.text(selector);
             text.contains(wanted)
         });
         text
     }
 
+    /// Gives the tab a phone's screen.
+    pub fn shrink_to_phone(&mut self) {
+        let screen = json!({ "width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": true });
+        self.call("Emulation.setDeviceMetricsOverride", screen);
+    }
+
+    /// Replaces the text of an input, as typing would.
+    #[track_caller]
+    pub fn type_into(&mut self, selector: &str, text: &str) {
+        self.evaluate(&format!("(it => (it.focus(), it.select()))(document.querySelector({}))", json!(selector)));
+        self.call("Input.insertText", json!({ "text": text }));
+    }
+
     /// Clicks with the mouse, on the middle of an element.
     #[track_caller]
     pub fn click(&mut self, selector: &str) {
-        let script = "(it => (it.scrollIntoView(), it.getBoundingClientRect().toJSON()))";
-        let area = crate::harness::wait_for(selector, || {
-            Some(self.evaluate(&format!("{script}(document.querySelector({}))", json!(selector))))
-                .filter(|it| it["x"].is_number())
+        self.click_slowly(selector, |_| ());
+    }
+
+    /// The same, and runs `meanwhile` while the button is down.
+    ///
+    /// The page is live, so the element may move from under the mouse. Such a click is swallowed, and made again.
+    #[track_caller]
+    pub fn click_slowly(&mut self, selector: &str, mut meanwhile: impl FnMut(&mut Self)) {
+        let aim = format!("({AIM})({})", json!(selector));
+        wait_until(&format!("a click on {selector}"), || {
+            let at = self.evaluate(&aim);
+            let mouse = |kind| json!({ "type": kind, "x": at["x"], "y": at["y"], "button": "left", "clickCount": 1 });
+            if at["x"].is_number() {
+                self.call("Input.dispatchMouseEvent", mouse("mousePressed"));
+                meanwhile(self);
+                self.call("Input.dispatchMouseEvent", mouse("mouseReleased"));
+            }
+            at["x"].is_number() && self.evaluate("window.missed") == false
         });
-        let middle = |start: &str, size: &str| area[start].as_f64().unwrap() + area[size].as_f64().unwrap() / 2.0;
-        for kind in ["mousePressed", "mouseReleased"] {
-            let (x, y) = (middle("x", "width"), middle("y", "height"));
-            self.call(
-                "Input.dispatchMouseEvent",
-                json!({ "type": kind, "x": x, "y": y, "button": "left", "clickCount": 1 }),
-            );
-        }
     }
 }
 

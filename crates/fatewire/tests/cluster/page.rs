@@ -1,5 +1,8 @@
 //! The live page in a real browser, and the metrics.
 
+mod scale;
+mod truth;
+
 use crate::browser::Browser;
 use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Options, Task};
@@ -29,6 +32,14 @@ fn request(url: &str, line: &str, token: &str) -> String {
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     response
+}
+
+/// A browser that shows the operator's page, and the replica that serves it.
+fn look_at(cluster: &Cluster) -> (Browser, String) {
+    let mut browser = Browser::start(cluster);
+    browser.open(cluster.ok(&["page"]).trim());
+    let replica = browser.wait_text("#viewer", "from ctl").rsplit(' ').next().unwrap().to_owned();
+    (browser, replica)
 }
 
 /// Two tenants, whose regions share one blade.
@@ -62,10 +73,14 @@ fn the_page_forecasts_a_death_and_then_tells_its_story() {
     browser.wait_text("#incidents article", "3 tasks died");
     browser.wait_text("#incidents .notices-confirmed", "+");
     browser.wait_text("#incidents .rebuilt", "+");
-    browser.wait_text("#rack-0", "1 dead");
+    browser.wait_text("#rack-0", "degraded");
+    browser.wait_text("#rack-state", "parts not live: 1");
 
     tasks[5].crash(fatewire_client::Cause::Crashed(MARKUP.into()));
     browser.wait_text("#incidents", MARKUP);
+    browser.click("#incidents article[data-parts=''] summary");
+    browser.wait_text("#incidents .whole ul", MARKUP);
+    browser.wait_text("#tasks [data-task=linker]", MARKUP);
     assert_eq!(browser.evaluate("[document.title, document.images.length].join()"), "Fatewire,0");
 
     browser.click("#rack-1");
@@ -90,7 +105,7 @@ fn a_tenant_sees_only_its_own_and_a_stranger_nothing() {
     browser.click("#part-r0-mem1");
     browser.wait_text("#forecast", "1task dies");
 
-    let paths = ["/api/fleet", "/api/racks/0", "/api/racks/0/what-if/r0-mem1"];
+    let paths = ["/api/fleet", "/api/racks/0", "/api/racks/0?filter=r0", "/api/racks/0/what-if/r0-mem1"];
     let assert_private = || {
         for path in paths.into_iter().chain(["/metrics"]) {
             let response = request(url, &format!("GET {path}"), token);
@@ -104,6 +119,8 @@ fn a_tenant_sees_only_its_own_and_a_stranger_nothing() {
     assert!(forecast.contains("linker") && !forecast.contains("query"), "{forecast}");
     cluster.kill("r0-mem1");
     browser.wait_text("#incidents", "1 task died: linker");
+    browser.click("#incidents summary");
+    assert!(!browser.wait_text("#incidents .whole ul", "linker").contains("query"));
     assert_private();
 
     let to_run_tasks = Config::load(cluster.dir()).unwrap().authority().unwrap().tenant("bob").token();

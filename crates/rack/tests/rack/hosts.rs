@@ -40,7 +40,7 @@ fn counts(rig: &Rig) -> (u64, u64) {
 fn finish_moves(rig: &mut Rig) {
     while let Some((group, row)) = rig.rebuilding().pop() {
         assert!(rig.rack.view().groups.values().all(|row| row.members.len() == usize::from(row.replicas)));
-        rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default() });
+        rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default(), copied: 0 });
     }
 }
 
@@ -211,7 +211,7 @@ fn a_missing_copy_is_rebuilt_before_copies_are_separated() {
     rig.create(region("short", "mirrored", &["m2", "m3"]));
     rig.kill(&["m2"]);
     let (group, row) = rig.rebuilding().remove(0);
-    rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default() });
+    rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default(), copied: 0 });
     assert_eq!(rig.shown("short").extents[0].rebuilding_on.as_deref(), Some("m4"));
 }
 

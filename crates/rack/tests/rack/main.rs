@@ -16,5 +16,7 @@ mod retries;
 mod rig;
 mod services;
 mod shares;
+mod shrinking;
 mod stored;
+mod timelines;
 mod walk;

@@ -49,7 +49,7 @@ fn a_newcomer_that_dies_is_replaced_and_its_late_report_refused() {
     let victim = rig.shown("r").extents[0].rebuilding_on.clone().unwrap();
     rig.kill(&[&victim]);
     rig.refused(
-        Command::Whole { switch: rig.reign(), group, epoch: before.epoch, floor: Position::default() },
+        Command::Whole { switch: rig.reign(), group, epoch: before.epoch, floor: Position::default(), copied: 0 },
         "changed",
     );
     rig.finish_rebuilds();

@@ -243,7 +243,13 @@ impl Rig {
     #[track_caller]
     pub fn finish_rebuilds(&mut self) {
         while let Some((group, row)) = self.rebuilding().pop() {
-            self.ok(Command::Whole { switch: self.reign(), group, epoch: row.epoch, floor: Position::default() });
+            self.ok(Command::Whole {
+                switch: self.reign(),
+                group,
+                epoch: row.epoch,
+                floor: Position::default(),
+                copied: 0,
+            });
         }
     }
 

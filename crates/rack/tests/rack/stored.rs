@@ -53,7 +53,7 @@ fn commands(spec: Spec) -> Vec<Command> {
         }),
         Command::Promote { switch: life, replacing: switch, urgent: true },
         Command::Declare { switch, proposal },
-        Command::Whole { switch, group, epoch, floor },
+        Command::Whole { switch, group, epoch, floor, copied: 0 },
         Command::Settle { switch, group, epoch, members: vec![life], floor, lost_writes: vec![id] },
         Command::AddTask { processor: life, task: task("t", "process", &["r"]) },
         Command::Map { task: id, name: name() },

@@ -53,6 +53,8 @@ pub struct Rebuild {
     imports: u8,
     /// The pages in the last chunk.
     pages: u32,
+    /// The pages of data in all chunks so far.
+    copied: u32,
     /// The least time that a chunk has taken to export.
     quickest: Duration,
     mark: u64,
@@ -108,6 +110,7 @@ impl Group {
             next: 0..0,
             imports: 0,
             pages: 0,
+            copied: 0,
             quickest: Duration::MAX,
             mark: 0,
             step: Step::Idle(turn.now),
@@ -147,7 +150,7 @@ impl Group {
                 rebuild.step = Step::Sealing;
                 self.say(turn, holder.life, &self.adopt(rebuild.call, self.term));
             }
-            Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor() }),
+            Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor(), copied: rebuild.copied }),
             Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
         }
         self.rebuild = Some(rebuild);
@@ -159,7 +162,7 @@ impl Group {
             (Step::Opening(link), FromBlade::Opened { .. }) => {
                 turn.io.say(link, &self.adopt(rebuild.call, 0));
                 // That is confirmed like a chunk.
-                rebuild.imports = 1;
+                (rebuild.imports, rebuild.copied) = (1, 0);
                 // Writes before the mark reach it with the copy, and are on its disk once it is sealed.
                 let mark = self.stream.sequenced;
                 self.replicas.push(Replica::at(mark, rebuild.newcomer, link, false));
@@ -184,6 +187,7 @@ impl Group {
         rebuild.pages = patch.pages.len().try_into().unwrap_or(u32::MAX);
         (rebuild.next, rebuild.step) = (next, Step::Resting(began + Duration::from_nanos(nanos)));
         rebuild.imports += 1;
+        rebuild.copied = rebuild.copied.saturating_add(rebuild.pages);
         let (newcomer, call) = (rebuild.newcomer, rebuild.call);
         let link = self.replica(newcomer).expect("a job ends when its replica leaves").link;
         turn.io.say_with(link, &ToBlade::Import { call, patch: Patch { data: &[], ..patch } }, patch.data);

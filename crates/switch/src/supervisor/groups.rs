@@ -170,7 +170,7 @@ impl Groups {
     fn command(&self, asked: &Asked) -> Command {
         let (switch, &Asked { group, epoch, .. }) = (self.reign, asked);
         match asked.commit.clone() {
-            Commit::Whole { floor } => Command::Whole { switch, group, epoch, floor },
+            Commit::Whole { floor, copied } => Command::Whole { switch, group, epoch, floor, copied },
             Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, vouched }) } => {
                 Command::Resume { switch, group, epoch, members, floor, last_mapping, vouched }
             }

@@ -8,6 +8,7 @@ const BOX = 36;
 const BLADE_ROW = 22;
 const TOP = 22;
 const LETTER = 7.4;
+const FATES = [["broken", "doomed", "breaks"], ["unavailable", "doomed", "becomes unavailable"], ["hurt", "hurt", "loses a copy"]];
 
 /** The rows that matter most: those that would die, and then the largest. */
 function choose(rows) {
@@ -17,13 +18,15 @@ function choose(rows) {
 }
 
 function taskRows(detail, forecast) {
-  const doomed = new Map(forecast?.cohorts.map((it) => [key(it.tenant, it.pattern), it.count]));
+  const doomed = Map.groupBy(forecast?.tasks ?? [], (it) => key(it.tenant, it.pattern));
   return detail.cohorts.map((cohort) => {
-    const dying = doomed.get(key(cohort.tenant, cohort.pattern)) ?? 0;
+    const names = new Set(doomed.get(key(cohort.tenant, cohort.pattern))?.flatMap((it) => it.names));
+    // Under a filter the cohort is only a part of those with its pattern, and lists its names.
+    const dying = cohort.names.length === cohort.count ? cohort.names.filter((name) => names.has(name)).length : names.size;
     const size = dying ? `${number(dying)} of ${number(cohort.count)} die` : count(cohort.count, "task");
     return {
       cohort,
-      title: cohort.count === 1 ? cohort.example : cohort.pattern,
+      title: cohort.count === 1 ? cohort.names[0] : cohort.pattern,
       note: `${size} · ${cohort.tenant} · class ${cohort.classes.join(", ")}`,
       fate: dying && "doomed",
       weight: cohort.count,
@@ -32,12 +35,12 @@ function taskRows(detail, forecast) {
 }
 
 /** Named regions, and one row for the private memory of each cohort that is shown. */
-function regionRows(detail, forecast, tasks, wanted) {
-  const among = (list, region) => list?.some((it) => it.tenant === region.tenant && it.name === region.name);
+function regionRows(detail, forecast, tasks, wanted, picked) {
+  const among = (list, region) => list?.some((it) => it.tenant === region.tenant && it.names.includes(region.name));
   const named = detail.regions.map((region) => {
     const users = tasks.filter(({ cohort }) => cohort.tenant === region.tenant && Object.hasOwn(cohort.edges, region.name));
-    const fate = (among(forecast?.broken, region) && "doomed") || (among(forecast?.hurt, region) && "hurt");
-    const state = [region.state !== "healthy" && region.state, { doomed: "breaks", hurt: "loses a copy" }[fate]];
+    const [, fate, words] = FATES.find(([list]) => among(forecast?.[list], region)) ?? [];
+    const state = [region.state !== "healthy" && region.state, words];
     return {
       title: region.name,
       note: [...state, bytes(region.bytes), region.volume && "volume", `class ${region.class}`].filter(Boolean).join(" · "),
@@ -53,11 +56,14 @@ function regionRows(detail, forecast, tasks, wanted) {
       wanted: users.length > 0 || wanted(region.tenant, region.name),
     };
   });
+  const exposed = new Set(forecast?.private.map((it) => key(it.tenant, it.pattern)));
+  const loses = ({ cohort }) => exposed.has(key(cohort.tenant, cohort.pattern)) && Object.hasOwn(cohort.private, picked);
   const own = tasks.filter((row) => Object.keys(row.cohort.private).length > 0).map((row) => ({
     title: "private memory",
-    note: `${row.cohort.degraded ? "degraded · " : ""}of ${row.title}`,
-    hint: row.cohort.degraded,
-    state: row.cohort.degraded ? "degraded" : "private",
+    note: [row.cohort.trouble?.[0], loses(row) && "loses a copy", `of ${row.title}`].filter(Boolean).join(" · "),
+    hint: row.cohort.trouble?.[1],
+    state: row.cohort.trouble?.[0] ?? "private",
+    fate: loses(row) && "hurt",
     weight: row.weight,
     blades: Object.keys(row.cohort.private),
     users: [{ row, kind: "wrote" }],
@@ -86,16 +92,15 @@ function box(row) {
 
 function blade(row, picked) {
   const classes = ["node", "blade", row.state, row.name === picked && "picked"];
-  return svg("g", { class: classes, "data-part": row.name, transform: `translate(${row.x} ${row.y - 9})` },
+  return svg("g", { id: `blade-${row.name}`, class: classes, "data-part": row.name, transform: `translate(${row.x} ${row.y - 9})` },
     svg("rect", { width: row.width, height: 18, rx: 4 }),
     svg("text", { x: 8, y: 13 }, row.name));
 }
 
 export function graph({ detail, forecast, parts, picked, filter, width }) {
   const wanted = (...names) => names.some((name) => name.toLowerCase().includes(filter.toLowerCase()));
-  const matches = ({ cohort }) => wanted(cohort.tenant, cohort.pattern, cohort.example, ...Object.keys(cohort.edges));
-  const [tasks, moreTasks] = choose(taskRows(detail, forecast).filter(matches));
-  const [regions, moreRegions] = choose(regionRows(detail, forecast, tasks, wanted));
+  const [tasks, moreTasks] = choose(taskRows(detail, forecast));
+  const [regions, moreRegions] = choose(regionRows(detail, forecast, tasks, wanted, picked));
   if (tasks.length + regions.length === 0) {
     const idle = ["Nothing runs here yet. Try ", html("code", {}, "fatewire run --local 64MiB -- COMMAND"), "."];
     return html("p", { class: "quiet" }, filter ? "No name matches." : idle);
@@ -118,7 +123,7 @@ export function graph({ detail, forecast, parts, picked, filter, width }) {
     moreRegions.length > 0 && count(moreRegions.length, "more region"),
   ].filter(Boolean);
   return [
-    svg("svg", { viewBox: `0 0 ${width} ${TOP + height}`, role: "img", "aria-label": "Tasks, their regions and their blades" },
+    svg("svg", { width, viewBox: `0 0 ${width} ${TOP + height}`, role: "img", "aria-label": "Tasks, their regions and their blades" },
       columns.map(([, name, x]) => svg("text", { x: x * width + 1, y: 12, class: "note" }, name)),
       lines, tasks.map(box), regions.map(box), blades.map((row) => blade(row, picked))),
     hidden.length > 0 && html("p", { class: "quiet" }, `Not shown: ${hidden.join(" and ")}. Filter by name to see them.`),

@@ -1,15 +1,33 @@
-// Polls one controller replica, and draws the fleet, one rack, a forecast and the incidents.
+// Draws the fleet, one rack, its tasks, a forecast and the incidents, from one controller replica's answers.
 
+import { forecastPanel, incident } from "./deaths.js";
+import { Feed, get } from "./feed.js";
 import { graph } from "./graph.js";
-import { byName, bytes, count, duration, html, number, rate, show, sum } from "./text.js";
+import { taskList } from "./tasks.js";
+import { byName, bytes, count, html, quiet, rate, show, sum } from "./text.js";
 
-const POLL_MS = 1000;
-const PATIENCE_MS = 8000;
-const CASUALTIES_MAX = 6;
 const KINDS = { processor: "Processors", memory: "Memory", storage: "Storage", switch: "Switches", controller: "Controller" };
+const TONES = { healthy: "good", degraded: "warn", stale: "warn", failing: "bad", unknown: "warn" };
+const PROBLEMS_MAX = 4;
+/** A narrower graph scrolls sideways, so that its text keeps its size. */
+const GRAPH_WIDTH_MIN = 680;
 
 const element = (id) => document.getElementById(id);
-const state = { fleet: null, at: 0, detail: null, forecast: null, trouble: null, polls: 0 };
+const filter = () => element("filter").value.trim();
+const state = { measuredAt: 0, page: 0, tolls: new Map() };
+
+const fleet = new Feed(() => "fleet", (answer, before) => {
+  if (answer) measure(answer, before);
+  refresh();
+});
+const detail = new Feed(() => {
+  const { rack } = place();
+  return rack && `racks/${rack.rack}?filter=${encodeURIComponent(filter())}&page=${state.page}`;
+}, draw);
+const forecast = new Feed(() => {
+  const { rack, picked } = place();
+  return picked && `racks/${rack.rack}/what-if/${picked}`;
+}, draw);
 
 /** The address names the rack and the picked part. A credential is taken out of it, so that it can be shared. */
 function place() {
@@ -19,52 +37,32 @@ function place() {
     fields.delete("token");
     history.replaceState(null, "", `#${fields}`);
   }
-  const rack = state.fleet?.racks.find((it) => String(it.rack) === fields.get("rack")) ?? state.fleet?.racks[0];
+  const rack = fleet.value?.racks.find((it) => String(it.rack) === fields.get("rack")) ?? fleet.value?.racks[0];
   return { rack, picked: rack?.parts.find((part) => part.name === fields.get("part"))?.name };
 }
 
-async function get(path) {
-  const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.getItem("token"))}` };
-  const response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
-    throw new Error("this controller replica does not answer; `fatewire page` prints the address of one that does");
-  });
-  if (response.status === 401) state.fleet = null;
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
-}
-
 /** Gives each part its operations a second since the last poll. A new switch counts from zero again. */
-function measure(fleet, at) {
-  const before = new Map(state.fleet?.racks.flatMap((rack) => rack.parts.map((part) => [part.name, part])));
-  const seconds = (at - state.at) / 1000;
-  for (const part of fleet.racks.flatMap((rack) => rack.parts)) {
-    const last = before.get(part.name);
+function measure(answer, before) {
+  const earlier = new Map(before?.racks.flatMap((rack) => rack.parts.map((part) => [part.name, part])));
+  const seconds = (performance.now() - state.measuredAt) / 1000;
+  for (const part of answer.racks.flatMap((rack) => rack.parts)) {
+    const last = earlier.get(part.name);
     part.rate = last?.operations ? Math.max(0, part.operations - last.operations) / seconds : 0;
   }
-  Object.assign(state, { fleet, at });
+  state.measuredAt = performance.now();
 }
 
-async function pollRack() {
-  const { rack, picked } = place();
-  if (!rack) return;
-  const poll = ++state.polls;
-  const whatIf = picked && get(`racks/${rack.rack}/what-if/${picked}`).catch((error) => error);
-  const [detail, forecast] = await Promise.all([get(`racks/${rack.rack}`).catch(() => null), whatIf]);
-  if (poll !== state.polls) return;
-  Object.assign(state, { detail: detail && { ...detail, rack: rack.rack }, forecast });
-}
-
-async function poll() {
-  try {
-    place();
-    measure(await get("fleet"), performance.now());
-    state.trouble = null;
-    await pollRack();
-  } catch (error) {
-    state.trouble = error.message;
+/** An incident's casualties never change, so they are fetched once. */
+function tollOf(path) {
+  if (!state.tolls.has(path)) {
+    state.tolls.set(path, null);
+    get(path).catch((error) => error).then((toll) => {
+      state.tolls.set(path, toll);
+      draw();
+      if (toll instanceof Error) state.tolls.delete(path);
+    });
   }
-  draw();
-  setTimeout(() => (document.hidden ? document.addEventListener("visibilitychange", poll, { once: true }) : poll()), POLL_MS);
+  return state.tolls.get(path);
 }
 
 const load = (part) => (part.kind === "processor" ? part.tasks : part.rate);
@@ -76,27 +74,18 @@ function scale(parts) {
   return (part) => (load(part) / peaks[part.kind]).toFixed(2);
 }
 
-function condition(rack) {
-  const inState = (wanted) => rack.parts.filter((part) => part.state === wanted).length;
-  if (rack.stale) return ["warn", "stale"];
-  if (!rack.serving) return ["bad", "not serving"];
-  const exposed = rack.colocated_groups ? ", copies share a host" : "";
-  if (inState("dead")) return ["bad", `${inState("dead")} dead${exposed}`];
-  if (inState("suspect")) return ["warn", `${inState("suspect")} suspect${exposed}`];
-  if (rack.colocated_groups) return ["warn", `degraded${exposed}`];
-  if (rack.rebuilding_groups) return ["warn", "rebuilding"];
-  return rack.degraded_groups ? ["warn", "degraded"] : ["good", "healthy"];
-}
+/** The replica judges a rack's health. While it does not answer, nothing is known. */
+const condition = (rack) => (fleet.trouble ? { severity: "unknown", summary: "health unknown" } : rack.condition);
 
 const tasksOf = (parts) => count(sum(parts, (part) => part.tasks), "task");
 const rateOf = (parts) => rate(sum(parts, (part) => part.rate));
 const ofKind = (rack, kind) => rack.parts.filter((part) => part.kind === kind).sort(byName);
 
 function tile(rack, current, share) {
-  const [tone, words] = condition(rack);
+  const { severity, summary } = condition(rack);
   const cell = (part) => html("i", { class: [part.kind, part.state], style: { "--load": share(part) } });
   return html("a", { id: `rack-${rack.rack}`, href: `#rack=${rack.rack}`, "aria-current": rack === current },
-    html("b", {}, `Rack ${rack.rack}`, html("span", { class: tone }, words)),
+    html("b", {}, `Rack ${rack.rack}`, html("span", { class: TONES[severity], title: summary }, severity)),
     html("div", { class: "cells" }, ["processor", "memory", "storage", "switch"].map((kind) => ofKind(rack, kind).map(cell))),
     html("small", {}, `${tasksOf(rack.parts)} · ${rateOf(rack.parts)}`));
 }
@@ -110,89 +99,76 @@ function partButton(part, picked, share) {
     html("b", {}, part.name.replace(/(^|-)r\d+-/, "$1")), html("small", {}, words));
 }
 
-function forecastPanel(picked, forecast) {
-  if (!picked) return [html("h2", {}, "What if"), html("p", { class: "quiet" }, "Pick a part to see who would die with it. Nothing is harmed.")];
-  const title = html("h2", {}, `If ${picked} died now`);
-  if (!forecast || forecast instanceof Error) return [title, html("p", { class: "quiet" }, forecast?.message ?? "Asking the switch…")];
-  const dying = sum(forecast.cohorts, (it) => it.count);
-  const entries = [
-    ...forecast.cohorts.toSorted((one, other) => other.count - one.count)
-      .map((it) => ({ ...it, name: it.count > 1 ? it.pattern : it.name, note: count(it.count, "task") })),
-    ...forecast.broken.map((it) => ({ ...it, note: "region" })),
-  ];
-  const figure = (value, tone, words) => html("div", { class: value ? tone : "quiet" }, html("b", {}, number(value)), words);
-  return [
-    title,
-    html("div", { class: "figures" },
-      figure(dying, "bad", dying === 1 ? "task dies" : "tasks die"),
-      figure(forecast.broken.length, "bad", forecast.broken.length === 1 ? "region breaks" : "regions break"),
-      figure(forecast.hurt.length, "warn", forecast.hurt.length === 1 ? "loses a copy" : "lose a copy")),
-    html("ul", {}, entries.slice(0, CASUALTIES_MAX).map((it) =>
-      html("li", {}, html("b", {}, it.name), html("small", {}, ` ${it.note} · ${it.tenant}`), html("p", {}, it.cause)))),
-    entries.length > CASUALTIES_MAX && html("p", { class: "quiet" }, html("code", {}, `fatewire what-if ${picked}`), " lists them all."),
-  ];
+function problems(rack) {
+  const down = (rack.services_down ?? []).map((it) => `detached task ${it.name} of ${it.tenant} is not running: ${it.cause}`);
+  const lines = [...down, ...rack.problems].map((line) => html("p", {}, line));
+  const rest = lines.splice(PROBLEMS_MAX);
+  return [lines, rest.length > 0 && html("details", { id: "more-problems" }, html("summary", {}, `${rest.length} more`), rest)];
 }
 
-function incident(it) {
-  const when = (ms) => (ms === null ? "waiting" : ms === 0 ? "0" : `${ms < 0 ? "−" : "+"}${duration(Math.abs(ms))}`);
-  const names = it.examples.join(", ") + (it.tasks > it.examples.length ? ", …" : "");
-  const broke = it.regions > 0 ? `${count(it.regions, "region")} broke · ` : "";
-  const toll = it.tasks ? `${count(it.tasks, "task")} died: ${names}` : "No task died";
-  return html("article", {},
-    html("h3", {}, it.parts.join(", ") || "A task crashed", html("time", {}, new Date(it.unix_ms).toLocaleTimeString("en-GB"))),
-    html("p", {}, it.cause),
-    html("p", { class: it.tasks + it.regions ? "bad" : "good" }, broke + toll),
-    html("ol", {}, it.steps.map(([name, ms]) =>
-      html("li", { class: [name.replace(" ", "-"), ms === null && "pending"] }, name, html("b", {}, when(ms))))));
-}
-
-function draw() {
-  const { fleet, trouble } = state;
-  const { rack, picked } = place();
-  const warning = trouble ?? rack?.stale;
-  element("alert").hidden = !warning;
-  show("alert", warning && (fleet ? `This may be out of date: ${warning}.` : `Nothing to show: ${warning}.`));
-  element("content").hidden = !rack;
-  if (!rack) return;
-
-  const everyPart = fleet.racks.flatMap((it) => it.parts);
-  show("totals", [count(fleet.racks.length, "rack"), tasksOf(everyPart), rateOf(everyPart)].join(" · "));
-  show("viewer", `${fleet.tenant === null ? "operator" : `tenant ${fleet.tenant}`} · from ${fleet.replica}`);
-  const fleetShare = scale(everyPart);
-  show("fleet", fleet.racks.length > 1 && fleet.racks.map((it) => tile(it, rack, fleetShare)));
-
-  const [[tone, words], share] = [condition(rack), scale(rack.parts)];
+function drawRack(rack, picked) {
+  const [{ severity, summary }, share] = [condition(rack), scale(rack.parts)];
   const memory = ofKind(rack, "memory").filter((part) => part.state !== "dead");
   const room = `${bytes(sum(memory, (part) => part.placed))} of ${bytes(sum(memory, (part) => part.capacity))} placed`;
   show("rack-name", `Rack ${rack.rack}`);
-  show("rack-state", html("span", { class: tone }, words), ` · ${tasksOf(rack.parts)} · ${rateOf(rack.parts)} · ${room}`);
+  show("rack-state", html("b", { class: TONES[severity] }, summary));
+  show("rack-load", `${tasksOf(rack.parts)} · ${rateOf(rack.parts)} · ${room}`);
+  show("problems", problems(rack));
   show("parts", Object.entries(KINDS).filter(([kind]) => ofKind(rack, kind).length > 0).map(([kind, name]) =>
     [html("h3", {}, name), html("div", {}, ofKind(rack, kind).map((part) => partButton(part, picked, share)))]));
-
-  const detail = state.detail?.rack === rack.rack && state.detail;
-  const forecast = state.forecast?.cohorts && state.forecast;
-  const [filter, width] = [element("filter").value, Math.max(700, element("graph").clientWidth)];
-  show("graph", detail && graph({ detail, forecast: forecast || null, parts: rack.parts, picked, filter, width }));
-  show("forecast", forecastPanel(picked, state.forecast));
-  show("incidents", detail && (detail.incidents.length ? detail.incidents.map(incident) : html("p", { class: "quiet" }, "None so far.")));
 }
 
-// A redraw between the press and the release would swallow a click, so the pointer picks as it goes down.
-function pick(event) {
-  const part = event.target.closest("[data-part]")?.dataset.part;
-  if (!part || (event.type === "click" ? event.detail > 0 : event.button > 0)) return;
+function draw() {
   const { rack, picked } = place();
-  location.hash = new URLSearchParams(part === picked ? { rack: rack.rack } : { rack: rack.rack, part }).toString();
+  const warning = fleet.trouble ?? rack?.stale ?? detail.trouble;
+  element("alert").hidden = !warning;
+  show("alert", warning && (rack ? `This may be out of date: ${warning}.` : `Nothing to show: ${warning}.`));
+  element("content").hidden = !rack;
+  element("content").classList.toggle("outdated", Boolean(fleet.trouble));
+  if (!rack) return;
+
+  const { racks, tenant, replica } = fleet.value;
+  const everyPart = racks.flatMap((it) => it.parts);
+  show("totals", [count(racks.length, "rack"), tasksOf(everyPart), rateOf(everyPart)].join(" · "));
+  show("viewer", `${tenant === null ? "operator" : `tenant ${tenant}`} · from ${replica}`);
+  const fleetShare = scale(everyPart);
+  show("fleet", racks.length > 1 && racks.map((it) => tile(it, rack, fleetShare)));
+  drawRack(rack, picked);
+
+  const told = detail.path?.startsWith(`racks/${rack.rack}?`) && detail.value;
+  const toll = picked && forecast.path === forecast.wanted() && !forecast.trouble ? forecast.value : null;
+  const width = Math.max(GRAPH_WIDTH_MIN, element("graph").clientWidth);
+  show("tasks", told && taskList(told.tasks, filter()));
+  show("graph", told && graph({ detail: told, forecast: toll, parts: rack.parts, picked, filter: filter(), width }));
+  show("forecast", forecastPanel(picked, toll, forecast.trouble));
+  show("incidents", told && (told.incidents.length ? told.incidents.map((it) => incident(it, rack.rack, tollOf)) : quiet("None so far.")));
 }
 
-addEventListener("pointerdown", pick);
-addEventListener("click", pick);
-addEventListener("resize", draw);
-element("filter").addEventListener("input", draw);
-addEventListener("hashchange", async () => {
-  state.forecast = null;
+function refresh() {
+  [fleet, detail, forecast].forEach((feed) => feed.follow());
   draw();
-  await pollRack();
-  draw();
+}
+
+addEventListener("click", (event) => {
+  const { part, page } = event.target.closest("[data-part], [data-page]")?.dataset ?? {};
+  if (page) {
+    state.page = Number(page);
+    refresh();
+  } else if (part) {
+    const { rack, picked } = place();
+    location.hash = new URLSearchParams(part === picked ? { rack: rack.rack } : { rack: rack.rack, part }).toString();
+  }
 });
-poll();
+element("filter").addEventListener("input", () => {
+  state.page = 0;
+  refresh();
+});
+addEventListener("toggle", draw, { capture: true });
+addEventListener("resize", draw);
+addEventListener("hashchange", () => {
+  forecast.trouble = null;
+  place();
+  refresh();
+});
+place();
+refresh();

@@ -4,7 +4,7 @@ function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (name === "style") Object.entries(value).forEach(([key, text]) => node.style.setProperty(key, text));
     else if (name === "class") node.setAttribute(name, [value].flat().filter(Boolean).join(" "));
-    else node.setAttribute(name, value);
+    else if (value !== null) node.setAttribute(name, value);
   }
   node.append(...children.flat(Infinity).filter((child) => child || child === 0));
   return node;
@@ -15,14 +15,44 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-/** Replaces an element's children, unless they are the same: a redraw would drop the selection and the tooltip. */
+export const quiet = (words) => html("p", { class: "quiet" }, words);
+
+/** Makes `old` look like `fresh`. Whether a list is open is the viewer's choice, and stays. */
+function update(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  if (old.nodeType === Node.TEXT_NODE) {
+    old.data = fresh.data;
+    return;
+  }
+  for (const name of old.getAttributeNames()) {
+    if (name !== "open" && !fresh.hasAttribute(name)) old.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) {
+    // The page's security policy forbids setting a style as an attribute.
+    if (name === "style") old.style.cssText = fresh.style.cssText;
+    else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  updateChildren(old, fresh);
+}
+
+/** Each child takes over the old one with its id, or else the next one of its kind. */
+function updateChildren(old, fresh) {
+  const identity = (node) => node.id || node.nodeName;
+  const spare = Map.groupBy([...old.childNodes].toReversed(), identity);
+  const pairs = [...fresh.childNodes].map((node) => [spare.get(identity(node))?.pop(), node]);
+  [...spare.values()].flat().forEach((node) => node.remove());
+  let next = old.firstChild;
+  for (const [kept, node] of pairs) {
+    if (kept) update(kept, node);
+    if (kept === next) next = next.nextSibling;
+    else old.insertBefore(kept ?? node, next);
+  }
+}
+
+/** Draws an element's children in place, so that a click, the focus, a selection and an open list outlast a redraw. */
 export function show(id, ...children) {
   const old = document.getElementById(id);
-  const fresh = fill(old.cloneNode(false), {}, children);
-  if (fresh.isEqualNode(old)) return;
-  const focused = old.contains(document.activeElement) && document.activeElement.id;
-  old.replaceChildren(...fresh.childNodes);
-  if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
+  updateChildren(old, fill(old.cloneNode(false), {}, children));
 }
 
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);

@@ -1,0 +1,70 @@
+// Who would die, and who did. Every list opens in full.
+
+import { count, duration, html, number, quiet, sum } from "./text.js";
+
+const PREVIEW_MAX = 5;
+const LISTS = {
+  tasks: (n) => count(n, "task"),
+  broken: (n) => `${count(n, "region")} broken`,
+  unavailable: (n) => `${count(n, "volume")} unavailable`,
+  hurt: (n) => `${number(n)} short of a copy`,
+  private: (n) => `${count(n, "task")} short of a copy`,
+};
+
+const size = (...lists) => sum(lists.flat(), (it) => it.names.length);
+
+/** The entries of a forecast or an incident, the gravest kind first, and within each kind the largest. */
+function entries(toll) {
+  return Object.entries(LISTS).flatMap(([list, words]) =>
+    toll[list].toSorted((one, other) => other.names.length - one.names.length).map((it) => ({ ...it, note: words(it.names.length) })));
+}
+
+function entry(it, inFull) {
+  const title = it.names.length > 1 ? it.pattern : it.names[0];
+  return html("li", {}, html("b", {}, title), html("small", {}, ` ${it.note} · ${it.tenant}`), html("p", {}, it.cause),
+    inFull && it.names.length > 1 && html("p", { class: "names" }, it.names.join(", ")));
+}
+
+/** A list that is drawn only while it is open. */
+function whole(id, words, draw) {
+  return html("details", { id, class: "whole" }, html("summary", {}, words), document.getElementById(id)?.open && draw());
+}
+
+export function forecastPanel(picked, toll, trouble) {
+  if (!picked) return [html("h2", {}, "What if"), quiet("Pick a part to see who would die with it. Nothing is harmed.")];
+  const title = html("h2", {}, `If ${picked} died now`);
+  if (!toll) return [title, quiet(trouble ?? "Asking the switch…")];
+  const figure = (value, tone, one, many) => html("div", { class: value ? tone : "quiet" }, html("b", {}, number(value)), value === 1 ? one : many);
+  const all = entries(toll);
+  const isCut = all.length > PREVIEW_MAX || all.some((it) => it.names.length > 1);
+  return [
+    title,
+    html("div", { class: "figures" },
+      figure(size(toll.tasks), "bad", "task dies", "tasks die"),
+      figure(size(toll.broken), "bad", "region breaks", "regions break"),
+      toll.unavailable.length > 0 && figure(size(toll.unavailable), "bad", "volume unavailable", "volumes unavailable"),
+      figure(size(toll.hurt, toll.private), "warn", "loses a copy", "lose a copy")),
+    html("ul", {}, all.slice(0, PREVIEW_MAX).map((it) => entry(it, false))),
+    isCut && whole("forecast-whole", `All ${number(size(all))} by name`, () => html("ul", {}, all.map((it) => entry(it, true)))),
+  ];
+}
+
+/** `tollOf` gives an incident's casualties, an error, or nothing while they are on their way. */
+export function incident(it, rack, tollOf) {
+  const when = (ms) => (ms === null ? "waiting" : ms === 0 ? "0" : `${ms < 0 ? "−" : "+"}${duration(Math.abs(ms))}`);
+  const names = it.examples.join(", ") + (it.tasks > it.examples.length ? ", …" : "");
+  const broke = it.regions > 0 ? `${count(it.regions, "region")} broke · ` : "";
+  const died = it.tasks ? `${count(it.tasks, "task")} died: ${names}` : "No task died";
+  const list = () => {
+    const toll = tollOf(`racks/${rack}/incidents/${it.seq}`);
+    return toll?.tasks ? html("ul", {}, entries(toll).map((one) => entry(one, true))) : quiet(toll?.message ?? "Asking…");
+  };
+  return html("article", { id: `incident-${rack}-${it.seq}`, "data-parts": it.parts.join(" ") },
+    html("h3", {}, it.parts.join(", ") || "A task failed", html("time", {}, new Date(it.unix_ms).toLocaleTimeString("en-GB"))),
+    it.causes.map((cause) => html("p", {}, cause)),
+    html("p", { class: it.tasks + it.regions ? "bad" : "good" }, broke + died),
+    it.tasks + it.regions > 0 && whole(`whole-${rack}-${it.seq}`, "Who, and why", list),
+    html("ol", {}, it.steps.map(([name, ms]) =>
+      html("li", { class: [name.replace(" ", "-"), ms === null && "pending"] }, name, html("b", {}, when(ms))))),
+    it.remarks.map(quiet));
+}

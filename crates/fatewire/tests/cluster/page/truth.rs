@@ -1,0 +1,157 @@
+//! The page says what `status` and `events` say, and nothing that it does not know.
+
+use super::{look_at, task};
+use crate::browser::Browser;
+use crate::harness::{Cluster, wait_until};
+use crate::tenant::{SMALL, build, start_churn};
+use fatewire_client::{Options, Task};
+
+/// Waits until the page and `status` both give this as the rack's health.
+#[track_caller]
+fn await_health(cluster: &Cluster, browser: &mut Browser, health: &str, tone: &str) {
+    wait_until(&format!("status to say {health:?}"), || {
+        cluster.run(&["status"]).stdout.starts_with(&format!("rack 0: {health}; tasks running"))
+    });
+    wait_until(&format!("the page to say {health:?}"), || browser.text(&format!("#rack-state .{tone}")) == health);
+}
+
+#[test]
+fn health_is_that_of_status_and_unknown_without_the_replica() {
+    let cluster = Cluster::up_with(SMALL);
+    cluster.ok(&["region", "create", "alone", "--size", "1MiB", "--fate", "unmirrored", "--on", "r0-mem0"]);
+    let (mut browser, replica) = look_at(&cluster);
+    await_health(&cluster, &mut browser, "healthy", "good");
+
+    cluster.kill("r0-mem0");
+    cluster.start("r0-mem0");
+    await_health(&cluster, &mut browser, "regions broken: 1", "bad");
+    browser.wait_text("#problems", "region alone is lost");
+    cluster.ok(&["region", "delete", "alone"]);
+    await_health(&cluster, &mut browser, "healthy", "good");
+
+    let other = if replica == "ctl0" { "ctl1" } else { "ctl0" };
+    cluster.pause(other);
+    await_health(&cluster, &mut browser, "parts not live: 1", "warn");
+    browser.wait_text("#problems", &format!("{other} on host"));
+    cluster.resume(other);
+
+    for is_killed in [false, true] {
+        await_health(&cluster, &mut browser, "healthy", "good");
+        if is_killed {
+            cluster.kill(&replica)
+        } else {
+            cluster.pause(&replica)
+        }
+        // An answer that was on its way may still arrive, so the page is judged by one look at all of it.
+        wait_until("the page to doubt its replica", || {
+            let text = browser.text("body");
+            text.contains("health unknown") && text.contains("does not answer") && !text.contains("healthy")
+        });
+        if !is_killed {
+            cluster.resume(&replica);
+        }
+    }
+}
+
+#[test]
+fn timelines_tell_of_a_late_rebuild_and_of_a_processor_that_took_its_notices_with_it() {
+    let cluster = Cluster::up_with(&["--processors", "2", "--memory", "2", "--storage", "0"]);
+    cluster.ok(&["region", "create", "sparse", "--size", "64MiB"]);
+    let open = |name: &str, on: &str| {
+        let (name, on, maps) = (Some(name.to_owned()), Some(on.to_owned()), vec!["sparse".to_owned()]);
+        Task::open(cluster.dir(), &Options { name, on, maps, ..Options::default() }).unwrap()
+    };
+    let (stays, _goes) = (open("stays", "r0-proc0"), open("goes", "r0-proc1"));
+    stays.port().unwrap().write(&stays.maps()[0], 0, &[1; 8192]).unwrap();
+    let (mut browser, _) = look_at(&cluster);
+    assert!(!browser.wait_text("[data-task=stays]", "r0-proc0").contains("copy"));
+
+    // No blade has room for a new copy until this one is back.
+    cluster.kill("r0-mem0");
+    browser.wait_text("[data-parts=r0-mem0] .rebuilt", "waiting");
+    browser.wait_text("[data-task=stays]", "one copy of sparse");
+    cluster.kill("r0-proc1");
+    browser.wait_text("[data-parts=r0-proc1]", "1 task died with a processor");
+
+    cluster.start("r0-mem0");
+    browser.wait_text("[data-parts=r0-mem0] .rebuilt", "+");
+    let of_processor = browser.text("[data-parts=r0-proc1]");
+    assert!(["waiting", "rebuilt", "notices confirmed"].iter().all(|it| !of_processor.contains(it)), "{of_processor}");
+    wait_until("the second copy to show", || !browser.text("[data-task=stays]").contains("copy"));
+
+    let (events, incidents) = (cluster.events(), browser.text("#incidents"));
+    let causes = |kind: &'static str| {
+        events.iter().filter(move |it| it["event"] == kind).map(|it| it["cause"].as_str().unwrap())
+    };
+    assert_eq!(
+        causes("declared").filter(|it| incidents.contains(it) && !it.contains("switch")).count(),
+        2,
+        "{incidents}"
+    );
+    assert!(causes("rebuilt").any(|it| it.contains("8.0 KiB of data")), "{events:?}");
+}
+
+#[test]
+fn a_task_shows_as_held_while_no_majority_can_rule() {
+    let cluster = Cluster::up_with(SMALL);
+    cluster.ok(&["region", "create", "shared", "--size", "1MiB", "--on", "r0-mem0,r0-mem1"]);
+    let _tasks =
+        [("writer", true), ("idler", false)].map(|(name, writes)| task(&cluster, "default", name, "shared", writes));
+    let (mut browser, replica) = look_at(&cluster);
+    cluster.kill_all(&["ctl0", "ctl1", "ctl2"].into_iter().filter(|name| *name != replica).collect::<Vec<_>>());
+    cluster.kill("r0-mem0");
+    browser.wait_text("[data-task=writer] .badge", "held");
+    assert!(!browser.text("[data-task=idler]").contains("held"));
+    browser.wait_text("#rack-state", "STALE");
+}
+
+#[test]
+fn a_phone_shows_what_paging_costs_and_what_a_death_would() {
+    let cluster = Cluster::up_with(&["--processors", "1", "--memory", "2", "--storage", "2"]);
+    let name = "a-task-whose-name-is-far-too-long-for-one-line-of-a-phone";
+    let _run = start_churn(&cluster, &build(&cluster, "churn", &[]), name, &[]);
+    cluster.ok(&["volume", "create", "lone", "--size", "1MiB", "--fate", "unmirrored", "--on", "r0-disk0"]);
+    let (mut browser, _) = look_at(&cluster);
+    browser.shrink_to_phone();
+
+    browser.wait_text("#tasks [data-label=Stalled]", "%");
+    wait_until("remote faults", || {
+        browser.evaluate("parseInt(document.querySelector('[data-label=Faults] small').textContent) > 0") == true
+    });
+    browser.click("#tasks summary");
+    browser.wait_text("#tasks details[open]", "the pager, page tables and stacks");
+    browser.wait_text("#tasks [data-label=Memory]", "cap 1 MiB");
+
+    browser.click("#part-r0-disk0");
+    browser.wait_text("#forecast", "1volume unavailable");
+    browser.click("#part-r0-mem0");
+    assert!(browser.wait_text("#forecast", "1loses a copy").contains(name));
+
+    // Only the graph may be wider than the screen, and it scrolls by itself. No text is cut off or tiny.
+    let misfits = "[...document.querySelectorAll('body :not(#graph, #graph *, #parts button *)')].filter(it => \
+        it.checkVisibility() && (it.getBoundingClientRect().right > 360 || it.scrollWidth > it.clientWidth + 1 && it.clientWidth > 0 \
+        || parseFloat(getComputedStyle(it).fontSize) < 12)).map(it => it.outerHTML.slice(0, 80)).join()";
+    assert_eq!(browser.evaluate(misfits), "");
+    assert_eq!(browser.evaluate("(it => it.clientWidth / it.viewBox.baseVal.width)(document.querySelector('svg'))"), 1);
+}
+
+#[test]
+fn a_click_and_an_open_list_outlast_a_redraw() {
+    let cluster = Cluster::up_with(SMALL);
+    cluster.ok(&["region", "create", "shared", "--size", "1MiB", "--on", "r0-mem0,r0-mem1"]);
+    let mut tasks = vec![task(&cluster, "default", "job-0", "shared", true)];
+    let mut add_task = |browser: &mut Browser| {
+        tasks.push(task(&cluster, "default", &format!("job-{}", tasks.len()), "shared", true));
+        browser.wait_text("#rack-load", &format!("{} tasks", tasks.len()));
+        tasks.len()
+    };
+    let (mut browser, _) = look_at(&cluster);
+    browser.click_slowly("#part-r0-mem0", |browser| _ = add_task(browser));
+    browser.wait_text("#forecast", "If r0-mem0 died now");
+    browser.click_slowly("#forecast summary", |browser| {
+        let count = add_task(browser);
+        browser.wait_text("#forecast", &format!("{count}tasks die"));
+    });
+    let count = add_task(&mut browser);
+    browser.wait_text("#forecast details[open] .names", &format!("job-{}", count - 1));
+}

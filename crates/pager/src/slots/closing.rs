@@ -1,0 +1,148 @@
+//! Closing the last stripes to new pages, so that they can be emptied and dropped.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use super::{Digest, RECORDS_PER_BLOCK, Slot, Slots, Stored};
+
+/// The stripes that are closed.
+pub struct Closed {
+    /// Where the first of them begins.
+    start: u32,
+    /// Their free slots, which count as room, since they are opened again when nothing else is left.
+    free: RangeSet<u32>,
+    free_count: u32,
+}
+
+impl Slots {
+    /// The most slots that have been in use since the last call.
+    pub fn take_peak(&mut self) -> u32 {
+        std::mem::replace(&mut self.peak, self.used).max(self.used)
+    }
+
+    /// Closes the stripes that are not needed for a capacity of `wanted`, and returns where they begin. It closes none
+    /// while a write is late, since the room may then be needed to go around a stall.
+    pub fn close_beyond(&mut self, wanted: u32) -> Option<u32> {
+        let start = self.ends.iter().copied().find(|end| *end >= wanted);
+        let start = start.filter(|start| *start < self.capacity && self.late.is_empty() && self.closed.is_none())?;
+        self.closed = Some(Closed { start, free: RangeSet::new(), free_count: 0 });
+        for range in std::mem::take(&mut self.empty) {
+            self.put_empty(range);
+        }
+        self.stale_count = 0;
+        for range in std::mem::take(&mut self.stale) {
+            self.put_stale(range);
+        }
+        Some(start)
+    }
+
+    /// Keeps the part of these free slots that is closed, and returns the rest.
+    fn set_aside(&mut self, range: Range<u32>) -> Option<Range<u32>> {
+        let Some(closed) = self.closed.as_mut().filter(|closed| range.end > closed.start) else { return Some(range) };
+        let cut = range.start.max(closed.start);
+        closed.free.insert(cut..range.end);
+        closed.free_count += range.end - cut;
+        (range.start < cut).then_some(range.start..cut)
+    }
+
+    pub(super) fn put_empty(&mut self, range: Range<u32>) {
+        let open = self.set_aside(range);
+        self.empty.extend(open);
+    }
+
+    pub(super) fn put_stale(&mut self, range: Range<u32>) {
+        if let Some(open) = self.set_aside(range) {
+            self.stale_count += open.end - open.start;
+            self.stale.insert(open);
+        }
+    }
+
+    /// Opens the closed stripes again.
+    pub fn reopen(&mut self) {
+        self.closed.take().into_iter().flat_map(|closed| closed.free).for_each(|range| self.put_stale(range));
+    }
+
+    /// The first page from `from` on that is in a closed stripe and not free.
+    pub fn next_closed(&self, from: u32) -> Option<u32> {
+        let closed = self.closed.as_ref()?;
+        let from = from.max(closed.start);
+        Some(closed.free.get(&from).map_or(from, |free| free.end)).filter(|page| *page < self.capacity)
+    }
+
+    /// Takes a reference to the slot at `page`, if it holds a page that can be read now.
+    pub fn share_if_readable(&mut self, page: u32) -> Option<Slot> {
+        let block = self.records.get(page as usize / RECORDS_PER_BLOCK)?.as_ref()?;
+        let record = block[page as usize % RECORDS_PER_BLOCK];
+        (record.references > 0 && !record.is_being_written).then(|| Slot::at(page)).inspect(|slot| self.share(*slot))
+    }
+
+    /// Finds a home for the copy of a closed slot. If that would leave the open stripes fewer than `spare` free slots,
+    /// the tenant has grown again, and every stripe is opened instead.
+    pub fn store_copy(&mut self, digest: Digest, spare: u32) -> Option<Stored> {
+        if self.capacity - self.used - self.closed.as_ref()?.free_count <= spare {
+            self.reopen();
+            return None;
+        }
+        self.store(None, digest)
+    }
+
+    /// Drops the closed stripes at the end that are empty, as long as `spare` slots stay free, and opens the others.
+    /// Returns the capacity.
+    pub fn drop_closed(&mut self, spare: u32) -> u32 {
+        while let Some(last) = self.ends.len().checked_sub(1).map(|index| self.stripe(index))
+            && let Some(closed) = &mut self.closed
+            && closed.free.gaps(&last).next().is_none()
+            && last.start >= self.used.saturating_add(spare)
+        {
+            self.ends.pop();
+            self.capacity = last.start;
+            closed.free.remove(last);
+        }
+        self.records.truncate((self.capacity as usize).div_ceil(RECORDS_PER_BLOCK));
+        self.reopen();
+        self.capacity
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three stripes of four slots, of which those at `pages` are in use.
+    fn using(pages: &[u32]) -> Slots {
+        let mut slots = Slots::default();
+        slots.extend([4, 8, 12]);
+        for _ in 0..12 {
+            let Some(Stored::Write(slot)) = slots.store(None, Digest::default()) else { panic!("no write") };
+            slots.written(slot);
+        }
+        (0..12).filter(|page| !pages.contains(page)).for_each(|page| _ = slots.release(Slot::at(page)));
+        slots
+    }
+
+    #[test]
+    fn a_stripe_is_dropped_only_when_nothing_refers_to_it() {
+        let mut slots = using(&[0, 5, 9]);
+        assert_eq!((slots.close_beyond(3), slots.next_closed(0), slots.next_closed(6)), (Some(4), Some(5), Some(9)));
+        slots.release(Slot::at(9));
+        assert_eq!((slots.drop_closed(1), slots.used(), slots.stale()), (8, 2, 6));
+    }
+
+    #[test]
+    fn a_discard_in_flight_keeps_its_stripe() {
+        let mut slots = using(&[]);
+        slots.take_stale(4).unwrap();
+        slots.close_beyond(4).unwrap();
+        assert_eq!((slots.share_if_readable(8), slots.drop_closed(0)), (None, 12));
+    }
+
+    #[test]
+    fn closed_stripes_open_again_rather_than_leave_an_eviction_without_room() {
+        let mut slots = using(&[0, 1, 2]);
+        slots.close_beyond(4).unwrap();
+        let stored = [(); 2].map(|()| slots.store(None, Digest::default()));
+        assert_eq!(stored, [3, 4].map(|page| Some(Stored::Write(Slot::at(page)))));
+        assert_eq!(slots.drop_closed(0), 12);
+    }
+}

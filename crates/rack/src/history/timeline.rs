@@ -1,0 +1,135 @@
+//! Each declaration with what followed from it, for the page. Its names and words are those of its events.
+
+use super::Incident;
+use super::aftermath::Rebuild;
+use crate::Rack;
+use crate::authority::may_see;
+use crate::query::{Casualty, Description, Event, EventKind};
+use crate::state::count;
+use fatewire_wire::Identity;
+use serde::Serialize;
+
+/// The most that are told of each kind, so that crashing tasks do not push a blade's death off the page.
+const TIMELINES_MAX: usize = 20;
+const EXAMPLES_MAX: usize = 4;
+
+/// One declaration, and what followed from it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Timeline {
+    /// The `seq` of its events, as text, because JavaScript's numbers are too short for it.
+    pub seq: String,
+    /// When the leader proposed it.
+    pub unix_ms: u64,
+    /// The parts that died. There are none if a task crashed.
+    pub parts: Vec<String>,
+    /// The line of each of its events.
+    pub causes: Vec<String>,
+    /// How many tasks failed.
+    pub tasks: usize,
+    /// The names of the first few.
+    pub examples: Vec<String>,
+    /// How many named regions broke.
+    pub regions: usize,
+    /// Each step in order, with its milliseconds after the declaration, or none while it is still to come.
+    pub steps: Vec<(&'static str, Option<f64>)>,
+    /// What the steps alone would leave unclear.
+    pub remarks: Vec<String>,
+}
+
+impl Rebuild {
+    /// The name of its step, unless it has ended without a new copy for what is left.
+    fn step(&self) -> Option<&'static str> {
+        (self.lost == 0 && (self.rebuilt > 0 || self.ended_ns.is_none())).then_some("rebuilt")
+    }
+
+    fn remark(&self) -> String {
+        let spared = self.groups - self.waiting.len() - self.rebuilt - self.lost;
+        let outcomes = [
+            (self.rebuilt, "got a new one"),
+            (self.waiting.len(), "still without it"),
+            (self.lost, "later lost the last one"),
+            (spared, "needed no new one"),
+        ];
+        let told: Vec<_> = outcomes.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")).collect();
+        format!("{} lost a copy: {}", count(self.groups, "mirror group"), told.join(", "))
+    }
+}
+
+impl Rack {
+    /// The latest declarations that `asker` may see, newest first.
+    pub fn timelines(&self, asker: &Identity) -> Vec<Timeline> {
+        let (mut told, mut timelines) = ([0; 2], Vec::new());
+        for (seq, incident) in self.state.history.incidents.iter().rev() {
+            let told = &mut told[usize::from(incident.deaths.is_empty())];
+            if *told < TIMELINES_MAX
+                && let Some(timeline) = self.timeline(asker, *seq, incident)
+            {
+                *told += 1;
+                timelines.push(timeline);
+            }
+        }
+        timelines
+    }
+
+    fn timeline(&self, asker: &Identity, seq: u64, incident: &Incident) -> Option<Timeline> {
+        let (history, aftermath) = (&self.state.history, &incident.aftermath);
+        let events = incident.events(asker, self.blank_event(EventKind::Declared, seq, incident.unix_ns));
+        let Event { tasks, regions, silent_ns, .. } = events.first()?;
+        let millis = |ns: u64| ns as f64 / 1e6;
+        let after = |unix_ns: u64| millis(unix_ns.saturating_sub(incident.unix_ns));
+
+        let (mut steps, mut remarks) = (Vec::new(), Vec::new());
+        steps.extend(silent_ns.filter(|ns| *ns > 0).map(|ns| ("last heard", Some(-millis(ns)))));
+        steps.push(("declared", Some(0.0)));
+        let later = || history.notes.range(seq..).map(|(_, note)| note);
+        let mut together = later().take_while(|note| note.unix_ns == incident.unix_ns);
+        steps.extend(together.find(|note| note.kind == EventKind::Promoted).map(|_| ("standby promoted", Some(0.0))));
+
+        let fallen = || incident.fallen.iter().map(|(task, _)| task).filter(|it| may_see(asker, &it.info.tenant));
+        let unnotified = fallen().filter(|task| aftermath.unnotified.contains(&task.id)).count();
+        if fallen().any(|task| history.awaited.contains_key(&task.id)) {
+            steps.push(("notices confirmed", None));
+        } else if unnotified < tasks.len() {
+            steps.extend(aftermath.confirmed_ns.map(|ns| ("notices confirmed", Some(after(ns)))));
+        }
+        if unnotified > 0 {
+            remarks.push(format!("{} died with a processor, which confirmed no notice", count(unnotified, "task")));
+        }
+        if let Some(rebuild) = &aftermath.rebuild {
+            steps.extend(rebuild.step().map(|name| (name, rebuild.ended_ns.map(after))));
+            remarks.push(rebuild.remark());
+        }
+        let rejoined = |name: &String| {
+            let is_it = |note: &&super::Note| note.part.as_ref().is_some_and(|(part, _)| part == name);
+            later().filter(is_it).find(|note| note.kind == EventKind::Rejoined).map(|note| note.unix_ns)
+        };
+        let returns: Option<Vec<_>> = incident.deaths.iter().map(|death| rejoined(&death.part)).collect();
+        steps.extend(returns.into_iter().flatten().max().map(|ns| ("rejoined", Some(after(ns)))));
+        steps.sort_by(|one, other| one.1.unwrap_or(f64::MAX).total_cmp(&other.1.unwrap_or(f64::MAX)));
+
+        Some(Timeline {
+            seq: seq.to_string(),
+            unix_ms: incident.unix_ns / 1_000_000,
+            parts: events.iter().filter_map(|event| event.part.clone()).collect(),
+            causes: events.iter().map(|event| event.cause.clone()).collect(),
+            tasks: tasks.len(),
+            examples: tasks.iter().take(EXAMPLES_MAX).cloned().collect(),
+            regions: regions.len(),
+            steps,
+            remarks,
+        })
+    }
+
+    /// Every task and region that one declaration ended and that `asker` may see, if the rack still knows.
+    pub fn casualties(&self, asker: &Identity, seq: u64) -> Option<Description> {
+        let Incident { fallen, broken, broken_links, chain, .. } = self.state.history.incidents.get(&seq)?;
+        let casualty = |tenant: &String, name: &String, link: Option<&usize>| {
+            let cause = || link.map(|link| chain.line("it", *link)).unwrap_or_default();
+            may_see(asker, tenant).then(|| Casualty { name: name.clone(), tenant: tenant.clone(), cause: cause() })
+        };
+        let tasks = fallen.iter().filter_map(|(task, link)| casualty(&task.info.tenant, &task.info.name, Some(link)));
+        let regions = broken.iter().enumerate();
+        let regions = regions.filter_map(|(index, (tenant, name))| casualty(tenant, name, broken_links.get(index)));
+        Some(Description { tasks: tasks.collect(), regions: regions.collect(), ..Description::default() })
+    }
+}

@@ -1,0 +1,64 @@
+//! A rack's health in a few words. `status` and the page both take it from here.
+
+use super::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status};
+use fatewire_wire::view::PartKind;
+use serde::Serialize;
+
+/// How bad things are. Later variants are worse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    /// Nothing is known to be wrong, and a controller majority says so.
+    Healthy,
+    /// Tenants are served, with less redundancy than they should have.
+    Degraded,
+    /// No majority has confirmed the figures.
+    Stale,
+    /// Something that a tenant has is broken, cannot be reached or does not run.
+    Failing,
+}
+
+/// A rack's health.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Condition {
+    /// The worst of what is wrong.
+    pub severity: Severity,
+    /// Each thing that is wrong, or else "healthy".
+    pub summary: String,
+}
+
+impl Status {
+    /// The health of one of its racks.
+    pub fn condition(&self, rack: &RackStatus) -> Condition {
+        // The controller serves every rack, though its replicas are listed under the first.
+        let parts = || self.parts.iter().filter(|part| part.rack == rack.rack || part.kind == PartKind::Controller);
+        let regions = self.regions.iter().chain(&self.volumes).filter(|region| region.rack == rack.rack);
+        let is_broken = |state: RegionHealth| state > RegionHealth::Degraded;
+        let counts = [
+            (Severity::Degraded, "parts not live", parts().filter(|it| it.state != PartHealth::Live).count() as u64),
+            (Severity::Failing, "regions broken", regions.filter(|it| is_broken(it.state)).count() as u64),
+            (Severity::Failing, "mirror groups whose requests wait", rack.stalled_groups),
+            (Severity::Degraded, "mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
+            (Severity::Degraded, "degraded mirror groups whose copies share a host", rack.colocated_groups),
+            (Severity::Degraded, "copies being built", rack.rebuilding_groups),
+        ];
+
+        let mut notes = Vec::new();
+        if let Some(why) = &rack.stale {
+            notes.push((Severity::Stale, format!("STALE ({why})")));
+        } else if !rack.serving {
+            let is_silent = |part: &&PartStatus| part.role == Some(Role::Active) && part.state == PartHealth::Suspect;
+            let silent = parts().find(is_silent).map(|it| format!("the active switch, {}, does not answer", it.name));
+            notes.push((Severity::Failing, silent.unwrap_or_else(|| "no switch is serving".to_owned())));
+        }
+        notes.extend(
+            counts.iter().filter(|(.., n)| *n > 0).map(|(severity, what, n)| (*severity, format!("{what}: {n}"))),
+        );
+        notes.extend(rack.trouble.clone().map(|trouble| (Severity::Degraded, trouble)));
+
+        let Some(severity) = notes.iter().map(|(severity, _)| *severity).max() else {
+            return Condition { severity: Severity::Healthy, summary: "healthy".to_owned() };
+        };
+        Condition { severity, summary: notes.into_iter().map(|(_, note)| note).collect::<Vec<_>>().join("; ") }
+    }
+}
