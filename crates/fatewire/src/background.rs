@@ -15,10 +15,15 @@ const MARK: &str = "FATEWIRE_IN_BACKGROUND";
 /// The means to let the waiting command return.
 pub struct Caller(());
 
+/// Whether this is the process that stays behind.
+pub fn is_behind() -> bool {
+    std::env::var_os(MARK).is_some()
+}
+
 /// Runs `serve` in a process that outlives this command. If `serve` ends before it calls [`Caller::release`], the
 /// command ends as it did.
 pub fn detach(serve: impl FnOnce(Caller) -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
-    if std::env::var_os(MARK).is_some() {
+    if is_behind() {
         return serve(Caller(())).map(|()| ExitCode::SUCCESS);
     }
     fatewire_sys::inherit::withhold_descriptors()?;

@@ -3,7 +3,8 @@
 use crate::fuse::{Users, show};
 use crate::{Device, Error, run};
 use fatewire_sys::mount::{Cached, shut_down};
-use rustix::mount::{UnmountFlags, unmount};
+use rustix::fs::{CWD, OFlags};
+use rustix::mount::{MoveMountFlags, OpenTreeFlags, UnmountFlags, move_mount, open_tree, unmount};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -27,11 +28,16 @@ pub struct Mounted {
 
 impl Mounted {
     /// Mounts the device's file system on a folder, which is made if need be. Only a blank device is formatted.
-    pub fn new(device: Arc<impl Device>, path: &Path) -> Result<Self, Error> {
+    ///
+    /// With `replace_dead`, it takes the place of a file system there whose device has failed.
+    pub fn new(device: Arc<impl Device>, path: &Path, replace_dead: bool) -> Result<Self, Error> {
         if !rustix::process::geteuid().is_root() {
             return Err(Error::NotRoot);
         }
-        let path = vacant_folder(path)?;
+        let (path, vacant) = mount_point(path)?;
+        if !(vacant || (replace_dead && has_failed_device(&path))) {
+            return Err(Error::Occupied(path));
+        }
         let blank = needs_format(&*device)?;
         // Keeps memory reclaim from waiting on the very process that must write the dirty pages. Containers may refuse.
         let _ = rustix::process::configure_io_flusher_behavior(true);
@@ -40,7 +46,12 @@ impl Mounted {
         let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
         let image = private.path().join("volume");
         let server = show(device, &image, Users::FileSystem)?;
-        let mounted = format_and_mount(&image, blank, &path);
+        let mounted = if vacant {
+            format_and_mount(&image, blank, &path)
+        } else {
+            let (staging, _) = mount_point(&private.path().join("staging"))?;
+            format_and_mount(&image, blank, &staging).and_then(|()| replace(&staging, &path))
+        };
         // The loop device holds the file open, so it needs no name from here on.
         unmount(&image, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
         mounted?;
@@ -100,7 +111,8 @@ impl Place {
     }
 }
 
-fn vacant_folder(path: &Path) -> Result<PathBuf, Error> {
+/// Makes a folder if need be. Returns its absolute path, and whether nothing is mounted on it.
+fn mount_point(path: &Path) -> Result<(PathBuf, bool), Error> {
     if fs::metadata(path).is_ok_and(|found| !found.is_dir()) {
         return Err(Error::NotAFolder(path.into()));
     }
@@ -109,9 +121,33 @@ fn vacant_folder(path: &Path) -> Result<PathBuf, Error> {
         let folder = path.canonicalize()?;
         let vacant =
             fs::metadata(&folder)?.dev() == fs::metadata(folder.join(".."))?.dev() && folder.parent().is_some();
-        Ok(vacant.then_some(folder))
+        Ok((folder, vacant))
     };
-    look().map_err(|error| Error::Path(path.into(), error))?.ok_or_else(|| Error::Occupied(path.into()))
+    look().map_err(|error| Error::Path(path.into(), error))
+}
+
+/// Whether the file system on a folder lies on a loop device that can no longer be read.
+fn has_failed_device(folder: &Path) -> bool {
+    #[repr(align(4096))]
+    struct Block([u8; 4096]);
+    let probe = || {
+        let number = fs::metadata(folder).ok()?.dev();
+        let entry = format!("/sys/dev/block/{}:{}/loop", rustix::fs::major(number), rustix::fs::minor(number));
+        let node = Path::new("/dev").join(fs::canonicalize(entry).ok()?.parent()?.file_name()?);
+        let device = rustix::fs::open(node, OFlags::DIRECT | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok()?;
+        rustix::io::read(device, &mut Block([0; 4096]).0).err()
+    };
+    probe().is_some_and(|error| error != rustix::io::Errno::INVAL)
+}
+
+/// Moves the file system on `staging` under the one on `path`, and then unmounts that. The folder beneath them is
+/// never uncovered, so no program writes there by mistake.
+fn replace(staging: &Path, path: &Path) -> Result<(), Error> {
+    let tree = open_tree(CWD, staging, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
+    let beneath = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    let moved =
+        unmount(staging, UnmountFlags::DETACH).and(tree).and_then(|tree| move_mount(tree, "", CWD, path, beneath));
+    moved.and_then(|()| unmount(path, UnmountFlags::DETACH)).map_err(|error| Error::Path(path.into(), error.into()))
 }
 
 fn needs_format(device: &impl Device) -> Result<bool, Error> {

@@ -8,12 +8,14 @@ mod ext4;
 mod fuse;
 mod maps;
 mod remote;
+mod users;
 mod whole_pages;
 
 pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
 pub use fuse::show;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;
+pub use users::Users;
 
 use std::io;
 use std::path::PathBuf;
@@ -66,6 +68,8 @@ pub enum Error {
     TooSmall,
     #[error("it holds data that is not ext4, and was left alone; mount a new volume instead")]
     Foreign,
+    #[error("cannot see which programs use it ({0}); that needs fanotify, with CONFIG_FANOTIFY_ACCESS_PERMISSIONS")]
+    Watch(io::Error),
     #[error(transparent)]
     Device(io::Error),
     #[error("cannot start {0}: {1}; install coreutils, e2fsprogs and util-linux")]

@@ -1,14 +1,19 @@
 //! `fatewire volume mount`: a task that keeps a file system on a volume.
 
-use crate::background::{self, Caller};
-use crate::cli::{Global, TaskArgs};
+pub mod guard;
+
+use super::Session;
+use crate::background;
+use crate::cli::{self, Global, TaskArgs};
 use anyhow::{Context, ensure};
-use fatewire_client::{Event, Task, TaskKind};
-use fatewire_files::{Mounted, Place, Remote};
+use fatewire_client::pipelined::Gauge;
+use fatewire_client::{Cause, Event, Options, Task, TaskKind};
+use fatewire_files::{Mounted, Remote};
+use fatewire_rack::query::{Answer, Query};
+use guard::Guard;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitCode, Stdio};
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -18,7 +23,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Keep an ext4 file system on a volume, until `fatewire stop`, `umount` or `fatewire down` (needs root)
 ///
-/// A blank volume is formatted first. If the task fails, the file system gives I/O errors until you unmount it.
+/// A blank volume is formatted first. If the task fails, the file system gives I/O errors until you unmount it, or
+/// until its class restarts it. A program under `run` that opens a file there fails with it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   fatewire volume create data --size 10GiB
@@ -34,16 +40,83 @@ pub struct Args {
     task: TaskArgs,
 }
 
+impl Args {
+    fn options(&self, global: &Global) -> Options {
+        self.task.options(global, TaskKind::Mount, vec![self.volume.clone()])
+    }
+
+    fn announce(&self, global: &Global, task: &str) -> anyhow::Result<()> {
+        let report = serde_json::json!({ "task": task, "volume": self.volume, "path": self.path.to_string_lossy() });
+        global.print(&report, || {
+            format!("mounted {} on {:?}; `fatewire stop {task}` unmounts it", self.volume, self.path)
+        })
+    }
+}
+
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    if !background::is_behind() && class_restarts(global, &args.task)? {
+        return start_service(global, &args);
+    }
     background::detach(|caller| {
-        let task = Task::open(&global.dir, &args.task.options(global, TaskKind::Mount, vec![args.volume.clone()]))?;
-        let served = serve(global, &args, &task, caller);
-        let closed = task.close(served.is_err().into());
-        served.with_context(|| format!("cannot mount {}", args.volume)).and(Ok(closed?))
+        keep(global, &args, false, |task| args.announce(global, task.name()).and_then(|()| caller.release()))
     })
 }
 
-fn serve(global: &Global, args: &Args, task: &Task, caller: Caller) -> anyhow::Result<()> {
+fn class_restarts(global: &Global, task: &TaskArgs) -> anyhow::Result<bool> {
+    let config = global.config()?;
+    let on = task.on.as_ref().map(|name| config.part(name)).transpose()?;
+    let rack = config.rack(on.map(|part| part.rack).or(global.rack))?;
+    let answers = Session::open(&Global { rack: Some(rack), ..global.clone() })?.ask_all(&Query::Rules)?;
+    let Some(Answer::Rules(rules)) = answers.first() else { return Ok(false) };
+    let class = rules.spec.classes.get(task.fate.class.as_ref().unwrap_or(&rules.spec.default));
+    Ok(class.is_some_and(|class| class.mitigation.restart))
+}
+
+/// Has a processor blade of this host keep the mount, and start it again when it fails.
+fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
+    let Ok(placed) = crate::tasks::detach::launch(global, &args.options(global))? else { return Ok(ExitCode::FAILURE) };
+    let device = |path: PathBuf| fatewire_sys::mount::device_number(path).ok();
+    ensure!(
+        device(args.path.clone()) != device(args.path.join("..")),
+        "{} has mounted it in another mount namespace than this command's; `fatewire stop {}` unmounts it",
+        placed.processor,
+        placed.name
+    );
+    args.announce(global, &placed.name).map(|()| ExitCode::SUCCESS)
+}
+
+/// Makes one attempt of a mount that runs as a service.
+pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> anyhow::Result<()> {
+    let args = Args { task: TaskArgs { name: Some(name), on: Some(processor), ..args.task }, ..args };
+    keep(global, &args, true, |task| {
+        std::env::set_current_dir("/")?;
+        // This tells the processor blade that the attempt has started.
+        task.gate().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
+        Ok(())
+    })
+}
+
+/// Keeps the file system until the task ends. `ready` is called once programs can use it.
+fn keep(
+    global: &Global,
+    args: &Args,
+    is_service: bool,
+    ready: impl FnOnce(&Task) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let task = Task::open(&global.dir, &args.options(global))?;
+    let served = serve(args, &task, is_service, ready);
+    let failure = if is_service { cli::CANNOT_START } else { 1 };
+    let closed = task.close(if served.is_err() { failure.into() } else { 0 });
+    served.with_context(|| format!("cannot mount {}", args.volume))?;
+    closed.with_context(|| format!("task {} was ended", task.name()))
+}
+
+fn serve(
+    args: &Args,
+    task: &Task,
+    is_service: bool,
+    ready: impl FnOnce(&Task) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let volume = &task.maps()[0];
     ensure!(volume.durable, "it is a region; make a volume with `fatewire volume create`");
     let signalled = Arc::new(AtomicBool::new(false));
@@ -52,50 +125,27 @@ fn serve(global: &Global, args: &Args, task: &Task, caller: Caller) -> anyhow::R
     }
     let mut events = task.events()?;
 
-    let mounted = Mounted::new(Remote::new(task, volume), &args.path)?;
-    let report = serde_json::json!({ "task": task.name(), "volume": args.volume, "path": args.path.to_string_lossy() });
-    let text = || format!("mounted {0} on {1:?}; `fatewire stop {2}` unmounts it", args.volume, args.path, task.name());
-    let guard = Guard::start(mounted.place());
-    let announced = guard.and_then(|guard| global.print(&report, text).and_then(|()| caller.release()).map(|()| guard));
+    let mounted = Mounted::new(Remote::new(task, volume), &args.path, is_service)?;
+    let mut guard = Guard::start(mounted.place(), task).and_then(|guard| {
+        task.set_mounted(true)?;
+        ready(task).map(|()| guard)
+    });
     fatewire_net::hasten(rustix::thread::gettid());
-    while announced.is_ok() && !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
+    while !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
+        let Ok(guard) = &mut guard else { break };
+        if guard.has_died() {
+            task.crash(Cause::Crashed("its guard process died".into()));
+        }
         match events.next(Some(LOOK_INTERVAL)) {
-            Some(Event::Stop) => break,
+            Some(Event::Stop) => {
+                // Without a controller majority, it must still write what it has cached.
+                let _ = is_service.then(|| task.set_mounted(false));
+                break;
+            }
             Some(Event::Failed(_) | Event::Ended) => return Ok(mounted.place().fail()?),
             _ => {}
         }
     }
     let unmounted = mounted.unmount();
-    announced.and(unmounted.map_err(Into::into))
-}
-
-/// A process that fails the file system if this one is killed. Otherwise ext4 would go on answering from its cache.
-struct Guard(Child);
-
-impl Guard {
-    fn start(place: &Place) -> anyhow::Result<Self> {
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("fatewire").args(["volume", "guard"]).arg(&place.path).arg(place.device_number.to_string());
-        command.current_dir("/").process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        Ok(Self(command.spawn()?))
-    }
-}
-
-impl Drop for Guard {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
-/// Fail a mounted volume's file system once stdin closes
-#[derive(clap::Args)]
-#[command(hide = true)]
-pub struct GuardArgs {
-    path: PathBuf,
-    device_number: u64,
-}
-
-pub fn guard(GuardArgs { path, device_number }: GuardArgs) -> anyhow::Result<()> {
-    std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
-    Ok(Place { path, device_number }.fail()?)
+    guard.and(unmounted.map_err(Into::into))
 }

@@ -20,13 +20,21 @@ enum Action {
     #[command(flatten)]
     Common(Common),
     Mount(super::mount::Args),
-    Guard(super::mount::GuardArgs),
+    Guard(super::mount::guard::Args),
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Common(action) => Shelf::open(global, true)?.act(action).map(|()| ExitCode::SUCCESS),
-        Action::Guard(args) => super::mount::guard(args).map(|()| ExitCode::SUCCESS),
+        Action::Guard(args) => super::mount::guard::run(args).map(|()| ExitCode::SUCCESS),
         Action::Mount(args) => super::mount::run(global, args),
     }
+}
+
+/// Makes one attempt of a mount that runs as a service.
+pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> anyhow::Result<ExitCode> {
+    let Action::Mount(args) = args.action else {
+        anyhow::bail!("of the volume commands, only `mount` can be detached")
+    };
+    super::mount::attempt(global, args, name, processor).map(|()| ExitCode::SUCCESS)
 }

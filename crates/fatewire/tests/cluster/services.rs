@@ -1,5 +1,7 @@
 //! Detached tasks: their output, their restarts, and whom they run as.
 
+mod comebacks;
+
 use crate::harness::{Cluster, output, process_state, signal, wait_for, wait_until};
 use crate::launch::{NOBODY, as_nobody};
 use fatewire_rack::status::{TaskHealth, TaskStatus};

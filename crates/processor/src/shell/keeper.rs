@@ -18,7 +18,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{PermissionsExt, chown, fchown};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
@@ -92,7 +92,7 @@ impl Keeper {
             Chore::Launch(service, row) => {
                 let key = self.keys.join(format!("{service}-{}", row.attempt));
                 let status = self.logs.open(service, &row).and_then(|mut log| {
-                    self.attend(&row, &key, &log).or_else(|error| {
+                    self.attend(service, &row, &key, &log).or_else(|error| {
                         let (name, folder) = (&row.name, Path::new(&row.launch.folder));
                         writeln!(log, "fatewire: cannot start {name} on {} in {folder:?}: {error}", self.processor)?;
                         Err(error)
@@ -106,16 +106,18 @@ impl Keeper {
     }
 
     /// Runs one attempt to its end.
-    fn attend(&self, row: &ServiceRow, key: &Path, log: &File) -> io::Result<i32> {
+    fn attend(&self, service: ServiceId, row: &ServiceRow, key: &Path, log: &File) -> io::Result<i32> {
         let Account { uid, gid, groups } = look_up(&row.user)?;
         self.authority.tenant(&row.tenant).save(key).map_err(io::Error::other)?;
         // This image is the cluster's release, and any user can run it, wherever its file is or was.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("fatewire").arg("attempt").arg("--dir").arg(&self.cluster);
+        command.args([format!("--service={}", service.0), format!("--attempt={}", row.attempt)]);
+        command.arg(format!("--grace={}ms", row.grace.as_millis()));
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor, "--"]);
         command.args(&row.launch.arguments).env_clear().envs(row.launch.environment.iter().cloned());
         command.env("FATEWIRE_DIR", &self.cluster).env(CREDENTIALS_VARIABLE, key);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
+        command.stdin(self.logs.open_lock(row)?).stdout(log.try_clone()?).stderr(log.try_clone()?);
         if process::geteuid().is_root() {
             chown(key, Some(uid), Some(gid))?;
             // A program may open its output again, as /dev/stdout.

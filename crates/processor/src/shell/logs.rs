@@ -44,6 +44,12 @@ impl Logs {
         Ok(log)
     }
 
+    /// Opens the file whose lock keeps a task's processes apart from those of its last start. It lies beside the log.
+    pub fn open_lock(&self, row: &ServiceRow) -> io::Result<File> {
+        let path = self.folder(&row.tenant, &row.name)?.join("lock");
+        File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+    }
+
     /// Frees all but the end of a log. Offsets stay as they are, so a follower keeps its place.
     pub fn trim(log: &File) {
         let Some(excess) = log.metadata().ok().and_then(|it| it.len().checked_sub(KEPT_BYTES + 1)) else { return };

@@ -1,0 +1,101 @@
+//! A mount's second process. It tells the mount which programs use the file system, and fails that if the mount is
+//! killed. Otherwise ext4 would go on answering from its cache.
+//!
+//! The guard prints an empty line once it is watching, and then the process id of each new user's `run`. The mount
+//! answers each id with a line that has the id and `true` or `false`.
+
+use crate::cli;
+use anyhow::{Context, bail};
+use fatewire_client::{Error, Refusal, Task};
+use fatewire_files::{Place, Users};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The running guard. Dropping this kills it, and leaves the file system as it is.
+pub struct Guard {
+    process: Child,
+    /// The guard fails the file system when the last copy of this closes.
+    _answers: Arc<std::process::ChildStdin>,
+}
+
+impl Guard {
+    /// Returns once every program that opens a file there will come to depend on `task`.
+    pub fn start(place: &Place, task: &Task) -> anyhow::Result<Self> {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("fatewire").args(["volume", "guard"]).arg(&place.path).arg(place.device_number.to_string());
+        command.current_dir("/").process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut process = command.spawn()?;
+        let (answers, reports) = process.stdin.take().map(Arc::new).zip(process.stdout.take()).context("no pipes")?;
+        let guard = Self { process, _answers: answers.clone() };
+        let mut reports = BufReader::new(reports).lines().map_while(Result::ok);
+        match reports.next() {
+            Some(line) if line.is_empty() => {}
+            Some(error) => bail!(error),
+            None => bail!("its guard process ended"),
+        }
+        let task = task.clone();
+        std::thread::Builder::new().name("users".into()).spawn(move || {
+            for pid in reports.filter_map(|line| line.parse().ok()) {
+                let _ = (&*answers).write_all(format!("{pid} {}\n", add_user(&task, pid)).as_bytes());
+            }
+        })?;
+        Ok(guard)
+    }
+
+    pub fn has_died(&mut self) -> bool {
+        self.process.try_wait().is_ok_and(|status| status.is_some())
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// Says whether the program may use the file system. It waits for a controller majority, and while the mount is failing.
+fn add_user(task: &Task, pid: u32) -> bool {
+    let accepted = loop {
+        match task.add_mount_user(pid) {
+            Ok(()) => break true,
+            Err(Error::Refused(refusal @ (Refusal::Full(_) | Refusal::Invalid(_)))) => {
+                cli::complain(&format!("refused an open: {refusal}"));
+                break false;
+            }
+            Err(error) => task.gate().set_waiting(&format!("a program waits to open its first file here: {error}")),
+        }
+        std::thread::sleep(RETRY_DELAY);
+    };
+    task.gate().set_waiting("");
+    accepted
+}
+
+/// Report a mounted volume's users, and fail its file system once stdin closes
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    path: PathBuf,
+    device_number: u64,
+}
+
+pub fn run(Args { path, device_number }: Args) -> anyhow::Result<()> {
+    let (place, say) = (Place { path, device_number }, |line: String| drop(writeln!(std::io::stdout(), "{line}")));
+    // Each open that waits, and each user, takes a descriptor.
+    fatewire_net::raise_descriptor_limit();
+    let users = Arc::new(Users::watch(&place).inspect_err(|error| say(error.to_string()))?);
+    say(String::new());
+    let watcher = users.clone();
+    std::thread::spawn(move || watcher.serve(|pid| say(pid.to_string())));
+    for line in std::io::stdin().lines().map_while(Result::ok) {
+        if let Some((Ok(pid), Ok(accepted))) = line.split_once(' ').map(|(pid, word)| (pid.parse(), word.parse())) {
+            users.answer(pid, accepted);
+        }
+    }
+    Ok(place.fail()?)
+}

@@ -1,0 +1,145 @@
+//! Services and mounts that come back, in the right order and never beside their own remains.
+
+use super::{apply_restarting_class, detach, nth_life};
+use crate::harness::{Cluster, process_state, signal, wait_until};
+use fatewire_rack::status::{PartHealth, TaskHealth, TaskStatus};
+use rustix::process::Signal;
+use std::fs;
+use std::path::PathBuf;
+
+/// Unmounts whatever a failed test leaves on a folder.
+struct Unmount(PathBuf);
+
+impl Drop for Unmount {
+    fn drop(&mut self) {
+        let _ = std::process::Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+/// A cluster with the volume `data` on `mnt`, as the task `mount` on r0-proc0.
+fn with_mount(class: &str) -> (Unmount, Cluster) {
+    let cluster = Cluster::up();
+    apply_restarting_class(&cluster);
+    cluster.ok(&["volume", "create", "data", "--size", "64MiB"]);
+    let said = cluster.ok(&["volume", "mount", "data", "mnt", "--name", "mount", "--fate", class, "--on", "r0-proc0"]);
+    assert!(said.starts_with("mounted data"), "{said}");
+    (Unmount(cluster.scratch("mnt")), cluster)
+}
+
+/// It has a file open only for moments, and exits at its first I/O error.
+const WRITER: &str =
+    "set -e; echo life >> mnt/lives; sync mnt/lives; echo alive; while :; do echo > mnt/x; sleep 0.01; done";
+
+fn victims(cluster: &Cluster, part: &str) -> String {
+    cluster.ok(&["what-if", part])
+}
+
+#[test]
+fn a_restart_waits_until_the_old_processes_have_gone() {
+    let cluster = Cluster::up();
+    fs::write(cluster.scratch("fate.toml"), "[class.slow]\nrestart = true\nsignal = 'SIGTERM'\ngrace = '1s'").unwrap();
+    cluster.ok(&["fate", "apply", "fate.toml"]);
+    // The lock stands for a port. A process in a session of its own holds it, and ignores its notice.
+    let script = "trap '' TERM; exec setsid -w flock -n port sh -c 'echo alive; exec sleep 1000 >/dev/null 2>&1'";
+    cluster.ok(&detach("--name web --fate slow", script));
+    let mut life = nth_life(&cluster, "web", 1);
+    let failures: [&dyn Fn(&str); 3] =
+        [&|part| cluster.kill(part), &|part| drop(cluster.ok(&["declare-dead", part])), &|part| cluster.pause(part)];
+    for (lives, failure) in (2..).zip(failures) {
+        let old = life;
+        failure(&old.processor);
+        life = nth_life(&cluster, "web", lives);
+        assert_eq!(process_state(old.pid.unwrap()), None);
+        if lives == 4 {
+            cluster.resume(&old.processor);
+            cluster.wait_part(&old.processor, PartHealth::Live);
+        }
+    }
+    assert_eq!(nth_life(&cluster, "web", 4).id, life.id, "the processor blade that came back disturbed it");
+    cluster.run(&["stop", "web", "--timeout", "1ms"]).refused("was killed");
+}
+
+#[test]
+fn a_class_restarts_on_a_non_zero_exit_and_a_restart_that_cannot_start_keeps_trying() {
+    let cluster = Cluster::up();
+    fs::write(cluster.scratch("fate.toml"), "[class.a]\nrestart = true\n[class.b]\nextends = 'a'\nfails_on = 'error'")
+        .unwrap();
+    cluster.ok(&["fate", "apply", "fate.toml"]);
+    cluster.ok(&detach("--name job --fate b", "echo try >> tries; [ $(wc -l < tries) = 3 ]"));
+    cluster.wait_task("job", |task| task.exit_status == Some(0));
+    assert_eq!(fs::read_to_string(cluster.scratch("tries")).unwrap().lines().count(), 3);
+
+    let link = cluster.scratch("shell");
+    let start = ["run", "--local", "8MiB", "--detach", "--name", "web", "--fate"];
+    let program = ["--", "./shell", "-c", "echo alive; exec sleep 1000"];
+    cluster.run(&[&start[..], &["b"], &program].concat()).status.code().filter(|code| *code == 127).unwrap();
+    std::os::unix::fs::symlink("/bin/sh", &link).unwrap();
+    // The name becomes free only if the first attempt is not restarted.
+    wait_until("the name to be free", || cluster.run(&[&start[..], &["a"], &program].concat()).status.success());
+    let pid = nth_life(&cluster, "web", 1).pid.unwrap();
+    fs::remove_file(&link).unwrap();
+    signal(pid, Signal::KILL);
+    wait_until("two failed starts", || cluster.ok(&["logs", "web"]).matches("cannot run").count() >= 2);
+    std::os::unix::fs::symlink("/bin/sh", &link).unwrap();
+    nth_life(&cluster, "web", 2);
+}
+
+#[test]
+fn a_mount_comes_back_and_then_its_user() {
+    let (_unmount, cluster) = with_mount("service");
+    cluster.ok(&detach("--name writer --fate service --on r0-proc1", WRITER));
+    nth_life(&cluster, "writer", 1);
+    let failures: [&dyn Fn(&TaskStatus); 5] = [
+        &|mount| signal(mount.pid.unwrap(), Signal::KILL),
+        &|mount| drop(cluster.ok(&["restart", &mount.processor])),
+        &|mount| cluster.kill(&mount.processor),
+        &|mount| cluster.pause(&mount.processor),
+        &|_| {
+            cluster.ok(&["down"]);
+            cluster.ok(&["up", "--detach"]);
+        },
+    ];
+    for (lives, failure) in (2..).zip(failures) {
+        let mount = cluster.wait_task("mount", |task| task.state == TaskHealth::Running && task.pid.is_some());
+        assert!(victims(&cluster, &mount.processor).contains("writer"));
+        failure(&mount);
+        nth_life(&cluster, "writer", lives);
+        assert_eq!(fs::read_to_string(cluster.scratch("mnt/lives")).unwrap().lines().count(), lives);
+        if lives == 2 {
+            assert!(cluster.ok(&["why", "writer"]).contains("uses the file system of task mount"));
+        } else if lives == 5 {
+            cluster.resume(&mount.processor);
+        }
+    }
+    cluster.ok(&["stop", "writer"]);
+    cluster.ok(&["stop", "mount"]);
+    assert_eq!(fs::read_dir(cluster.scratch("mnt")).unwrap().count(), 0, "something was written beneath the mount");
+}
+
+#[test]
+fn only_the_users_of_a_mount_die_with_it_and_they_wait_until_it_is_back() {
+    let (unmount, cluster) = with_mount("mirrored");
+    let reader = "ls mnt > /dev/null; echo alive; exec sleep 1000";
+    let tasks = [
+        ("writer", "--fate service", WRITER),
+        ("reader", "--fate mirrored", reader),
+        ("outsider", "--fate independent", reader),
+        ("bystander", "--fate mirrored", "echo alive; exec sleep 1000"),
+    ];
+    for (name, class, script) in tasks {
+        cluster.ok(&detach(&format!("--name {name} {class} --on r0-proc1"), script));
+        nth_life(&cluster, name, 1);
+    }
+    let forecast = victims(&cluster, "r0-proc0");
+    assert_eq!(tasks.map(|(name, ..)| forecast.contains(name)), [true, true, false, false], "{forecast}");
+
+    cluster.kill("r0-proc0");
+    cluster.wait_task("mount", |task| task.state == TaskHealth::Failed);
+    let states = tasks.map(|(name, ..)| cluster.wait_task(name, |_| true).state);
+    assert_eq!(states, [TaskHealth::Failed, TaskHealth::Failed, TaskHealth::Running, TaskHealth::Running]);
+    cluster.start("r0-proc0");
+
+    drop(unmount);
+    cluster.ok(&["volume", "mount", "data", "mnt"]);
+    nth_life(&cluster, "writer", 2);
+}
