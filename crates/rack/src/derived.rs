@@ -50,8 +50,8 @@ impl Rack {
         self.view().derived_from(region).next().is_some() || self.view().pending.iter().any(maps_it)
     }
 
-    /// Makes a running task's clean end wait for a survey if it could make or end a link, or if it uses a mount.
-    /// Says whether it waits.
+    /// Makes a running task's clean end wait for a survey if it could make or end a link, or if it has an error
+    /// status and uses a mount. Says whether it waits.
     pub(crate) fn defer_end(&mut self, task: TaskId, end: &TaskEnd) -> bool {
         if self.state.pending_ends.contains_key(&task) {
             return true;
@@ -65,7 +65,7 @@ impl Rack {
             && (self.taintable_mappings(task))
                 .any(|(_, row)| (may_link && may_be_open(row.region)) || self.openness_matters(row.region));
         // A program can exit of a dead mount's I/O errors before that death has been declared.
-        let waits = bears_on_links || self.uses_mount(task);
+        let waits = bears_on_links || (*end != TaskEnd::exited(0) && self.uses_mount(task));
         if waits {
             self.record(Change::Pending(Pending::End(task), true));
             self.state.pending_ends.insert(task, end.clone());

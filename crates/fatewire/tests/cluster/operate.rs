@@ -417,7 +417,7 @@ fn tenants_keep_to_their_quotas_and_their_own_things() {
     as_small("region create more --size 1G").ok();
     assert_eq!(
         json(&cluster, "tenant list --tenant small")[0]["quota"],
-        json!({"memory": null, "storage": null, "tasks": 1, "regions": null})
+        json!({"memory": null, "storage": null, "tasks": 1, "regions": null, "local": null})
     );
 }
 

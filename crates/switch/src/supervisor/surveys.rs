@@ -6,7 +6,8 @@ use fatewire_wire::command::{Command, Outcome, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::{Pending, Survey};
 use fatewire_wire::domain::Edge;
-use fatewire_wire::{SwitchEpoch, Time, Version};
+use fatewire_wire::{SwitchEpoch, TaskId, Time, Version};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -17,6 +18,8 @@ pub struct Surveys {
     in_flight: Option<RequestId>,
     /// The next survey waits for these rows, and this time.
     not_before: (Version, Time),
+    /// When the pending end of each user of a mount was first seen.
+    first_seen: BTreeMap<TaskId, Time>,
 }
 
 impl Surveys {
@@ -30,9 +33,9 @@ impl Surveys {
             return self.not_before.1;
         }
         let mut survey = Survey::of(view, |id| base.loader.touch(id).filter(|touch| touch.edge != Edge::NONE));
-        // A held user of a mount may have exited only because that mount is dead, so its end waits for the verdict.
+        self.first_seen.retain(|task, _| view.pending.contains(&Pending::End(*task)));
         survey.steps.retain(|step| match step {
-            Pending::End(task) => !case.holds(*task) || view.tasks.get(task).is_none_or(|row| row.mounts.is_empty()),
+            Pending::End(task) => self.mounts_have_outlived(now, base, case, *task),
             Pending::Unmap(_) | Pending::Recheck(_) => true,
         });
         if survey.steps.is_empty() {
@@ -40,6 +43,16 @@ impl Surveys {
         }
         self.in_flight = Some(base.uplink.propose(now, Command::Survey { switch, survey }));
         Time::NEVER
+    }
+
+    /// A program may have exited only because one of its mounts is dead. So its end waits until each mount's processor
+    /// blade has been heard from since, and while the mount is held.
+    fn mounts_have_outlived(&mut self, now: Time, base: &Base, case: &Case, task: TaskId) -> bool {
+        let tasks = &base.uplink.view().tasks;
+        tasks.get(&task).into_iter().flat_map(|row| &row.mounts).all(|mount| {
+            let waited = now.since(*self.first_seen.entry(task).or_insert(now));
+            tasks.get(mount).is_none_or(|row| base.watch.quiet(row.processor) < waited && !case.holds(*mount))
+        })
     }
 
     pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome) {
