@@ -15,7 +15,7 @@ pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
 pub use fuse::show;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;
-pub use users::Users;
+pub use users::OpenWatcher;
 
 use std::io;
 use std::path::PathBuf;

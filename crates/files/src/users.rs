@@ -17,7 +17,7 @@ use std::sync::{Mutex, PoisonError};
 /// The kernel opens each file for this process too, which may need the device. So the process that serves the device
 /// must not be the one that has this.
 #[derive(Debug)]
-pub struct Users {
+pub struct OpenWatcher {
     group: Fanotify,
     /// By the id of the thread that traces.
     tracers: Mutex<HashMap<u32, Tracer>>,
@@ -51,8 +51,8 @@ fn status_field(pid: u32, name: &str) -> Option<u32> {
     String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()
 }
 
-impl Users {
-    /// Makes every open on the file system wait for [`Users::serve`].
+impl OpenWatcher {
+    /// Makes every open on the file system wait for [`OpenWatcher::serve`].
     pub fn watch(place: &Place) -> Result<Self, Error> {
         let watch = || {
             let flags = InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC | InitFlags::FAN_UNLIMITED_QUEUE;
@@ -68,7 +68,7 @@ impl Users {
     }
 
     /// Answers opens for ever. `report` gets the process id of each new tracer,
-    /// and [`Users::answer`] must follow.
+    /// and [`OpenWatcher::answer`] must follow.
     pub fn serve(&self, report: impl Fn(u32)) -> ! {
         loop {
             // An error means that the kernel has refused one open, whose file it could not open for this process.

@@ -8,6 +8,7 @@ use crate::endings::Batch;
 use crate::host::{Chore, Host};
 use crate::machine::Errand;
 use crate::questions::acts_for;
+use crate::task::Stage;
 use fatewire_port::gate::Gauge;
 use fatewire_wire::command::{Command, NewTask};
 use fatewire_wire::service::{Ending, Progress, ServiceRow};
@@ -136,6 +137,8 @@ impl<H: Host> Processor<H> {
             let verdict = match (attempt.task.filter(|_| !attempt.unstarted), attempt.again) {
                 // A first attempt that cannot start is its caller's mistake. A later one may find things mended.
                 (None, _) => attempt.exited.then_some(attempt.row.attempt > 0),
+                // A declaration can still overtake a close that has not been committed.
+                (Some(task), _) if self.tasks.get(&task).is_some_and(|task| task.stage == Stage::Closing) => None,
                 // The next attempt may want the same files and ports, so it waits for this one's process to go.
                 (Some(_), again) => again.filter(|again| !again || attempt.exited),
             };

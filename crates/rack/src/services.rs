@@ -117,7 +117,7 @@ impl Rack {
         check_name("tenant", &tenant)?;
         let name = self.task_name(&tenant, name)?;
         let namesake = self.service_named(&tenant, &name);
-        if namesake.is_some_and(|id| !self.state.services.all[&id].is_given_up()) {
+        if namesake.is_some_and(|id| !self.is_over(&self.state.services.all[&id])) {
             return invalid(format!("a detached task is named {name}; pick another name, or `fatewire stop {name}`"));
         }
         self.check_task_quota(&tenant)?;
@@ -147,11 +147,19 @@ impl Rack {
             None => self.pick_processor(&service).unwrap_or(via.part),
         };
         self.check_local(&service.tenant, part, 0, local_bytes)?;
-        namesake.into_iter().for_each(|id| drop(self.state.services.all.remove(&id)));
+        if namesake.is_some() {
+            self.remove_service(&service.tenant, &name)?;
+        }
         let id = ServiceId(self.next_id());
         self.state.services.all.insert(id, service);
         self.assign(id, part);
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
+    }
+
+    /// Whether a service has been given up, or its task has ended cleanly and its processor blade has yet to say so.
+    fn is_over(&self, service: &Service) -> bool {
+        let has_exited = |task| self.state.history.exits().any(|exit| exit.task.id == task);
+        self.follows(RULES_OF_PROTOCOL_2) && (service.is_given_up() || service.task.is_some_and(has_exited))
     }
 
     fn check_room_for_service(&self, tenant: &str, launch_bytes: usize) -> Step {

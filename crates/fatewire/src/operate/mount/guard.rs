@@ -7,7 +7,7 @@
 use crate::cli;
 use anyhow::{Context, bail};
 use fatewire_client::{Error, Refusal, Task};
-use fatewire_files::{Place, Users};
+use fatewire_files::{OpenWatcher, Place};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -88,7 +88,7 @@ pub fn run(Args { path, device_number }: Args) -> anyhow::Result<()> {
     let (place, say) = (Place { path, device_number }, |line: String| drop(writeln!(std::io::stdout(), "{line}")));
     // Each open that waits, and each user, takes a descriptor.
     fatewire_net::raise_descriptor_limit();
-    let users = Arc::new(Users::watch(&place).inspect_err(|error| say(error.to_string()))?);
+    let users = Arc::new(OpenWatcher::watch(&place).inspect_err(|error| say(error.to_string()))?);
     say(String::new());
     let watcher = users.clone();
     std::thread::spawn(move || watcher.serve(|pid| say(pid.to_string())));
