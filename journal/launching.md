@@ -22,7 +22,9 @@ scheduling group, and lanes that share a core rely on yielding to each other. Th
 
 - *Probing for a free port is enough.* With eight test clusters starting at once, a controller replica once found its
   port taken between the probe and its own bind. `up` now holds each port, bound and not listening, until the replica
-  listens. A replica that is down can still lose its port to another program; `start` then says so.
+  listens. Under overload a restarted replica later found its port taken too. We have no log of the taker, but another `up` could pick
+  that port while the replica was down. A cluster's ports now come from one block, which is taken only if all of it is free. They
+  can still be lost to another program, or while every replica is down; `start` then says so.
 - *If any part fails to start, stop them all.* It is tidy for a new folder. In a used one it let one damaged blade keep
   every volume offline, and it stopped the very replicas that must hear `controller replace --force`. Now the others stay.
 

@@ -16,6 +16,9 @@ pub const HOST: &str = "localhost";
 /// The ports that controllers pick from. The kernel's own choices start above them, so no outgoing connection
 /// takes a replica's port while that replica is down.
 const PORTS: Range<u16> = 10_000..32_768;
+/// A cluster takes its ports from one block of this many, all of which must be free. So while any of its replicas
+/// runs, no other cluster takes the ports of one that is down.
+const BLOCK_PORTS: u16 = 2 * CONTROLLERS_MAX;
 const PORT_TRIES_MAX: usize = 1000;
 
 /// The shape that was asked for. What is left out keeps its present value, or in a new folder gets its default.
@@ -118,19 +121,34 @@ impl Counts {
 ///
 /// Until the returned sockets are dropped, no other `up` can pick those ports, and the replicas can listen on them.
 pub fn place_controllers(config: &mut Config) -> anyhow::Result<Vec<Socket>> {
-    let mut held = Vec::new();
+    let blocks = PORTS.start / BLOCK_PORTS + 1..PORTS.end / BLOCK_PORTS;
+    place_in(config, std::iter::repeat_with(|| rand::random_range(blocks.clone())).take(PORT_TRIES_MAX))
+}
+
+/// The same, with new ports from the first of these blocks that is free.
+fn place_in(config: &mut Config, mut blocks: impl Iterator<Item = u16>) -> anyhow::Result<Vec<Socket>> {
+    let (mut held, mut spare) = (Vec::new(), Vec::new());
     let mut choose = |old: Option<SocketAddr>| {
-        let kept = old.filter(|old| old.port() != 0).map(|old| (old, true));
-        let random = std::iter::repeat_with(|| ((Ipv4Addr::LOCALHOST, rand::random_range(PORTS)).into(), false));
-        let mut tries = kept.into_iter().chain(random.take(PORT_TRIES_MAX));
-        let free = tries.find(|&(address, ours)| reserve(address, ours).map(|socket| held.push(socket)).is_ok());
-        free.map(|(address, _)| address).context("found no free loopback port; check that the loopback interface is up")
+        let kept = old.filter(|old| old.port() != 0).and_then(|old| Some((old, reserve(old, true).ok()?)));
+        if kept.is_none() && spare.is_empty() {
+            spare = blocks.find_map(reserve_block).unwrap_or_default();
+        }
+        let chosen = kept.or_else(|| spare.pop());
+        let (address, socket) =
+            chosen.context("found no free loopback port; check that the loopback interface is up")?;
+        held.push(socket);
+        anyhow::Ok(address)
     };
     for part in config.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
         part.bind = choose(Some(part.bind))?;
         part.http = Some(choose(part.http)?);
     }
     Ok(held)
+}
+
+fn reserve_block(block: u16) -> Option<Vec<(SocketAddr, Socket)>> {
+    let addresses = (block * BLOCK_PORTS..(block + 1) * BLOCK_PORTS).map(|port| (Ipv4Addr::LOCALHOST, port).into());
+    addresses.map(|address| Some((address, reserve(address, false).ok()?))).collect()
 }
 
 /// Binds without listening. Such a socket refuses a later bind that lacks `SO_REUSEADDR`, as a search for a new port
@@ -179,6 +197,15 @@ mod tests {
         assert!(reserve(address, false).is_err());
         let _replica = fatewire_net::Listener::bind(address).unwrap();
         assert!(reserve(address, true).is_err());
+    }
+
+    #[test]
+    fn the_port_of_a_replica_that_is_down_is_not_given_to_another_cluster() {
+        let [mut first, mut second] = [(); 2].map(|()| grown(&[(Counts::default(), None)]).unwrap());
+        let mut held = place_controllers(&mut first).unwrap();
+        held.truncate(1);
+        let blocks = first.of_kind(PartKind::Controller).flat_map(|part| [part.bind, part.http.unwrap()]);
+        assert!(place_in(&mut second, blocks.map(|address| address.port() / BLOCK_PORTS)).is_err());
     }
 
     #[test]
