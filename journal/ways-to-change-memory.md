@@ -84,7 +84,9 @@ All of these were reasoned through, and only the task-wide filter was tried.
 | A direct descriptor on NFS, by a Unix socket | On a host with such a mount, `recvmsg` stops, and the process's descriptors are checked before it returns. Without that, a read made at once was lost in both of two runs on Linux 6.12. |
 | The same by `pidfd_getfd` | It is checked like an `open`. |
 | The same, opened by a ring or received by its `recvmsg` | On such a host those requests get `EACCES`. |
-| The same, registered with a ring and then closed | Once a task has registered files, eviction never resumes. Without that it resumed after 1.1 s on Linux 6.12. |
+| The same, closed while a read of it goes on | Eviction never resumes in a task that has made a ring or an AIO context. Nor does it while a thread waits for storage in a read. This replaced a rule for a ring's registered files alone. |
+| A shared descriptor on NFS that gets the flag from outside | A readable file that was inherited, or was open when control data arrived, counts as direct while it is open. Output files are not affected. |
+| A descriptor from a mount that is made after the task began | Neither a filter nor a ring's restrictions can be added later. So a reclaimer polls the list of mounts before each batch, and from then on a Unix socket or a ring counts as such a descriptor. |
 | An inherited ring, which has no restriction | The program stays local. Only an exec from an unpaged process is checked. |
 | A ring by `pidfd_getfd` | `EPERM` |
 | A shared mapping of a file that the task serves by FUSE | `ENODEV`. Its `munmap` waits for the server while it holds the lock that the tracer needs, and the server's next call waits for the tracer. |
@@ -94,10 +96,11 @@ most such hosts would not page at all. Probing the address space's lock before e
 
 ## What is left
 
-- A direct descriptor on NFS is found only by a scan, twice a second, if a process outside the task sets its flag, or if it
-  arrives without an `open` on a host that had no such mount when the task started. To close the first, any shared descriptor on NFS
-  would have to stop eviction, even a redirected standard input. To close the second, every `recvmsg` on every host would have to
-  stop, since neither a filter nor a ring's restrictions can be added later from outside.
-- Eviction resumes about a second after the last such descriptor is closed, even if an asynchronous read of it is still in flight.
+- A direct descriptor on NFS is found only by a scan, twice a second, if the task hands it out and it gets the flag there, or if it
+  arrives from a mount that `run` cannot see. To close the first, every `sendmsg` would have to stop, and an outsider could still take
+  the descriptor with `pidfd_getfd`. To close the second, every `recvmsg` on every host would have to stop.
+- A batch that was claimed before a mount is still evicted after it.
+- A server with a Unix socket grows past its cap once NFS is first mounted on its host. That is far likelier than the read that it
+  guards against, but it is told on stderr and loses nothing. Stopping all of its calls from then on would keep it paged, and was not built.
 - The tracer can still wait for an address space's lock while a FUSE or NFS server outside the task hangs. With a server inside
   the task it can wait if a shared mapping is made writable by `mprotect`, or if a fault on a served file is on its second try.

@@ -14,6 +14,7 @@
 #[allow(dead_code, reason = "some of it is for the stub")]
 #[path = "../stub/abi.rs"]
 mod abi;
+mod bar;
 mod bpf;
 mod budget;
 mod cache;

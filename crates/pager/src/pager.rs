@@ -11,6 +11,7 @@ use fatewire_sys::uffd::Uffd;
 use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::abi::PAGE;
+use crate::bar::Bar;
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::crew::{self, Crew, lock};
@@ -80,8 +81,7 @@ pub struct Pager {
     pub objects: Objects,
     /// Whether some space has starved since the tracer last looked.
     pub has_starved: AtomicBool,
-    /// Whether direct I/O could be writing to any page without a pin, so that none may be evicted.
-    pub eviction_barred: AtomicBool,
+    pub bar: Bar,
 
     failure: OnceLock<Failure>,
     /// Wakes the tracer.
@@ -125,7 +125,7 @@ impl Pager {
             sharing: Sharing::default(),
             objects: Objects::default(),
             has_starved: false.into(),
-            eviction_barred: false.into(),
+            bar: Bar::default(),
             failure: OnceLock::new(),
             alarm: bell()?,
         }))

@@ -7,8 +7,6 @@ use crate::raw::check;
 
 /// The `io_uring_register` operation that enables a ring.
 pub const ENABLE: u32 = 12;
-/// The operations `IORING_REGISTER_FILES` and `IORING_REGISTER_FILES2`, which give a ring a table of open files.
-pub const REGISTER_FILES: [i32; 2] = [2, 13];
 const REGISTER_PROBE: u32 = 8;
 const REGISTER_RESTRICTIONS: u32 = 11;
 /// The request `IORING_OP_MADVISE`.

@@ -39,3 +39,23 @@ fn a_direct_read_through_a_descriptor_from_outside_is_not_lost() {
     command.arg("send").arg(file.path()).args([FATEWIRE, "run", "--local", "2MiB", "--", &program]);
     assert_eq!(output(&mut command).ok(), "right\n");
 }
+
+/// Without the NFS mount of `scripts/guest`, all but the first of these show that eviction goes on.
+#[test]
+fn nothing_is_evicted_while_a_direct_read_could_go_unseen() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "outsiders", &[]);
+    let folder = std::env::var("FATEWIRE_TEST_NFS").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+    let file = tempfile::NamedTempFile::new_in(folder).unwrap();
+    let (file, run) = (file.path().display(), format!("{FATEWIRE} run --local 2MiB -- {program}"));
+    let unmounted = "mkdir later; unshare --mount sh -ec 'umount --all --lazy --types nfs4,9p; exec \"$@\"' sh";
+    let scripts = [
+        format!("{run} an_asynchronous_read_may_outlive_its_descriptor {file}"),
+        format!("{run} an_inherited_descriptor_may_get_the_flag_from_outside < {file}"),
+        format!("{run} a_received_descriptor_may_get_the_flag_from_outside {file}"),
+        format!("{unmounted} {run} a_descriptor_may_arrive_from_a_later_mount later"),
+    ];
+    let ended = scripts.map(|script| output(cluster.program("sh").args(["-c", &script])));
+    assert!(ended.iter().all(|ended| ended.stdout == "right\n"), "{ended:#?}");
+    assert!(ended[0].stderr.contains("its memory stays local"), "{ended:#?}");
+}

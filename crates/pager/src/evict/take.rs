@@ -246,7 +246,7 @@ fn unshare(space: &Space, pages: &[u64]) {
 /// Makes `Moving` those of the pages that may be evicted by this action.
 fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
-    let must_stay = pager.eviction_barred.load(SeqCst) || space.page_map.get().is_none();
+    let must_stay = pager.bar.is_set() || space.page_map.get().is_none();
     let mut claim = Claim::default();
     if table.is_paused() || (action == action::FREE && must_move(space)) {
         return claim;

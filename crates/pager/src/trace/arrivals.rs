@@ -1,26 +1,33 @@
 //! Descriptors that reach a task without an `open`, on a host where one could be for direct I/O without pins.
 //!
-//! Watching for them costs a stop for each `recvmsg`, so it is done only where such a file system is mounted.
-
-use std::fs;
+//! Watching for them costs a stop for each `recvmsg`, so it is done only where such a file system is mounted when the
+//! task begins. If one is mounted later, nothing is evicted while the task has a Unix socket or a ring.
 
 use fatewire_sys::ptrace::{Registers, Tracee};
 use rustix::net::{AddressFamily, sockopt};
 
 use super::calls::Call;
 use super::inject::take_descriptor;
+use super::small::read_if_present;
 
-/// The file systems that are known to write to a direct read's buffer without pinning it, or without marking it dirty.
-const UNPINNED: &[&str] = &["9p", "ceph", "cifs", "lustre", "nfs", "nfs4", "smb3"];
-
-/// Whether this host has one of them mounted.
+/// Whether this host has such a file system mounted.
 pub fn must_watch() -> bool {
-    let mounts = fs::read("/proc/self/mounts").unwrap_or_default();
-    String::from_utf8_lossy(&mounts).lines().filter_map(|line| line.split(' ').nth(2)).any(|it| UNPINNED.contains(&it))
+    !crate::bar::unpinned_devices().is_empty()
 }
 
-/// Deals with the entry to `recvmsg` or `recvmmsg`. Only a Unix socket passes descriptors.
+/// Deals with the entry to `recvmsg` or `recvmmsg`.
 pub(super) fn enter_receive(id: Tracee, call: &Registers) -> Option<Call> {
-    let family = take_descriptor(id, call.rdi).and_then(|socket| Ok(sockopt::socket_domain(socket)?));
-    family.map_or(true, |family| family == AddressFamily::UNIX).then_some(Call::Receive)
+    may_pass_descriptors(id, call.rdi).then_some(Call::Receive)
+}
+
+/// Whether a socket is a Unix socket, or cannot be looked at.
+pub(super) fn may_pass_descriptors(id: Tracee, socket: u64) -> bool {
+    let family = take_descriptor(id, socket).and_then(|socket| Ok(sockopt::socket_domain(socket)?));
+    family.map_or(true, |family| family == AddressFamily::UNIX)
+}
+
+/// Whether a [`Call::Receive`] that has succeeded may have brought a descriptor.
+pub(super) fn may_have_received(id: Tracee, call: &Registers) -> bool {
+    let control_bytes = call.rsi.saturating_add(std::mem::offset_of!(libc::msghdr, msg_controllen) as u64);
+    call.orig_rax.cast_signed() != libc::SYS_recvmsg || read_if_present(id, control_bytes) != Some(0)
 }

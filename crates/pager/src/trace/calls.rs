@@ -9,7 +9,7 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use foldhash::HashMap;
 
 use super::advice::exit_guard;
-use super::arrivals::enter_receive;
+use super::arrivals::{enter_receive, may_have_received};
 use super::discard::Discard;
 use super::mappings::{adopt, exit_mremap};
 use super::rings::enter_taking_descriptor;
@@ -196,7 +196,9 @@ impl Tracer {
             (&Call::MapShared { flags }, _) => return self.exit_shared_mmap(id, &space, registers, flags),
             (Call::Remove, _) => return self.exit_removal(id, &registers),
             (Call::Receive, _) => {
-                result.map_or(Ok(()), |_| self.check_all_descriptors(id))?;
+                if result.is_some() && may_have_received(id, &registers) {
+                    self.check_foreign_descriptors(id)?;
+                }
                 self.release(id);
                 // A call that has been cut short is finished at the stop that this brings.
                 id.interrupt()?;

@@ -1,6 +1,5 @@
 //! The seccomp filter, which picks the few calls that the tracer must see.
 
-use fatewire_sys::ring::REGISTER_FILES;
 use fatewire_sys::tenant::Instruction;
 
 use super::kept::{FUTEX_OPERATION, FUTEX_WRITES};
@@ -89,13 +88,12 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_pwritev, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
         (SYS_preadv2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
         (SYS_pwritev2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
+        (SYS_io_setup, &[]),
         (SYS_io_uring_setup, &[]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, ENABLE_RINGS)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS2)]),
         (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_PBUF_RING)]),
-        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_FILES[0])]),
-        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_FILES[1])]),
         (SYS_mlockall, &[]),
         (SYS_fork, &[]),
         (SYS_vfork, &[]),
@@ -118,6 +116,12 @@ const TRACED: &[(i64, &[Test])] = {
 
 /// These stop too if descriptors are watched as they arrive.
 const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
+
+/// These stop in their place otherwise, since a file system that is mounted later makes a Unix socket a risk.
+const UNIX_SOCKETS: &[(i64, &[Test])] = {
+    const IS_UNIX: &[Test] = &[Test::Is(argument(0), -1, libc::AF_UNIX)];
+    &[(libc::SYS_socket, IS_UNIX), (libc::SYS_socketpair, IS_UNIX)]
+};
 
 /// These stop too if the task has mapped files.
 const SUBMITTING: &[(i64, &[Test])] = &[
@@ -167,7 +171,8 @@ pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     }
     program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE | TAG)]);
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
-    let optional = RECEIVING.iter().filter(|_| watches_arrivals).chain(SUBMITTING.iter().filter(|_| has_maps));
+    let arrivals = if watches_arrivals { RECEIVING } else { UNIX_SOCKETS };
+    let optional = arrivals.iter().chain(SUBMITTING.iter().filter(|_| has_maps));
     for (number, tests) in TRACED.iter().chain(optional) {
         let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
         let number = u32::try_from(*number).expect("call numbers are small");

@@ -92,7 +92,11 @@ impl Tracer {
         self.threads.insert(id, Thread { confinement, ..Thread::new(id, Phase::Running) });
 
         if !std::mem::replace(&mut self.started, true) {
-            self.check_inherited_descriptors(id);
+            if !self.watches_arrivals {
+                self.pager.bar.watch_mounts();
+            }
+            // No eviction can be under way, so there is none to wait for.
+            let _ = self.check_foreign_descriptors(id);
         }
         let saved = Registers { rax: 0, ..id.registers()? };
         let obstacle = if saved.cs != CODE_SEGMENT_64_BIT {
@@ -365,7 +369,8 @@ impl Tracer {
         let space = self.pager.add_space(uffd, origin.into(), Table::default()).map_err(Hitch::Fatal)?;
         let place = self.add_image(space, heap_end).space.place;
         if self.watches_arrivals {
-            self.check_inherited_descriptors(id);
+            // The evictions that it would wait for are in other address spaces.
+            let _ = self.check_all_descriptors(id);
         }
         let has_run = self.thread(id).small.is_some();
         self.outgrow(id, place);

@@ -34,6 +34,7 @@ impl Tracer {
         space: &Arc<Space>,
         registers: &Registers,
     ) -> Result<Option<Call>, Hitch> {
+        self.check_new_ring()?;
         let address = registers.rsi.saturating_add(FLAGS_OFFSET);
         self.bring_in(id, Arc::clone(space), span(address, 8))?;
         let flags = id.read_word(address);
@@ -65,9 +66,7 @@ impl Tracer {
     }
 
     pub(super) fn enter_ring_register(&mut self, id: Tracee, registers: &Registers) -> Handled {
-        if ring::REGISTER_FILES.contains(&(int(registers.rsi) & i32::MAX)) {
-            self.direct_scans.may_miss_files = true;
-        } else if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
+        if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
             if let Some(image) = self.image(id) {
                 image.has_registered.store(true, SeqCst);
                 let space = Arc::clone(&image.space);
@@ -99,7 +98,7 @@ pub(super) fn enter_taking_descriptor(id: Tracee, call: &Registers) -> Result<Op
     if is_ring(format!("/proc/{owner}/fd/{}", int(call.rsi))) {
         return refuse(id, call, libc::EPERM).map(|()| None);
     }
-    Ok(Some(Call::Open))
+    Ok(Some(Call::Receive))
 }
 
 /// Whether the process has a descriptor of any ring.

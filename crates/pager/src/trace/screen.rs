@@ -36,6 +36,14 @@ impl Tracer {
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
             libc::SYS_io_submit => self.enter_submit(id),
             libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => self.enter_splice(id),
+            libc::SYS_socket | libc::SYS_socketpair => {
+                self.check_new_socket()?;
+                self.resume(id, Resume::Run(0))
+            }
+            libc::SYS_io_setup => {
+                self.direct_scans.has_aio = true;
+                self.resume(id, Resume::Run(0))
+            }
             libc::SYS_kill => self.enter_kill(id),
             _ if let Some(handled) = self.enter_shared_call(id, number) => handled,
             libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 
+use super::arrivals::may_pass_descriptors;
 use super::calls::has;
 use super::inject::UNEVICTABLE_SHARE;
 use super::screen::int;
@@ -105,7 +106,7 @@ impl Tracer {
                 true
             }
             libc::SYS_mprotect | libc::SYS_execve | libc::SYS_execveat | libc::SYS_exit => true,
-            libc::SYS_recvmsg | libc::SYS_recvmmsg => true,
+            libc::SYS_recvmsg | libc::SYS_recvmmsg => !may_pass_descriptors(id, call.rdi),
             _ => false,
         };
         if may_run { self.resume(id, Resume::Run(0)) } else { self.attach_before(id, call) }
