@@ -47,6 +47,8 @@ pub const FAVOUR: i32 = 10;
 pub struct Idle {
     /// The longest that one wait polls.
     pub window: Duration,
+    /// The thread's machine does not let it poll at present.
+    pub is_forbidden: bool,
     /// The thread has done something since its last wait that may have woken another on its core.
     pub woke_peer: bool,
     /// It is set on a lane that polls only on a core that is spare.
@@ -105,7 +107,9 @@ impl Idle {
     /// When a wait that began at `start` stops polling.
     #[inline]
     fn poll_until(&self, start: Time) -> Time {
-        if self.spare.as_ref().is_some_and(SpareCore::is_away) {
+        if self.is_forbidden {
+            start
+        } else if self.spare.as_ref().is_some_and(SpareCore::is_away) {
             start + spare::PERIOD
         } else if start < self.not_before {
             start

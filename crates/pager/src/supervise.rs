@@ -27,6 +27,9 @@ use crate::{Exit, Failure, Tenant, privilege};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How long to wait for the task's notice after a page was refused, since the notice has the better cause.
 const NOTICE_WAIT: Duration = Duration::from_secs(2);
+/// A pager that has just been held waits this long for its verdict alone. Its threads' stops can be handled later, and
+/// thousands of other pagers may still need the cores to freeze.
+const VERDICT_WAIT: Duration = Duration::from_millis(100);
 /// A held pager asks for slices this short, so that on a busy machine it gets a core as soon as its notice comes.
 const HELD_SLICE: Duration = Duration::from_micros(100);
 
@@ -112,8 +115,11 @@ struct Supervisor<'a> {
 impl Supervisor<'_> {
     fn follow(&mut self) -> Result<Ending, Failure> {
         let mut exit = loop {
-            while let Some(event) = self.events.try_next() {
+            let mut next = self.events.try_next();
+            while let Some(event) = next {
+                let is_held = matches!(event, Event::Held(_));
                 self.obey(event);
+                next = if is_held { self.events.next(Some(VERDICT_WAIT)) } else { self.events.try_next() };
             }
             if self.tenant.has_started() {
                 self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);

@@ -126,6 +126,8 @@ pub struct Tables {
     reign: AtomicU32,
     lease: AtomicU64,
     stamp: AtomicU64,
+    /// Until this time, a large domain's tasks need the cores to freeze and to hear their notices.
+    crowded_until: AtomicU64,
     index: RwLock<Index>,
     /// What the supervisor knows to be wrong, and whose fault that is.
     pub(crate) trouble: ArcSwapOption<String>,
@@ -147,6 +149,7 @@ impl Tables {
             reign: AtomicU32::new(0),
             lease: AtomicU64::new(0),
             stamp: AtomicU64::new(0),
+            crowded_until: AtomicU64::new(0),
             index: RwLock::default(),
             trouble: ArcSwapOption::empty(),
             admitted: (0..sizes.tasks).map(|_| AtomicU64::new(0)).collect(),
@@ -185,6 +188,14 @@ impl Tables {
 
     pub(crate) fn set_lease(&self, until: Time) {
         self.lease.store(until.0, SeqCst);
+    }
+
+    pub(crate) fn is_crowded(&self, now: Time) -> bool {
+        now.0 < self.crowded_until.load(SeqCst)
+    }
+
+    pub(crate) fn set_crowded(&self, until: Time) {
+        self.crowded_until.store(until.0, SeqCst);
     }
 
     /// Rises whenever a request that had to wait might now pass.

@@ -118,6 +118,11 @@ pub trait Machine {
     /// Ends a turn, and returns the latest time at which the next must begin.
     fn tick(&mut self, now: Time, io: &mut impl Io<Self::Mail>) -> Time;
 
+    /// Whether its thread may poll for the next event. Otherwise it sleeps, which shows the kernel that its core is free.
+    fn may_poll(&self, _now: Time) -> bool {
+        true
+    }
+
     /// Set on a control lane once its process must end.
     fn exit(&self) -> Option<Exit> {
         None

@@ -200,7 +200,9 @@ impl<Mail> Driver<Mail> {
         if self.next_tick != Time::default() {
             self.gather(until.min(self.next_tick), &mut |now, event, io| machine.handle(now, event, io));
         }
-        self.next_tick = machine.tick(now(), self).max(Time(1));
+        let time = now();
+        self.next_tick = machine.tick(time, self).max(Time(1));
+        self.idle.is_forbidden = !machine.may_poll(time);
         self.send_queued();
     }
 

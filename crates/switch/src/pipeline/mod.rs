@@ -526,6 +526,10 @@ impl Machine for Pipeline {
         }
     }
 
+    fn may_poll(&self, now: Time) -> bool {
+        !self.shared.tables.is_crowded(now)
+    }
+
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         self.shared.pace.turn_ended(now);
         while let Some(&(at, id)) = self.shared.timers.first().filter(|(at, _)| *at <= now) {

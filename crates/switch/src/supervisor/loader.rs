@@ -17,6 +17,11 @@ use std::time::Duration;
 /// Updates that rows may run ahead of the rate. Holds and fences may run as far ahead again.
 const BURST: u32 = 256;
 
+/// Pipelines stop polling for this long once so many tasks are held. The kernel moves no waiting task to a core on which
+/// a thread polls, so those that queue behind a real-time thread would be the last to freeze and to hear.
+const CROWD_TASKS: usize = 64;
+const CROWD_SPAN: Duration = Duration::from_millis(150);
+
 /// Spaces table updates out in time.
 struct Pace {
     each: Duration,
@@ -252,6 +257,9 @@ impl Loader {
     /// Holds `domain`. If `only`, every other hold lifts.
     pub fn hold(&mut self, now: Time, domain: &Domain, only: bool) {
         let tables = &self.tables;
+        if domain.failed.len() >= CROWD_TASKS {
+            tables.set_crowded(now + CROWD_SPAN);
+        }
         let region = |id| self.regions.get(id).map(|entry| entry.slot);
         let arrays: [(_, Vec<_>); 3] = [
             (&tables.held_tasks, domain.failed.keys().filter_map(|id| Some(self.tasks.get(id)?.slot)).collect()),
