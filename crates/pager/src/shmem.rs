@@ -1,6 +1,6 @@
 //! Paging of shared memory.
 //!
-//! The kernel keeps a file behind each shared anonymous mapping. The pager opens that file as an [`Object`], with one
+//! Behind each such mapping is a file in memory. The pager has that file open as an [`Object`], with one
 //! table for all the processes that map it. A page is evicted by making a hole in the file, and comes back into the
 //! file. Each mapping is registered with its address space's userfaultfd, so a thread that meets a hole waits.
 //!
@@ -78,28 +78,34 @@ impl Objects {
     }
 
     pub fn behind(&self, mapping: &Mapping) -> Option<Arc<Object>> {
-        // A System V segment is on the same device, and has its id for the number of its file.
-        let is_possible = mapping.is_shared && !mapping.name.starts_with(b"/SYSV");
-        crew::read(&self.all).get(&mapping.file).filter(|_| is_possible).cloned()
+        crew::read(&self.all).get(&mapping.file).filter(|object| object.is_behind(mapping)).cloned()
     }
 
     /// What these pages of an address space show of the objects, in order.
     pub fn within(&self, space: &Space, range: Range<u64>) -> io::Result<Vec<Window>> {
         let mut windows = Vec::new();
-        let Some(maps) = space.maps.get().filter(|_| self.is_any()) else { return Ok(windows) };
-        let Range { mut start, end } = addresses(range.start.min(u64::MAX / PAGE)..range.end.min(u64::MAX / PAGE));
-        while start < end
-            && let Some(mapping) = maps.next_shared(start)?.filter(|mapping| mapping.addresses.start < end)
-        {
-            let shown = mapping.addresses.start.max(start)..mapping.addresses.end.min(end);
+        let range = addresses(range.start.min(u64::MAX / PAGE)..range.end.min(u64::MAX / PAGE));
+        for mapping in if self.is_any() { shared_mappings(space, range.clone())? } else { Vec::new() } {
             if let Some(object) = self.behind(&mapping) {
+                let shown = mapping.addresses.start.max(range.start)..mapping.addresses.end.min(range.end);
                 // A mapping may have been made to reach past the end of its file.
                 let offset = |address: u64| (mapping.offset + (address - mapping.addresses.start)).min(object.bytes());
                 let pages = pages(offset(shown.start)..offset(shown.end));
                 windows.push(Window { object, pages, first: shown.start / PAGE });
             }
-            start = shown.end;
         }
         Ok(windows)
     }
+}
+
+/// An address space's shared mappings that overlap these addresses, in order.
+pub fn shared_mappings(space: &Space, mut range: Range<u64>) -> io::Result<Vec<Mapping>> {
+    let mut mappings = Vec::new();
+    while let Some(maps) = space.maps.get().filter(|_| !range.is_empty())
+        && let Some(mapping) = maps.next_shared(range.start)?.filter(|mapping| mapping.addresses.start < range.end)
+    {
+        range.start = mapping.addresses.end;
+        mappings.push(mapping);
+    }
+    Ok(mappings)
 }

@@ -50,14 +50,18 @@ pub mod job {
     pub const START_EVICTOR: u64 = 1;
     /// Enable the io_uring whose descriptor is the third argument.
     pub const ENABLE_RING: u64 = 2;
+    /// Receive a descriptor, and have it mapped.
+    pub const MAP_SHARED: u64 = 3;
 }
 
 /// Why the stub traps: the call's first argument.
 pub mod trap {
     /// The second argument is a socket for the pager to take. While attaching, the third is the anchor.
     pub const CHANNEL: u64 = 0;
-    /// The job is over. The second argument is zero or an error number.
+    /// The job is over. The second argument is zero or an error number, and the third is its result.
     pub const DONE: u64 = 1;
+    /// The second argument is a descriptor. The tracer turns this call into an `mmap` of that.
+    pub const MAP: u64 = 2;
     /// Is added to that number if the error came from making the io_uring.
     pub const FROM_IO_URING: u64 = 1 << 32;
 }

@@ -100,6 +100,18 @@ pub fn trap(reason: u64, value: u64, more: u64) {
     }
 }
 
+/// Has the tracer make the tenant's `mmap` with this descriptor, and returns the result.
+pub fn trap_to_map(fd: u64) -> Result {
+    let result: u64;
+    // SAFETY: the tenant asked for the mapping, and every register that the tracer replaces is given up.
+    unsafe {
+        asm!("syscall", inlateout("rax") u64::from(TRAP_CALL) => result, inlateout("rdi") crate::abi::trap::MAP => _,
+            inlateout("rsi") fd => _, lateout("rdx") _, inlateout("r10") u64::MAX => _, lateout("r8") _,
+            inlateout("r9") 0_u64 => _, lateout("rcx") _, lateout("r11") _, options(nostack));
+    }
+    decode(result)
+}
+
 /// Starts a process in this address space, which runs `entry(argument)`.
 ///
 /// # Safety

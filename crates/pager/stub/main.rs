@@ -34,13 +34,14 @@ extern "C" fn _start() -> ! {
 
 extern "C" fn run(job: u64, base: u64, argument: u64) -> ! {
     let result = match job {
-        job::ATTACH => attach(),
-        job::START_EVICTOR => evictor::start(base),
+        job::ATTACH => attach().map(|()| 0),
+        job::START_EVICTOR => evictor::start(base).map(|()| 0),
         job::ENABLE_RING => enable_ring(argument),
-        _ => Ok(()),
+        job::MAP_SHARED => map_shared(),
+        _ => Ok(0),
     };
     loop {
-        kernel::trap(trap::DONE, result.err().unwrap_or(0), 0);
+        kernel::trap(trap::DONE, result.err().unwrap_or(0), result.unwrap_or(0));
     }
 }
 
@@ -65,11 +66,18 @@ fn attach() -> Result<()> {
     pass_descriptor(kernel::SENDMSG, channel.0, uffd.0).map(drop)
 }
 
-fn enable_ring(ring: u64) -> Result<()> {
+/// Returns the address of the mapping. It needs two descriptors, and leaves none behind.
+fn map_shared() -> Result {
+    let channel = kernel::channel_to_pager(0)?;
+    let file = Fd(pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
+    kernel::trap_to_map(file.0)
+}
+
+fn enable_ring(ring: u64) -> Result {
     const IO_URING_REGISTER: u64 = 427;
     const ENABLE_RINGS: u64 = 12;
     // SAFETY: the call takes no pointers.
-    unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }.map(drop)
+    unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }
 }
 
 /// Sends or receives one byte with one descriptor attached, and returns that descriptor.

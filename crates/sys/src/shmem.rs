@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::ptr;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
@@ -37,9 +37,7 @@ pub enum TakeError {
 impl Shmem {
     /// Takes the lease, and maps the first `bytes` of a file that is open for writing.
     pub fn new(file: File, bytes: usize) -> io::Result<Self> {
-        control(&file, libc::F_SETLEASE, libc::F_WRLCK)?;
-        // Without an owner, the kernel sends no signal when someone waits for the lease.
-        control(&file, libc::F_SETOWN, 0)?;
+        take_lease(&file)?;
         let (uffd, protection) = (Uffd::for_this_process()?, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel picks the address, so nothing is mapped over.
         let mapping = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, MapFlags::SHARED, &file, 0) }?;
@@ -86,6 +84,19 @@ impl Shmem {
         Ok(reader.into())
     }
 
+    /// The runs of bytes that are not holes.
+    pub fn data(&self) -> io::Result<Vec<Range<u64>>> {
+        let (mut runs, mut end) = (Vec::new(), 0);
+        loop {
+            let start = match seek(&self.file, SeekFrom::Data(end)) {
+                Err(rustix::io::Errno::NXIO) => return Ok(runs),
+                start => start?,
+            };
+            end = seek(&self.file, SeekFrom::Hole(start))?;
+            runs.push(start..end);
+        }
+    }
+
     /// Whether nobody else has opened the file, or is waiting to.
     pub fn is_leased(&self) -> bool {
         control(&self.file, libc::F_GETLEASE, 0).is_ok_and(|lease| lease == libc::F_WRLCK.into())
@@ -93,8 +104,7 @@ impl Shmem {
 
     /// Lets others open the file.
     pub fn end_lease(&self) {
-        // It fails only if the lease has ended already.
-        let _ = control(&self.file, libc::F_SETLEASE, libc::F_UNLCK);
+        end_lease(&self.file);
     }
 
     /// Cuts the file to nothing, so that whoever still reaches it gets an error in place of zeros.
@@ -108,6 +118,19 @@ impl Drop for Shmem {
         // SAFETY: the mapping is this value's own, and nothing refers to it.
         let _ = unsafe { mm::munmap(self.start as *mut _, self.bytes) };
     }
+}
+
+/// Makes anyone who opens the file wait. It fails if the file has been opened by name elsewhere, and is still open.
+pub fn take_lease(file: &File) -> io::Result<()> {
+    control(file, libc::F_SETLEASE, libc::F_WRLCK)?;
+    // Without an owner, the kernel sends no signal when someone waits for the lease.
+    control(file, libc::F_SETOWN, 0).map(drop)
+}
+
+/// Lets others open the file.
+pub fn end_lease(file: &File) {
+    // It fails only if the lease has ended already.
+    let _ = control(file, libc::F_SETLEASE, libc::F_UNLCK);
 }
 
 fn control(file: &File, command: i32, argument: i32) -> io::Result<i64> {

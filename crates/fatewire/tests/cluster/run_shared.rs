@@ -1,13 +1,29 @@
-//! Shared anonymous memory goes remote and stays right, and what cannot go is counted.
+//! Shared memory goes remote and stays right, and what cannot go is counted.
 
 use crate::harness::{Background, Cluster, FATEWIRE, output, signal, wait_until};
 use crate::tenant::{SMALL, assert_fate, await_pass, build, processes_of};
 use fatewire_rack::status::Role;
 use rustix::process::Signal;
 use std::io::Write;
-use std::process::Stdio;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 
 const MIB: u64 = 1 << 20;
+const NOBODY: u32 = 65534;
+
+/// Lets an ordinary user reach the cluster, and returns a function that gives that user's `fatewire run --local`.
+fn as_nobody(cluster: &Cluster) -> impl Fn(&[&str]) -> Command {
+    let [binary, credentials] = ["fatewire", "key"].map(|name| cluster.scratch(name));
+    std::fs::copy(FATEWIRE, &binary).unwrap();
+    cluster.ok(&["credentials", "--tenant", "guest", "--out", credentials.to_str().unwrap()]);
+    std::os::unix::fs::chown(&credentials, Some(NOBODY), None).unwrap();
+    move |args| {
+        let mut command = cluster.program(&binary);
+        command.args(["run", "--local"]).args(args).env("FATEWIRE_CREDENTIALS", &credentials).uid(NOBODY).gid(NOBODY);
+        command
+    }
+}
 
 /// Starts the model as task `name`, and returns once its workers are changing memory that is mostly remote.
 fn start_model(cluster: &Cluster, model: &str, name: &str) -> Background {
@@ -60,6 +76,54 @@ fn shared_memory_comes_back_for_a_child_that_cannot_be_paged() {
     let run = ["--nofile=256", FATEWIRE, "run", "--local", "4MiB", "--", &program, "forks_past_the_limit"];
     let ended = output(cluster.program("prlimit").args(run));
     assert!(ended.stderr.contains("paged processes already") && ended.stdout == "right\n", "{ended:?}");
+}
+
+#[test]
+fn an_ordinary_users_shared_memory_is_paged_until_a_child_is_hidden_from_the_pager() {
+    let cluster = Cluster::up_with(SMALL);
+    let (program, run) = (build(&cluster, "shared", &[]), as_nobody(&cluster));
+    for scene in ["a_memfd_is_paged_once_its_descriptors_are_closed", "forks_after_forbidding_inspection"] {
+        assert_eq!(output(&mut run(&["4MiB", "--", &program, scene])).ok(), "right\n");
+    }
+}
+
+#[test]
+fn postgresql_keeps_its_buffers_remote_and_its_balances_right() {
+    const BALANCED: &str =
+        "select (select sum(abalance) from pgbench_accounts) = (select sum(delta) from pgbench_history)
+        and (select sum(bbalance) from pgbench_branches) = (select sum(delta) from pgbench_history)";
+    let cluster = Cluster::up_with(SMALL);
+    let programs = std::fs::read_dir("/usr/lib/postgresql").unwrap().map(|version| version.unwrap().path()).max();
+    let program = |name: &str| programs.as_ref().unwrap().join("bin").join(name).to_str().unwrap().to_owned();
+    let folder = cluster.scratch("postgres");
+    std::fs::create_dir(&folder).unwrap();
+    std::os::unix::fs::chown(&folder, Some(NOBODY), None).unwrap();
+    let folder = folder.to_str().unwrap();
+    let client = |name: &str, args: &[&str]| {
+        let environment = [("PGHOST", folder), ("PGUSER", "nobody"), ("PGDATABASE", "postgres")];
+        output(cluster.program(program(name)).args(args).envs(environment).uid(NOBODY).gid(NOBODY))
+    };
+    client("initdb", &["--no-sync", "--no-locale", folder]).ok();
+    let server = [&program("postgres"), "-D", folder, "-k", folder, "-F", "-B", "256MB", "-h", "", "--autovacuum=off"];
+    let mut run =
+        Background::spawn(&mut as_nobody(&cluster)(&[&["32MiB", "--name", "db", "--"], &server[..]].concat()));
+    wait_until("the server to start", || client("pg_isready", &[]).status.success() || !run.is_running());
+    client("pgbench", &["--initialize", "--scale", "6", "--init-steps", "dtGp"]).ok();
+    client("psql", &["-c", "create extension pg_prewarm", "-c", "select pg_prewarm('pgbench_accounts')"]).ok();
+
+    let task = cluster.wait_task("db", |task| task.remote_bytes > 64 * MIB);
+    cluster.kill(&task.blades[0]);
+    client("pgbench", &["--client", "3", "--transactions", "100", "--random-seed", "1", "--no-vacuum"]).ok();
+    assert_eq!(client("psql", &["-At", "-c", BALANCED]).ok(), "t\n");
+    client("pg_amcheck", &["--install-missing", "--schema", "public"]).ok();
+
+    // The kernel's own count of the buffers' pages is taken without opening their file.
+    let mappings = std::fs::read_dir(format!("/proc/{}/map_files", task.pid.unwrap())).unwrap();
+    let buffers = mappings.map(|entry| std::fs::metadata(entry.unwrap().path()).unwrap()).max_by_key(|it| it.len());
+    let (size, local) = buffers.map(|it| (it.len(), it.blocks() * 512)).unwrap();
+    assert!(size > 256 * MIB && local < 32 * MIB, "{local} of {size} bytes are local");
+    signal(run.pid(), Signal::QUIT);
+    run.finish().ok();
 }
 
 #[test]

@@ -4,6 +4,8 @@
 #include <linux/futex.h>
 #include <linux/io_uring.h>
 #include <sys/shm.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 
 enum { PAGES = 512, BYTES = PAGES * PAGE, LARGE = 16 * MIB, SHARED = MAP_SHARED | MAP_ANONYMOUS };
@@ -43,7 +45,7 @@ static size_t count_local(void *memory, size_t pages) {
 
 /* Pushes everything else out, until all of these pages have gone. */
 static char *chill(char *memory, size_t pages) {
-    for (int attempt = 0; count_local(memory, pages); attempt++) MUST(attempt < 200), push();
+    for (double end = micros() + 60e6; count_local(memory, pages);) MUST(micros() < end), push();
     return memory;
 }
 
@@ -231,6 +233,65 @@ static void whoever_opens_its_file_finds_it_whole(void) {
     must_stay_local(mmap(NULL, BYTES, RW, MAP_PRIVATE, file, 0));
 }
 
+static void a_mapping_is_made_without_free_descriptors_and_fails_as_it_would(void) {
+    MUST(mmap((void *)1, BYTES, RW, SHARED | MAP_FIXED, -1, 0) == MAP_FAILED && errno == EINVAL);
+    MUST(mmap(NULL, BYTES, RW, MAP_SHARED, open("/dev/zero", O_RDONLY), 0) == MAP_FAILED && errno == EACCES);
+    MUST(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, 3}));
+    must_stay_local(fill(share(BYTES), PAGES));
+}
+
+/* A memfd with its pages stamped by `write`, and a last one that is partly there. */
+static char *map_memfd(int *file, int flags) {
+    char *source = fill(map(BYTES + PAGE, 0), PAGES + 1);
+    MUST((*file = memfd_create("scene", flags)) >= 0 && write(*file, source, BYTES + 8) == BYTES + 8 && !munmap(source, BYTES + PAGE));
+    char *memory = mmap(NULL, BYTES + PAGE, RW, MAP_SHARED, *file, 0);
+    MUST(memory != MAP_FAILED);
+    return memory;
+}
+
+static void a_memfd_is_paged_once_its_descriptors_are_closed(void) {
+    int file;
+    char *memory = map_memfd(&file, 0), *upper = mmap(NULL, BYTES / 2, RW, MAP_SHARED, file, BYTES / 2), byte;
+    MUST(!fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, PAGE));
+    int tube[2];
+    MUST(!pipe(tube));
+    pid_t child = fork();
+    if (!child) MUST(!close(file) && read(tube[0], &byte, 1) == 1), verify(memory, 1, PAGES, "in a child"), _exit(0);
+    MUST(!close(file));
+    chill(memory, PAGES);
+    MUST(write(tube[1], "", 1) == 1);
+    reap(child);
+    chill(memory, PAGES);
+    for (size_t i = 0; i < PAGES / 2; i++) expect(upper + i * PAGE, PAGES / 2 + i + 1, "through a second mapping");
+    verify_zeros(memory, 0, 1, "in a hole");
+    MUST(*(uint64_t *)(memory + BYTES) == PAGES + 1);
+}
+
+static void a_memfd_that_can_still_be_reached_stays_local(void) {
+    enum { OPEN, IN_A_SOCKET, OPENED_AGAIN, MAPPED_PRIVATELY, SEALED, LOCKED, WAYS };
+    char *memories[WAYS], path[99], *copy = map(BYTES, 0), *private = NULL;
+    int files[WAYS], ends[2], again = -1, closed;
+    union { struct cmsghdr header; char bytes[CMSG_SPACE(sizeof(int))]; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
+    struct msghdr message = {.msg_iov = &(struct iovec){path, 1}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    for (int way = 0; way < WAYS; way++) memories[way] = map_memfd(&files[way], MFD_ALLOW_SEALING);
+    memcpy(CMSG_DATA(&control.header), &files[IN_A_SOCKET], sizeof(int));
+    snprintf(path, sizeof path, "/proc/self/fd/%d", files[OPENED_AGAIN]);
+    MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && sendmsg(ends[0], &message, 0) == 1 && (again = open(path, O_RDONLY)) >= 0);
+    MUST((private = mmap(NULL, BYTES, RW, MAP_PRIVATE, files[MAPPED_PRIVATELY], 0)) != MAP_FAILED);
+    MUST(!fcntl(files[SEALED], F_ADD_SEALS, F_SEAL_FUTURE_WRITE) && !mlock(memories[LOCKED], BYTES));
+    for (int way = OPEN + 1; way < WAYS; way++) MUST(!close(files[way]));
+    /* Once a later one has gone, the pager has looked at them all. */
+    char *later = map_memfd(&closed, 0);
+    MUST(!close(closed));
+    chill(later, PAGES);
+    for (int way = 0; way < WAYS; way++) MUST(count_local(memories[way], PAGES) == PAGES);
+    MUST(recvmsg(ends[1], &message, 0) == 1);
+    memcpy(&files[IN_A_SOCKET], CMSG_DATA(&control.header), sizeof(int));
+    files[OPENED_AGAIN] = again;
+    for (int way = OPEN; way <= OPENED_AGAIN; way++) MUST(pread(files[way], copy, BYTES, 0) == BYTES), verify(copy, 0, PAGES, "by read");
+    verify(private, 0, PAGES, "through a private mapping");
+}
+
 /* The remaining scenes need something of the test. */
 
 static void forks_past_the_limit(void) {
@@ -251,6 +312,16 @@ static void forks_past_the_limit(void) {
     MUST(!close(tube[1]));
     for (int status; wait(&status) > 0;) MUST(!status);
     verify(memory, 0, PAGES, "in the parent");
+}
+
+static void forks_after_forbidding_inspection(void) {
+    char *memory = remote();
+    MUST(!prctl(PR_SET_DUMPABLE, 0));
+    pid_t child = fork();
+    if (!child) verify(memory, 0, PAGES, "in the child"), stamp(memory, 9), _exit(0);
+    reap(child);
+    push();
+    expect(memory, 9, "in the parent");
 }
 
 static void crashes(void) {
@@ -281,7 +352,8 @@ static void fills_a_segment_and_a_memfd(void) {
 
 #define SCENE(name) {#name, name}
 static const struct { const char *name; void (*play)(void); } scenes[] = {
-    SCENE(forks_past_the_limit), SCENE(crashes), SCENE(unmaps), SCENE(fills_a_segment_and_a_memfd),
+    SCENE(forks_past_the_limit), SCENE(forks_after_forbidding_inspection), SCENE(crashes),
+    SCENE(unmaps), SCENE(fills_a_segment_and_a_memfd),
     SCENE(every_kind_of_anonymous_mapping_is_paged), SCENE(a_child_keeps_what_its_parent_has_unmapped),
     SCENE(children_that_exec_or_are_killed_leave_it_whole), SCENE(a_removal_is_followed_as_far_as_it_gets),
     SCENE(a_futex_waiter_is_woken_after_any_pressure), SCENE(the_kernel_writes_to_remote_futexes),
@@ -289,9 +361,10 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(locked_memory_stays_local), SCENE(direct_reads_land_in_it), SCENE(a_ring_keeps_it_local),
     SCENE(a_write_by_another_process_keeps_it_local), SCENE(a_descriptor_of_a_device_keeps_it_local),
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
-    SCENE(whoever_opens_its_file_finds_it_whole),
+    SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
+    SCENE(a_memfd_is_paged_once_its_descriptors_are_closed), SCENE(a_memfd_that_can_still_be_reached_stays_local),
 };
-enum { UNLISTED = 4 };
+enum { UNLISTED = 5 };
 
 int main(int count, char **arguments) {
     program = arguments[0], file_name = arguments[count - 1];

@@ -7,13 +7,15 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use fatewire_sys::maps::Mapping;
 use fatewire_sys::shmem::Shmem;
 
 use crate::abi::PAGE;
+use crate::clock;
 use crate::crew::lock;
 use crate::pager::Pager;
-use crate::space::Space;
-use crate::table::{Census, Table};
+use crate::space::{Space, pages};
+use crate::table::{Census, State, Table};
 
 pub struct Object {
     pub(super) pager: Arc<Pager>,
@@ -42,7 +44,7 @@ pub(super) struct Contents {
     /// How many [`super::Hold`]s keep all of it from being evicted, and how many also keep it from being filled.
     pub pauses: u32,
     pub removals: u32,
-    /// Whether it will never be evicted again.
+    /// Whether it is not evicted, and so not counted with the paged memory.
     pub stays_local: bool,
     /// What the budget has been told, and how many pages were local then.
     booked: Census,
@@ -56,14 +58,38 @@ impl Contents {
 }
 
 impl Object {
+    /// It stays local until [`Object::allow_eviction`].
     pub fn new(pager: &Arc<Pager>, file: File) -> io::Result<Arc<Self>> {
         let about = file.metadata()?;
         let pages = about.len().div_ceil(PAGE);
         let memory = Shmem::new(file, usize::try_from(pages * PAGE).map_err(io::Error::other)?)?;
-        let mut contents = Contents::default();
+        let mut contents = Contents { stays_local: true, ..Contents::default() };
         contents.table.map(0..pages);
+        // The kernel would give the pipe only a part of such a page.
+        if !about.len().is_multiple_of(PAGE) {
+            contents.table.keep(pages - 1);
+        }
         let (pager, file) = (Arc::clone(pager), (about.dev(), about.ino()));
         Ok(Arc::new(Self { pager, memory, file, pages, contents: contents.into() }))
+    }
+
+    /// Takes note of the pages that the file has, once all of its mappings are registered.
+    pub fn find_pages(&self) -> io::Result<()> {
+        let mut contents = self.lock();
+        for page in self.memory.data()?.into_iter().flat_map(pages) {
+            contents.table.set(page, State::Resident).standing.arrive(clock::USUAL);
+        }
+        Ok(())
+    }
+
+    pub fn allow_eviction(&self) {
+        self.lock().stays_local = false;
+        self.pager.make_room();
+    }
+
+    pub fn is_behind(&self, mapping: &Mapping) -> bool {
+        // A System V segment is on the same device, and has its id for the number of its file.
+        mapping.file == self.file && mapping.is_shared && !mapping.name.starts_with(b"/SYSV")
     }
 
     pub fn bytes(&self) -> u64 {

@@ -26,10 +26,6 @@ pub enum Call {
     Map {
         flags: u64,
     },
-    /// The same for a shared anonymous mapping.
-    MapShared {
-        flags: u64,
-    },
     /// A `madvise` that makes holes in shared memory.
     Remove,
     Break,
@@ -193,7 +189,6 @@ impl Tracer {
 
         match (&call, result) {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
-            (&Call::MapShared { flags }, _) => return self.exit_shared_mmap(id, &space, registers, flags),
             (Call::Remove, _) => return self.exit_removal(id, &registers),
             (Call::Receive, _) => {
                 if result.is_some() && may_have_received(id, &registers) {

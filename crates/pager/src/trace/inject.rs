@@ -74,6 +74,7 @@ enum Step {
     Done,
     StartEvictor,
     EnableRing,
+    MapShared,
 }
 
 impl Tracer {
@@ -233,6 +234,20 @@ impl Tracer {
         self.redirect(id, Registers { rdx: registers.rax, ..entering(stub, job::ENABLE_RING, registers) })
     }
 
+    /// Has a thread make a shared mapping from a descriptor of the pager's. If it cannot, it goes on with `registers`.
+    pub(super) fn begin_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
+        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
+        self.borrow(id, registers, false, Step::MapShared)?;
+        self.redirect(id, entering(stub, job::MAP_SHARED, registers))
+    }
+
+    pub(super) fn end_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
+        if let Phase::Borrowed(loan) = &mut self.thread(id).phase {
+            loan.registers = registers;
+        }
+        self.give_back(id, false)
+    }
+
     fn borrow(&mut self, id: Tracee, registers: Registers, group_stopped: bool, step: Step) -> Handled {
         let (state, signal_mask) = (id.state()?, id.swap_signal_mask(u64::MAX)?);
         self.own(id);
@@ -328,6 +343,7 @@ impl Tracer {
                 self.give_back(id, true)
             }
             Step::Done => Ok(()),
+            Step::MapShared => self.follow_mapping(id, now),
             Step::EnableRing => self.give_back(id, false),
             Step::StartEvictor => {
                 let has_evictor = self.image(id).is_some_and(|image| lock(&image.space.evictor).is_some());

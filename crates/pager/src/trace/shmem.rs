@@ -1,11 +1,11 @@
 //! The calls that make or change shared memory, and the rules under which it stays local. See [`crate::shmem`].
 
+mod adoption;
 mod futexes;
 mod review;
 mod survey;
 
-use std::fs::{self, File};
-use std::io;
+use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,18 +14,16 @@ use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use foldhash::HashMap;
 
 pub(super) use self::futexes::FUTEX2_CALLS;
-use super::calls::{Call, has, is_evicting, span};
+use super::calls::{Call, has, may_inspect, span};
 use super::screen::int;
 use super::{Handled, Hitch, Phase, Tracer, to};
 use crate::abi::PAGE;
 use crate::proc;
 use crate::shmem::{Hold, Object, Window};
-use crate::space::{Space, addresses, pages};
+use crate::space::{Space, pages};
 
 /// A smaller mapping is not worth two descriptors and a table.
 const PAGED_BYTES_MIN: u64 = 256 << 10;
-/// What the kernel calls the file behind a shared anonymous mapping.
-const ANONYMOUS: &str = "/dev/zero (deleted)";
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 /// Why shared memory stays local.
@@ -35,7 +33,7 @@ pub enum Reason {
     Small,
     #[error("it is in System V segments, which any process on the host may attach")]
     SystemV,
-    #[error("it is in memfds, which can be read through their descriptors")]
+    #[error("it is in memfds, which stay local while they are sealed or have a descriptor open")]
     Memfd,
     #[error("the program has locked it")]
     Locked,
@@ -45,12 +43,12 @@ pub enum Reason {
     Call(&'static str),
     #[error("the task has opened a file or device that the kernel may read straight into it, as with O_DIRECT")]
     DirectIo,
-    #[error("a process that is not paged maps it")]
+    #[error("a process that is not paged, or that forbids inspection, maps it")]
     UnpagedProcess,
     #[error("a process has opened its file in /proc, or holds on to the memory of one that has ended")]
     Outsider,
-    #[error("paging it needs Linux 6.11, and a `run` that is root")]
-    Unsupported,
+    #[error("paging it needs Linux 6.11")]
+    OldKernel,
     #[error("the pager could not follow it: {0}")]
     Failed(String),
 }
@@ -67,6 +65,10 @@ pub struct Shared {
     /// What is held for each thread's call, and for its last call on a shared futex.
     holds: HashMap<Tracee, Vec<(u64, Hold)>>,
     futexes: HashMap<Tracee, futexes::Held>,
+    jobs: HashMap<Tracee, adoption::Job>,
+    candidates: Vec<adoption::Candidate>,
+    /// Whether the task has asked for huge pages, which any of its memfds may then have.
+    has_collapsed: bool,
     review: review::Review,
 }
 
@@ -86,6 +88,10 @@ impl Tracer {
             _ if is_candidate => return self.enter_by_arguments(id, &id.registers().ok()?),
             // These calls have more to them.
             libc::SYS_io_uring_setup => return self.bar_shared(Reason::Call("io_uring_setup")).err().map(Err),
+            libc::SYS_fork | libc::SYS_clone if self.maps_objects(id) && !may_inspect(id) => {
+                let is_fork = number == libc::SYS_fork || !has(id.registers().ok()?.rdi, libc::CLONE_VM);
+                return is_fork.then(|| self.share_with_unpaged_child(id))?.err().map(Err);
+            }
             libc::SYS_mlockall => return self.keep_shared(id, EVERYTHING, &Reason::Locked).err().map(Err),
             _ => return None,
         };
@@ -95,10 +101,13 @@ impl Tracer {
     fn enter_by_arguments(&mut self, id: Tracee, call: &Registers) -> Option<Handled> {
         let number = call.orig_rax.cast_signed();
         let entered = match (number, int(if number == libc::SYS_madvise { call.rdx } else { call.r10 })) {
-            (libc::SYS_mmap, flags) if flags & libc::MAP_SHARED != 0 => return self.enter_shared_anonymous(id, *call),
+            (libc::SYS_mmap, flags) if flags & libc::MAP_SHARED != 0 => return self.enter_shared_memory(id, *call),
             (libc::SYS_mmap, _) => return None,
             (libc::SYS_madvise, libc::MADV_REMOVE) => return Some(self.enter_removal(id, call)),
-            (libc::SYS_madvise, libc::MADV_COLLAPSE) => self.enter_keeping_call(id),
+            (libc::SYS_madvise, libc::MADV_COLLAPSE) => {
+                self.shared.has_collapsed = true;
+                self.enter_keeping_call(id)
+            }
             // Its ranges are in memory. It fails as it did before Linux 6.13.
             (_, libc::MADV_REMOVE) if self.maps_objects(id) => return Some(self.answer(id, *call, -libc::EINVAL)),
             (_, libc::MADV_REMOVE) => Ok(()),
@@ -108,109 +117,30 @@ impl Tracer {
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
     }
 
-    /// Deals with the entry of a shared `mmap`, unless it is of a file.
-    fn enter_shared_anonymous(&mut self, id: Tracee, call: Registers) -> Option<Handled> {
-        if !has(call.r10, libc::MAP_ANONYMOUS) && !proc::is_zero_device(id, call.r8) {
-            return None;
-        }
-        self.shared.review.begin();
-        if call.rsi < PAGED_BYTES_MIN || has(call.r10, libc::MAP_HUGETLB) {
-            return Some(self.resume(id, Resume::Run(0)));
-        }
-        if self.thread(id).small.is_some() {
-            return Some(self.attach_before(id, call));
-        }
-        let locks = self.image(id).map(|image| image.locks_new_mappings || has(call.r10, libc::MAP_LOCKED));
-        let refusal = match locks {
-            None => Some(Reason::UnpagedProcess),
-            Some(true) => Some(Reason::Locked),
-            Some(false) if !self.mapped_devices.is_empty() => Some(Reason::DirectIo),
-            Some(false) => self.shared.bar.clone(),
-        };
-        if refusal.is_some() {
-            self.shared.refusal = refusal;
-            return Some(self.resume(id, Resume::Run(0)));
-        }
-        Some(self.begin_shared_call(id, Call::MapShared { flags: call.r10 }, |_| {
-            // It would be filled before it could be registered, however large it is.
-            Ok(id
-                .set_registers(&Registers { r10: call.r10 & !u64::from(libc::MAP_POPULATE.cast_unsigned()), ..call })?)
-        }))
-    }
-
-    /// Makes the thread the one of its address space that is in a traced call, and lets it go on after `prepare`.
-    fn begin_shared_call(&mut self, id: Tracee, call: Call, prepare: impl FnOnce(&mut Self) -> Handled) -> Handled {
-        if self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id)) {
-            return Err(Hitch::Wait);
-        }
-        self.own(id);
-        prepare(self)?;
-        self.thread(id).phase = Phase::Calling(call);
-        self.resume(id, Resume::UntilCallExit)
-    }
-
-    /// Begins to page the mapping that a call has made.
-    pub(super) fn exit_shared_mmap(&mut self, id: Tracee, space: &Space, call: Registers, flags: u64) -> Handled {
-        if call.rax.cast_signed() >= 0 {
-            let new = span(call.rax, call.rsi);
-            let _events = space.caught_up().filter(|_| !is_evicting(space, new.clone())).ok_or(Hitch::Wait)?;
-            space.table().unmap(new.clone());
-            if let Err(reason) = self.adopt_shared(id, space, addresses(new)) {
-                self.shared.refusal = Some(reason);
-            }
-        }
-        id.set_registers(&Registers { r10: flags, ..call })?;
-        self.release(id);
-        self.go_on(id, false)
-    }
-
-    fn adopt_shared(&mut self, id: Tracee, space: &Space, range: Range<u64>) -> Result<(), Reason> {
-        let failed = |error: io::Error| match error.raw_os_error() {
-            Some(libc::EPERM | libc::EACCES | libc::ENOTTY) => Reason::Unsupported,
-            _ => Reason::Failed(error.to_string()),
-        };
-        if let Some(reason) = self.shared.bar.clone() {
-            return Err(reason);
-        } else if allows_huge_pages() {
-            return Err(Reason::HugePages);
-        } else if survey::may_pin(id) {
-            return Err(Reason::DirectIo);
-        } else if 2 * self.pager.objects.all().len() >= self.pager.spare_descriptors() {
-            return Err(failed(io::Error::from_raw_os_error(libc::EMFILE)));
-        }
-        let path = format!("/proc/{}/map_files/{:x}-{:x}", id.0, range.start, range.end);
-        // Another thread may have replaced the mapping already, and opening a file could mean waiting for its server.
-        let replaced = || failed(io::ErrorKind::NotFound.into());
-        if fs::read_link(&path).map_err(failed)?.as_os_str() != ANONYMOUS {
-            return Err(replaced());
-        }
-        let object = File::options().read(true).write(true).open(path).and_then(|file| Object::new(&self.pager, file));
-        let (object, maps) = (object.map_err(failed)?, Maps::open(id.0).map_err(failed)?);
-        let mapping = maps.at(range.start).map_err(failed)?.ok_or_else(replaced)?;
-        if (mapping.file, &mapping.addresses) != (object.file, &range) || self.pager.objects.behind(&mapping).is_some()
-        {
-            return Err(replaced());
-        }
-        let _ = space.maps.set(maps);
-        self.pager.objects.add(&object);
-        space.uffd.register_shared(range).map_err(failed).inspect_err(|_| self.pager.objects.remove(&object))
-    }
-
     /// Lets the pager ask a forked child about its mappings, if it may have inherited an object.
     pub(super) fn inherit_shared(&mut self, parent: Tracee, child: Tracee, place: u32) -> Handled {
         if self.maps_objects(parent) {
             match Maps::open(child.0) {
                 Ok(maps) => drop(self.images[&place].space.maps.set(maps)),
-                Err(_) if proc::is_dying(child) => {}
+                Err(_) if proc::is_dying(child) || self.has_nothing_to_page(parent) => {}
                 Err(error) => return Err(Hitch::Fatal(crate::Failure::step("read a child's mappings")(error))),
             }
         }
         Ok(())
     }
 
-    /// Whether the thread's address space may map an object.
+    /// Whether all the shared memory that the thread maps is local for good.
+    fn has_nothing_to_page(&mut self, id: Tracee) -> bool {
+        let Ok(windows) = self.windows(id, EVERYTHING) else { return false };
+        let is_kept = |it: &Window| self.shared.reasons.contains_key(&it.object.file) && it.object.remote_pages() == 0;
+        self.shared.candidates.clear();
+        windows.iter().all(is_kept)
+    }
+
+    /// Whether the thread's address space may map an object, or a memfd that could become one.
     fn maps_objects(&mut self, id: Tracee) -> bool {
-        self.pager.objects.is_any() && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
+        let is_any = self.pager.objects.is_any() || !self.shared.candidates.is_empty();
+        is_any && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
     }
 
     /// What these pages of the thread's address space show of the objects.
@@ -224,9 +154,13 @@ impl Tracer {
         if !self.maps_objects(id) {
             return self.resume(id, Resume::Run(0));
         }
-        self.begin_shared_call(id, Call::Remove, |tracer| {
-            tracer.hold_shared(id, span(call.rdi, call.rsi), Hold::for_removal)
-        })
+        if self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id)) {
+            return Err(Hitch::Wait);
+        }
+        self.own(id);
+        self.hold_shared(id, span(call.rdi, call.rsi), Hold::for_removal)?;
+        self.thread(id).phase = Phase::Calling(Call::Remove);
+        self.resume(id, Resume::UntilCallExit)
     }
 
     pub(super) fn exit_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
@@ -297,6 +231,7 @@ impl Tracer {
 
     /// Makes the thread's shared memory local for good, before it forks a child whose faults nobody would hear.
     pub(super) fn share_with_unpaged_child(&mut self, id: Tracee) -> Handled {
+        self.shared.candidates.clear();
         self.keep_shared(id, EVERYTHING, &Reason::UnpagedProcess)?;
         self.hold_all_shared(id)
     }

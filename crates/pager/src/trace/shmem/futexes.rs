@@ -27,7 +27,10 @@ const TWO_FUTEXES: [i32; 5] = [
 ];
 
 /// The pages of a thread's last call. A wait that a signal interrupts starts again without a stop, and needs them still.
-pub(super) type Held = Vec<Hold>;
+pub(super) struct Held {
+    pages: Vec<u64>,
+    holds: Vec<Hold>,
+}
 
 impl Tracer {
     /// Deals with the entry of `futex`, unless it writes to a futex, which may be in private memory.
@@ -36,27 +39,40 @@ impl Tracer {
         let operation = int(call.rsi) & FUTEX_OPERATION.cast_signed();
         if self.maps_objects(id) {
             let second = TWO_FUTEXES.contains(&operation).then_some(call.r8);
-            if let Err(hitch) = self.hold_futexes(id, [call.rdi].into_iter().chain(second)) {
+            if let Err(hitch) =
+                self.hold_futexes(id, [call.rdi].into_iter().chain(second).map(|at| at / PAGE).collect())
+            {
                 return Some(Err(hitch));
             }
         }
         FUTEX_WRITES.iter().all(|(writing, _)| *writing != operation).then(|| self.resume(id, Resume::Run(0)))
     }
 
-    fn hold_futexes(&mut self, id: Tracee, addresses: impl Iterator<Item = u64>) -> Handled {
+    fn hold_futexes(&mut self, id: Tracee, pages: Vec<u64>) -> Handled {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
-        let mut held = Vec::new();
-        for page in addresses.map(|address| address / PAGE) {
-            held.extend(self.windows(id, page..page + 1)?.into_iter().map(|it| Hold::pages(it.object, it.pages)));
+        let mut held = Held { pages, holds: Vec::new() };
+        for &page in &held.pages {
+            let windows = self.windows(id, page..page + 1)?;
+            held.holds.extend(windows.into_iter().map(|window| Hold::pages(window.object, window.pages)));
         }
-        let missing = held.iter_mut().map(|hold| hold.is_ready(&space)).filter(|is_ready| !is_ready).count();
+        let missing = held.holds.iter_mut().map(|hold| hold.is_ready(&space)).filter(|is_ready| !is_ready).count();
         self.shared.futexes.insert(id, held);
         if missing == 0 { Ok(()) } else { Err(Hitch::Wait) }
+    }
+
+    /// Holds the pages of each thread's last call again, since they may be in an object that is new.
+    pub(super) fn hold_last_futexes(&mut self) {
+        let calls: Vec<_> = self.shared.futexes.iter().map(|(id, held)| (*id, held.pages.clone())).collect();
+        for (id, pages) in calls {
+            // All of a new object is local, so there is nothing to wait for.
+            let _ = self.hold_futexes(id, pages);
+        }
     }
 
     /// Lets go of all that was held for a thread that has left its address space.
     pub(in crate::trace) fn forget_shared_holds(&mut self, id: Tracee) {
         self.release_shared(id);
         self.shared.futexes.remove(&id);
+        self.shared.jobs.remove(&id);
     }
 }

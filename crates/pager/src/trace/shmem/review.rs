@@ -53,6 +53,7 @@ impl Tracer {
     pub(in crate::trace) fn review_shared(&mut self) -> bool {
         if self.shared.review.due.is_some_and(|due| due <= Instant::now()) && !self.dying {
             self.notice_outsiders();
+            self.adopt_closed_memfds();
             self.forget_unmapped_objects();
             self.survey_shared();
             self.count_shared();

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use fatewire_sys::ptrace::Tracee;
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 
-use super::{ANONYMOUS, PAGED_BYTES_MIN, Reason};
+use super::adoption::MEMFD_NAME;
+use super::{PAGED_BYTES_MIN, Reason};
 use crate::proc;
 use crate::trace::direct::{PINNING, file_system_of, is_direct};
 
+/// What the kernel calls the file behind a shared anonymous mapping.
+const ANONYMOUS: &str = "/dev/zero (deleted)";
 /// Besides the local file systems, these copy what they read unless they are told `O_DIRECT`.
 const COPYING: &[&str] =
     &["cgroup", "cgroup2", "mqueue", "nfs", "nfs4", "nsfs", "proc", "ramfs", "squashfs", "sysfs", "zfs"];
@@ -58,6 +61,7 @@ fn unpaged(line: &str, objects: &[u64]) -> Option<(Option<Reason>, u64)> {
     let reason = match fields.next().filter(|_| is_shared)?.trim_start() {
         name if name.starts_with("/SYSV") => Some(Reason::SystemV),
         _ if objects.contains(&file) => return None,
+        name if name.strip_prefix("/memfd:").is_some_and(|name| name.starts_with(MEMFD_NAME)) => None,
         name if name.starts_with("/memfd:") => Some(Reason::Memfd),
         name if name == ANONYMOUS || name.starts_with("[anon_shmem:") => {
             (bytes < PAGED_BYTES_MIN).then_some(Reason::Small)
@@ -74,6 +78,13 @@ pub fn may_pin(id: Tracee) -> bool {
     let mut devices = BTreeMap::new();
     proc::status_field(id, "VmPin").is_some_and(|size| size != "0")
         || descriptors.any(|fd| may_read_directly(id, &fd, &mut devices))
+}
+
+/// Whether the process has a descriptor of the file that has these numbers.
+pub fn has_descriptor_of(id: Tracee, file: (u64, u64)) -> bool {
+    let entries = fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
+    let mut files = entries.filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok());
+    files.any(|it| (makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == file)
 }
 
 /// `devices` remembers the answer for each file system.

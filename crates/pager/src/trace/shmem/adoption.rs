@@ -1,0 +1,266 @@
+//! Getting hold of the file behind a new shared mapping, and beginning to page it.
+//!
+//! The stub makes the mapping from a descriptor that the pager sends it. For anonymous memory that is a new memfd,
+//! which nothing but mappings can reach. For the tenant's own memfd it is that file opened once more, so that the
+//! kernel closes the tenant's open file with its last descriptor, wherever that may have been passed. Until then
+//! `read` could meet a hole, and the memfd stays local.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use fatewire_sys::maps::Maps;
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use fatewire_sys::shmem;
+use rustix::fs::{FlockOperation, MemfdFlags, OFlags, SealFlags};
+use rustix::process::{Resource, getrlimit};
+
+use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages, survey};
+use crate::abi::{PAGE, trap};
+use crate::proc;
+use crate::shmem::{Object, shared_mappings};
+use crate::space::Space;
+use crate::trace::calls::{has, is_evicting, span};
+use crate::trace::inject::{send_descriptor, take_descriptor};
+use crate::trace::screen::int;
+use crate::trace::signals::again;
+use crate::trace::{Handled, Hitch, Tracer};
+
+/// The name of a memfd that stands for a shared anonymous mapping.
+pub const MEMFD_NAME: &str = "fatewire-shared";
+
+/// An `mmap` that the stub is making. If it gives up, the thread makes the call again, and that one is left alone.
+pub struct Job {
+    call: Registers,
+    file: Arc<File>,
+    is_anonymous: bool,
+}
+
+/// A memfd of the tenant's that is mapped, and may still have descriptors.
+pub struct Candidate {
+    file: Arc<File>,
+    /// The numbers of its device and of the file.
+    pub id: (u64, u64),
+}
+
+impl From<io::Error> for Reason {
+    fn from(error: io::Error) -> Self {
+        match error.raw_os_error() {
+            Some(libc::ENOTTY) => Self::OldKernel,
+            Some(libc::EPERM | libc::EACCES) => Self::UnpagedProcess,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+impl Tracer {
+    /// Deals with the entry of a shared `mmap`, unless it is of an ordinary file.
+    pub(super) fn enter_shared_memory(&mut self, id: Tracee, call: Registers) -> Option<Handled> {
+        let name = || fs::read_link(format!("/proc/{}/fd/{}", id.0, int(call.r8)));
+        let is_anonymous = has(call.r10, libc::MAP_ANONYMOUS) || proc::is_zero_device(id, call.r8);
+        if !is_anonymous && !name().is_ok_and(|name| name.to_string_lossy().starts_with("/memfd:")) {
+            return None;
+        }
+        self.shared.review.begin();
+        let is_plain = int(call.r10) & (libc::MAP_TYPE | libc::MAP_HUGETLB) == libc::MAP_SHARED;
+        let is_retry = self.shared.jobs.remove(&id).is_some();
+        if is_retry || !is_plain || call.rsi < PAGED_BYTES_MIN || (is_anonymous && call.r9 != 0) {
+            return Some(self.resume(id, Resume::Run(0)));
+        } else if self.thread(id).small.is_some() {
+            return Some(self.attach_before(id, call));
+        } else if self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id)) {
+            return Some(Err(Hitch::Wait));
+        }
+        Some(match self.file_to_map(id, &call, is_anonymous) {
+            Ok(file) => {
+                self.shared.jobs.insert(id, Job { call, file, is_anonymous });
+                self.begin_mapping(id, again(call))
+            }
+            Err(reason) => {
+                self.shared.refusal = is_anonymous.then_some(reason).or(self.shared.refusal.take());
+                self.resume(id, Resume::Run(0))
+            }
+        })
+    }
+
+    fn file_to_map(&mut self, id: Tracee, call: &Registers, is_anonymous: bool) -> Result<Arc<File>, Reason> {
+        let may_run_stub = self.thread(id).confinement.against_attaching().is_none();
+        let image = self.image(id).filter(|_| may_run_stub).ok_or(Reason::UnpagedProcess)?;
+        if image.locks_new_mappings || has(call.r10, libc::MAP_LOCKED) {
+            return Err(Reason::Locked);
+        }
+        let space = Arc::clone(&image.space);
+        self.check_obstacles([id])?;
+        if 2 * (self.pager.objects.all().len() + self.shared.candidates.len()) >= self.pager.spare_descriptors() {
+            return Err(io::Error::from_raw_os_error(libc::EMFILE).into());
+        }
+        if space.maps.get().is_none() {
+            let maps = Maps::open(id.0)?;
+            maps.at(0)?;
+            let _ = space.maps.set(maps);
+        }
+        let given =
+            (!has(call.r10, libc::MAP_ANONYMOUS)).then(|| take_descriptor(id, int(call.r8).cast_unsigned().into()));
+        let given = given.transpose()?;
+        // The pager's descriptor must allow no more than the tenant's.
+        if given
+            .as_ref()
+            .is_some_and(|fd| !rustix::fs::fcntl_getfl(fd).is_ok_and(|it| it & OFlags::RWMODE == OFlags::RDWR))
+        {
+            return Err(io::Error::other("its descriptor is not open for writing").into());
+        }
+        match given.filter(|_| !is_anonymous) {
+            Some(memfd) => self.add_candidate(id, call.r8, memfd.into()),
+            None => Ok(new_file(call.rsi)?.into()),
+        }
+    }
+
+    /// What keeps the memory of these processes from being paged.
+    fn check_obstacles(&self, processes: impl IntoIterator<Item = Tracee>) -> Result<(), Reason> {
+        if let Some(reason) = self.shared.bar.clone() {
+            Err(reason)
+        } else if allows_huge_pages() {
+            Err(Reason::HugePages)
+        } else if !self.mapped_devices.is_empty() || processes.into_iter().any(survey::may_pin) {
+            Err(Reason::DirectIo)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Marks the tenant's open file with a lock, which lasts exactly as long as that does.
+    fn add_candidate(&mut self, id: Tracee, fd: u64, memfd: File) -> Result<Arc<File>, Reason> {
+        let about = memfd.metadata()?;
+        let file_id = (about.dev(), about.ino());
+        if let Some(known) = self.shared.candidates.iter().find(|known| known.id == file_id) {
+            return Ok(Arc::clone(&known.file));
+        }
+        let is_locked = proc::read(id, &format!("fdinfo/{}", int(fd)))?.contains("lock:");
+        let is_known = self.pager.objects.all().iter().any(|object| object.file == file_id);
+        if is_locked || is_known || about.blksize() != PAGE || !allows_holes(&memfd) {
+            return Err(Reason::Memfd);
+        }
+        // A lease overlooks only the open file that `memfd_create` gave. So if it is granted, this is that one.
+        let file = reopen(&memfd)?;
+        shmem::take_lease(&file)?;
+        shmem::end_lease(&file);
+        rustix::fs::flock(&memfd, FlockOperation::NonBlockingLockShared).map_err(io::Error::from)?;
+        let file = Arc::new(file);
+        self.shared.candidates.push(Candidate { file: Arc::clone(&file), id: file_id });
+        Ok(file)
+    }
+
+    /// Deals with a trap of the stub while it makes a mapping.
+    pub(in crate::trace) fn follow_mapping(&mut self, id: Tracee, now: Registers) -> Handled {
+        let Some(Job { call, file, is_anonymous }) = self.shared.jobs.get(&id) else { return Ok(()) };
+        let (call, file, is_anonymous) = (*call, Arc::clone(file), *is_anonymous);
+        if now.rdi == trap::CHANNEL {
+            // If this fails, the stub finds its channel closed and gives up.
+            let _ = take_descriptor(id, now.rsi).and_then(|socket: OwnedFd| send_descriptor(&socket, file.as_fd()));
+            return self.resume(id, Resume::Run(0));
+        } else if now.rdi == trap::MAP {
+            // It would be filled before it could be registered, however large it is.
+            let unwanted = libc::MAP_ANONYMOUS | if is_anonymous { libc::MAP_POPULATE } else { 0 };
+            let (r10, r8) = (call.r10 & !u64::from(unwanted.cast_unsigned()), now.rsi);
+            let Registers { orig_rax, rdi, rsi, rdx, r9, .. } = call;
+            id.set_registers(&Registers { orig_rax, rdi, rsi, rdx, r10, r8, r9, ..now })?;
+            return self.resume(id, Resume::Run(0));
+        } else if now.rsi != 0 {
+            self.shared.refusal = Some(io::Error::from_raw_os_error(int(now.rsi)).into());
+            return self.end_mapping(id, again(call));
+        }
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        let new = span(now.rdx, call.rsi);
+        let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Hitch::Wait)?;
+        space.table().unmap(new);
+        drop(events);
+        if is_anonymous {
+            match self.check_obstacles([]).and_then(|()| self.adopt_shared(&file, &[space])) {
+                Ok(object) => object.allow_eviction(),
+                Err(reason) => self.shared.refusal = Some(reason),
+            }
+        }
+        self.shared.jobs.remove(&id);
+        self.end_mapping(id, Registers { rax: now.rdx, ..call })
+    }
+
+    /// Begins to page a file that only these address spaces map. None of them may be copying or moving a mapping.
+    fn adopt_shared(&mut self, file: &File, spaces: &[Arc<Space>]) -> Result<Arc<Object>, Reason> {
+        let object = Object::new(&self.pager, file.try_clone()?)?;
+        self.pager.objects.add(&object);
+        match spaces.iter().try_for_each(|space| register(space, &object)).and_then(|()| object.find_pages()) {
+            Ok(()) => Ok(object),
+            // Some mappings may be registered, so the object has to go on answering their faults.
+            Err(error) => {
+                let reason = Reason::from(error);
+                self.shared.reasons.insert(object.file, reason.clone());
+                Err(reason)
+            }
+        }
+    }
+
+    /// Begins to page the memfds that have lost their last descriptors.
+    pub(super) fn adopt_closed_memfds(&mut self) {
+        let sharing = || self.images.values().filter(|image| image.space.maps.get().is_some());
+        if self.shared.candidates.is_empty() || sharing().any(|image| image.owner.is_some()) {
+            return;
+        }
+        let spaces: Vec<_> = sharing().map(|image| Arc::clone(&image.space)).collect();
+        let is_closed =
+            |it: &mut Candidate| rustix::fs::flock(&it.file, FlockOperation::NonBlockingLockExclusive).is_ok();
+        for candidate in self.shared.candidates.extract_if(.., is_closed).collect::<Vec<_>>() {
+            let leaders = self.tenant_threads().filter(|(_, thread)| thread.leads_process);
+            let processes: Vec<Tracee> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
+            // The program may have taken the lock off itself.
+            let is_unfit = |id: &Tracee| survey::has_descriptor_of(*id, candidate.id) || has_locked(*id, &candidate);
+            let is_fit = !self.shared.has_collapsed && allows_holes(&candidate.file) && !processes.iter().any(is_unfit);
+            if is_fit
+                && self.check_obstacles(processes).is_ok()
+                && let Ok(object) = self.adopt_shared(&candidate.file, &spaces)
+            {
+                self.hold_last_futexes();
+                object.allow_eviction();
+            }
+        }
+    }
+}
+
+/// Registers each of an address space's mappings of an object.
+fn register(space: &Space, object: &Object) -> io::Result<()> {
+    for mapping in shared_mappings(space, 0..u64::MAX)?.into_iter().filter(|mapping| object.is_behind(mapping)) {
+        space.uffd.register_shared(mapping.addresses)?;
+    }
+    Ok(())
+}
+
+fn has_locked(id: Tracee, candidate: &Candidate) -> bool {
+    let is_locked = |flags: &str| flags.split(' ').any(|flag| flag == "lo");
+    let maps_it = |start| {
+        Maps::open(id.0).and_then(|maps| maps.at(start)).is_ok_and(|it| it.is_some_and(|it| it.file == candidate.id))
+    };
+    proc::status_field(id, "VmLck").is_some_and(|size| size != "0")
+        && proc::mapping_flags(id).into_iter().flatten().any(|(at, flags)| is_locked(&flags) && maps_it(at.start))
+}
+
+/// A seal against writing forbids holes. One against shrinking is what a device asks for before it pins the pages.
+fn allows_holes(memfd: &File) -> bool {
+    let forbidding = SealFlags::WRITE | SealFlags::FUTURE_WRITE | SealFlags::SHRINK;
+    rustix::fs::fcntl_get_seals(memfd).is_ok_and(|seals| !seals.intersects(forbidding))
+}
+
+/// A memfd that stands for a shared anonymous mapping of this length.
+fn new_file(bytes: u64) -> io::Result<File> {
+    // Passing the limit would raise a signal.
+    let fits = |bytes: &u64| getrlimit(Resource::Fsize).current.is_none_or(|most| *bytes <= most);
+    let bytes = bytes.checked_next_multiple_of(PAGE).filter(fits).ok_or(rustix::io::Errno::FBIG)?;
+    let memfd = File::from(rustix::fs::memfd_create(MEMFD_NAME, MemfdFlags::CLOEXEC)?);
+    memfd.set_len(bytes)?;
+    reopen(&memfd)
+}
+
+/// Only a file that has been opened by name can have a lease.
+fn reopen(memfd: &File) -> io::Result<File> {
+    File::options().read(true).write(true).open(format!("/proc/self/fd/{}", memfd.as_raw_fd()))
+}
