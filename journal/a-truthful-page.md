@@ -29,3 +29,12 @@ that picks a part whenever a scroll begins on one, and it did nothing for links.
 `status` asked the best placed replica and allowed it 3 s more than its own budget, because a large status takes time to build.
 Cutting that to the budget would fail on a full rack or a busy host. Asking all replicas always would triple the work. So the best
 one gets a head start of a third of the budget, then all are asked, and a replica is waited for beyond the budget only while it answers probes.
+
+`scripts/time-status.py BINARY`, on a loaded machine, worst of two runs after and one run before:
+
+| Paused | `status` before | after | Page before | after |
+| --- | --- | --- | --- | --- |
+| A follower | 0.24 s | 0.22 s | 1.00 s | 0.55 s |
+| The leader, or two replicas | 0.45 s | 0.45 s | 1.00 s | 0.55 s |
+| Both switches | 0.64 s | 0.64 s | 0.73 s | 0.55 s |
+| The leader or two replicas, in mid-call | 4.32 s | 0.67 s | | |

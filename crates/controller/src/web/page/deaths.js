@@ -5,10 +5,10 @@ import { count, duration, html, number, quiet, sum } from "./text.js";
 const PREVIEW_MAX = 5;
 const LISTS = {
   tasks: (n) => count(n, "task"),
-  broken: (n) => `${count(n, "region")} broken`,
-  unavailable: (n) => `${count(n, "volume")} unavailable`,
-  hurt: (n) => `${number(n)} short of a copy`,
-  private: (n) => `${count(n, "task")} short of a copy`,
+  broken: (n) => count(n, "broken region"),
+  unavailable: (n) => count(n, "unavailable volume"),
+  hurt: (n) => (n === 1 ? "loses a copy" : `${number(n)} lose a copy`),
+  private: (n) => `${count(n, "task")}, ${n === 1 ? "loses" : "each loses"} a copy`,
 };
 
 const size = (...lists) => sum(lists.flat(), (it) => it.names.length);

@@ -101,6 +101,7 @@ fn a_task_shows_as_held_while_no_majority_can_rule() {
     cluster.kill_all(&["ctl0", "ctl1", "ctl2"].into_iter().filter(|name| *name != replica).collect::<Vec<_>>());
     cluster.kill("r0-mem0");
     browser.wait_text("[data-task=writer] .badge", "held");
+    browser.wait_text("[data-task=writer]", "rules on the death of r0-mem0");
     assert!(!browser.text("[data-task=idler]").contains("held"));
     browser.wait_text("#rack-state", "STALE");
 }
@@ -119,7 +120,7 @@ fn a_phone_shows_what_paging_costs_and_what_a_death_would() {
         browser.evaluate("parseInt(document.querySelector('[data-label=Faults] small').textContent) > 0") == true
     });
     browser.click("#tasks summary");
-    browser.wait_text("#tasks details[open]", "the pager, page tables and stacks");
+    browser.wait_text("#tasks details[open]", "pages that may be evicted");
     browser.wait_text("#tasks [data-label=Memory]", "cap 1 MiB");
 
     browser.click("#part-r0-disk0");
