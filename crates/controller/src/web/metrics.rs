@@ -1,4 +1,6 @@
-//! Prometheus metrics. They name parts and racks, and never a tenant or its things, so they need no credential.
+//! Prometheus metrics. Those of racks and parts never name a tenant or its things, so they need no credential.
+
+mod tasks;
 
 use crate::replica::Replica;
 use crate::{RackReport, switch};
@@ -29,6 +31,13 @@ const FRESH_FOR: Duration = Duration::from_millis(500);
 pub struct Cache(Mutex<Option<(Instant, Bytes)>>);
 
 impl Cache {
+    /// The metrics of the tasks that `viewer` may see, followed by those of every rack.
+    pub async fn text_for(&self, replica: &Replica, viewer: &Identity) -> Result<Bytes, String> {
+        let _permit = replica.admit_query(viewer).await?;
+        let tasks = tasks::scrape(replica, viewer).await?;
+        Ok([tasks.as_bytes(), &self.text(replica).await].concat().into())
+    }
+
     /// The metrics of every rack, as this replica sees them.
     pub async fn text(&self, replica: &Replica) -> Bytes {
         let mut last = self.0.lock().await;

@@ -94,6 +94,10 @@ impl Server {
         let missing = || (StatusCode::NOT_FOUND, "there is no such page".to_owned());
         let rack = |text: &str| text.parse().map(RackId).map_err(|_| missing());
         match request.uri().path().split('/').skip(1).collect::<Vec<_>>()[..] {
+            ["metrics"] if token(request).is_some() => {
+                let text = self.metrics.text_for(replica, &self.viewer(request)?).await;
+                Ok((metrics::CONTENT_TYPE, text.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?))
+            }
             ["metrics"] => Ok((metrics::CONTENT_TYPE, self.metrics.text(replica).await)),
             ["api", ref path @ ..] => {
                 let viewer = self.viewer(request)?;
@@ -120,8 +124,7 @@ impl Server {
     }
 
     fn viewer(&self, request: &Request<Incoming>) -> Result<Identity, (StatusCode, String)> {
-        let token = || request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ");
-        match token().and_then(|token| self.replica.credentials.authority()?.check_viewing_token(token)) {
+        match token(request).and_then(|token| self.replica.credentials.authority()?.check_viewing_token(token)) {
             Some(viewer @ (Identity::Operator | Identity::Tenant(_))) => Ok(viewer),
             _ => Err((
                 StatusCode::UNAUTHORIZED,
@@ -129,6 +132,10 @@ impl Server {
             )),
         }
     }
+}
+
+fn token(request: &Request<Incoming>) -> Option<&str> {
+    request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
 }
 
 fn json(value: Result<impl Serialize, String>) -> Answer {

@@ -31,6 +31,7 @@ mod run_shared;
 mod run_signals;
 mod run_small;
 mod services;
+mod sizing;
 mod stops;
 mod storage;
 mod taint;

@@ -25,7 +25,7 @@ fn task(cluster: &Cluster, tenant: &str, name: &str, region: &str, writes: bool)
 }
 
 /// Sends one request to the server that `url` names, and returns the whole response.
-fn request(url: &str, line: &str, token: &str) -> String {
+pub fn request(url: &str, line: &str, token: &str) -> String {
     let mut stream = std::net::TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
     write!(stream, "{line} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {token}\r\nConnection: close\r\n\r\n")
         .unwrap();

@@ -17,12 +17,18 @@ const HEADROOM_BYTES: f64 = (32 << 20) as f64;
 /// The cap grows only if this much of it is in use, since otherwise it is not what the task waits for.
 const BINDS_FROM: f64 = 0.8;
 /// The law aims for this much of the budget, so that a steady load stays on the right side of it.
-const AIM: f64 = 0.9;
-/// The share of itself by which the cap changes in a second, for each whole budget by which the stall is off its aim.
-const GAIN: f64 = 0.1;
+const AIM: f64 = 0.92;
+/// The share of itself by which the cap falls or rises in a second, for each whole budget by which the stall is off its
+/// aim. The stall can be only one budget below that but many above, so the cap still rises much faster than it falls.
+const FALL: f64 = 0.2;
+const RISE: f64 = 0.05;
+/// Under a larger budget than this the cap rises as it does under this one, or it would be slow to.
+const RISE_BUDGET_MAX: f64 = 0.05;
 /// Overspent time is paid back over about this many seconds, and with at most this much of the budget.
-const PAYBACK_SECONDS: f64 = 10.0;
-const PAYBACK_MAX: f64 = 0.6;
+const PAYBACK_SECONDS: f64 = 30.0;
+const PAYBACK_MAX: f64 = 0.85;
+/// The first cap is only a guess, so what is overspent in these first seconds is not paid back.
+const SETTLING_SECONDS: f64 = 10.0;
 /// No cap cures faults on fresh memory, so they take at most this much of the budget.
 const FRESH_MAX: f64 = 0.5;
 
@@ -32,7 +38,15 @@ pub struct State {
     /// The cap in bytes.
     pub cap: f64,
     /// The seconds of stall beyond the aim that have yet to be paid back.
-    pub debt: f64,
+    debt: f64,
+    /// The seconds for which the cap has been automatic.
+    age: f64,
+}
+
+impl State {
+    pub fn new(cap: f64) -> Self {
+        Self { cap, debt: 0.0, age: 0.0 }
+    }
 }
 
 /// What was measured since the last step.
@@ -47,11 +61,101 @@ pub struct Sample {
 }
 
 /// The state after a sample, for a task that may be stalled for the share `budget` of its time.
-pub fn step(State { cap, debt }: State, budget: f64, sample: Sample) -> State {
+pub fn step(State { cap, debt, age }: State, budget: f64, sample: Sample) -> State {
     let stall = sample.remote_stall + sample.fresh_stall.min(budget * FRESH_MAX);
-    let debt = (debt + (stall - budget * AIM) * sample.seconds).clamp(0.0, budget * PAYBACK_MAX * PAYBACK_SECONDS);
-    let error = (stall - (budget * AIM - debt / PAYBACK_SECONDS)) / budget;
-    let binds = sample.used >= cap * BINDS_FROM;
-    let cap = if error > 0.0 && !binds { cap } else { cap * (1.0 + GAIN * error * sample.seconds) };
-    State { cap: cap.min(sample.used * HEADROOM_FACTOR + HEADROOM_BYTES).max(CAP_MIN), debt }
+    let debt_max = if age < SETTLING_SECONDS { 0.0 } else { budget * PAYBACK_MAX * PAYBACK_SECONDS };
+    let debt = (debt + (stall - budget * AIM) * sample.seconds).clamp(0.0, debt_max);
+    let excess = stall - (budget * AIM - debt / PAYBACK_SECONDS);
+    let rate = if excess < 0.0 {
+        FALL * excess / budget
+    } else if sample.used >= cap * BINDS_FROM {
+        RISE * excess / budget.min(RISE_BUDGET_MAX)
+    } else {
+        0.0
+    };
+    let cap = (cap * (1.0 + rate * sample.seconds)).min(sample.used * HEADROOM_FACTOR + HEADROOM_BYTES).max(CAP_MIN);
+    State { cap, debt, age: age + sample.seconds }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: f64 = (1 << 20) as f64;
+    const BUDGET: f64 = 0.05;
+    const DATA: f64 = 350.0 * MIB;
+    const PAGE: f64 = 4096.0;
+    const MISS_SECONDS: f64 = 30e-6;
+    /// A hot page is evicted this often, compared with a cold one.
+    const HOT_RISK: f64 = 0.2;
+
+    /// A cache's requests: how many it would serve a second, the share that goes to cold pages, and the size of its hot
+    /// set, in phases of 20 s. The hot set moves at the start of each.
+    struct Load(f64, f64, &'static [f64]);
+
+    /// Plays ten minutes under a fixed cap or the law. Returns the mean memory and stall after the first two.
+    fn play(&Load(rate, cold_share, hot_sets): &Load, fixed: Option<f64>) -> (f64, f64) {
+        let (mut state, seconds) = (State::new(fixed.unwrap_or(64.0 * MIB)), PERIOD.as_secs_f64());
+        let (mut used, mut samples) = (0.0, Vec::new());
+        for hot_set in hot_sets.iter().cycle().take(30).map(|mib| mib * MIB) {
+            let mut hot = used * hot_set / DATA;
+            for _ in 0..200 {
+                let hot_misses = (1.0 - cold_share) * (1.0 - hot / hot_set);
+                let misses = hot_misses + cold_share * (1.0 - (used - hot) / (DATA - hot_set));
+                let requests = seconds / (1.0 / rate + misses * MISS_SECONDS);
+                let hot_in = (requests * hot_misses * PAGE).min(hot_set - hot);
+                let all_in = hot_in + requests * (misses - hot_misses) * PAGE;
+                (hot, used) = (hot + hot_in, used + all_in);
+                let evicted = (used - state.cap).max(0.0);
+                hot -= evicted * HOT_RISK * hot / (HOT_RISK * hot + used - hot);
+                (hot, used) = (hot.min(used - evicted), used - evicted);
+                let remote_stall = all_in / PAGE * MISS_SECONDS / seconds;
+                if fixed.is_none() {
+                    state = step(state, BUDGET, Sample { seconds, remote_stall, fresh_stall: 0.0, used });
+                }
+                samples.push((used, remote_stall));
+            }
+        }
+        let (late, count) = (&samples[1200..], (samples.len() - 1200) as f64);
+        (late.iter().map(|it| it.0).sum::<f64>() / count, late.iter().map(|it| it.1).sum::<f64>() / count)
+    }
+
+    #[test]
+    fn on_a_hot_set_that_moves_it_keeps_to_its_budget_with_little_more_than_the_best_fixed_cap() {
+        let loads = [Load(2e4, 0.01, &[43.0]), Load(1e5, 0.005, &[43.0]), Load(5e4, 0.005, &[24.0, 24.0, 78.0])];
+        for load in loads {
+            let mut fixed = (16..350).map(|mib| play(&load, Some(f64::from(mib) * MIB)));
+            let (best, _) = fixed.find(|(_, stall)| *stall <= BUDGET).unwrap();
+            let (memory, stall) = play(&load, None);
+            assert!(stall <= BUDGET && memory <= 1.2 * best, "{stall} with {} times the memory", memory / best);
+        }
+    }
+
+    /// The cap in MiB after so many steps in which the task has these stalls, and would use `wanted` MiB.
+    fn after(steps: usize, mib: f64, wanted: f64, remote_stall: f64, fresh_stall: f64) -> f64 {
+        let sample = |cap: f64| Sample { seconds: 0.1, remote_stall, fresh_stall, used: cap.min(wanted * MIB) };
+        (0..steps).fold(State::new(mib * MIB), |state, _| step(state, BUDGET, sample(state.cap))).cap / MIB
+    }
+
+    #[test]
+    fn it_doubles_within_a_second_of_thrashing_but_not_past_what_is_used() {
+        assert!(after(10, 1000.0, f64::MAX, 0.9, 0.0) > 2000.0);
+        assert!(after(100, 1000.0, 1000.0, 0.9, 0.0) <= 1282.0);
+    }
+
+    #[test]
+    fn it_gives_up_idle_memory_down_to_the_least_cap_even_while_fresh_memory_stalls() {
+        assert_eq!(after(400, 1000.0, 1000.0, 0.0, 0.0), 16.0);
+        assert_eq!(after(800, 1000.0, 1000.0, 0.0, 0.5), 16.0);
+    }
+
+    #[test]
+    fn it_falls_more_slowly_until_a_burst_has_been_paid_back() {
+        let fall = |burst: f64| {
+            let sample = |remote_stall| Sample { seconds: 1.0, remote_stall, fresh_stall: 0.0, used: DATA };
+            let before = step(State { age: SETTLING_SECONDS, ..State::new(DATA) }, BUDGET, sample(burst));
+            1.0 - step(before, BUDGET, sample(0.0)).cap / before.cap
+        };
+        assert!(fall(1.0) > 0.0 && fall(1.0) < fall(BUDGET) / 2.0);
+    }
 }

@@ -73,7 +73,7 @@ impl Sizing {
                 (bytes, Duration::MAX)
             }
             Cap::Auto(budget) => {
-                let state = State { cap: self.bytes as f64, debt: 0.0 };
+                let state = State::new(self.bytes as f64);
                 let auto = self.auto.get_or_insert_with(|| Auto { state, last: tenant.reading(), asked: None });
                 if auto.last.time.elapsed() >= law::PERIOD {
                     auto.step(tenant.reading(), budget, reserved, waits_for_rack);
@@ -96,8 +96,8 @@ impl Auto {
     fn step(&mut self, reading: Reading, budget: Share, reserved: u64, waits_for_rack: bool) {
         let last = std::mem::replace(&mut self.last, reading);
         if !waits_for_rack && reading.time - last.time <= GAP_MAX {
-            let in_force = State { cap: self.state.cap.min(reserved as f64), ..self.state };
-            self.state = law::step(in_force, budget.fraction(), reading.since(&last));
+            self.state.cap = self.state.cap.min(reserved as f64);
+            self.state = law::step(self.state, budget.fraction(), reading.since(&last));
         }
     }
 
