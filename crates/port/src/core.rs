@@ -497,7 +497,9 @@ impl Core {
     fn reason(&self, slot: &Slot) -> String {
         match (&slot.reason, self.gate.state(), self.links.switch()) {
             (Some(reason), ..) => reason.clone(),
-            (_, State::Held(_), _) => "the task is held until the controller decides on a suspected failure".into(),
+            (_, State::Held(_), _) => "the task is held until the controller decides on a suspected failure; \
+                which part is at fault is not known here, and `fatewire status` names it"
+                .into(),
             (_, _, None) => "the rack has no active switch".into(),
             (_, _, Some(switch)) if let Some((_, old)) = &self.replaced => {
                 format!("switch {old} was declared dead, and {} is taking over", switch.name)

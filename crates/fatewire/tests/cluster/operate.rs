@@ -1,5 +1,7 @@
 //! The operator's commands, on a cluster whose tasks are clients of the library.
 
+mod what_if;
+
 use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Error, Options, PAGE_SIZE, Task};
 use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};

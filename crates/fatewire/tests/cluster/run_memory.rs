@@ -1,5 +1,7 @@
 //! A program under `fatewire run` cannot tell that its memory is elsewhere.
 
+mod freed;
+
 use crate::harness::{Cluster, FATEWIRE, output, wait_until};
 use crate::tenant::{SMALL, assert_fate, await_pass, build, start_churn};
 

@@ -288,7 +288,11 @@ impl Group {
             lives.map(|life| self.name_of(life)).collect::<Vec<_>>().join(" and ")
         };
         let awaited = match &self.phase {
-            _ if self.committing.is_some() => return "waiting for the controller to commit a change of copies".into(),
+            _ if self.committing.is_some() => {
+                return "waiting for the controller to commit a change of copies; which replica or link is at fault is \
+                        not known here"
+                    .into();
+            }
             Phase::Opening(opening) => match opening.obstacle {
                 Some(obstacle) => return obstacle.into(),
                 None => names(&mut opening.awaited()),

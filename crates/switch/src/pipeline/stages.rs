@@ -9,9 +9,14 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-pub const HELD: &str = "the switch holds this task or region until the controller has ruled on a death";
-const UNLEASED: &str = "the switch has a lease from neither its standby nor a controller majority";
-const UNKNOWN: &str = "the switch has yet to hear of this mapping from the controller";
+pub const HELD: &str = "the switch holds this task or region until the controller has ruled on a death; \
+    which part is at fault is not known here, and `fatewire status` names it";
+const UNLEASED: &str = "the switch has a lease from neither its standby nor a controller majority; \
+    it is not known whether they, it or the network is at fault";
+const UNKNOWN: &str = "the switch has yet to hear of this mapping from the controller; \
+    it is not known whether either or the network is at fault";
+const UNGROWN: &str = "the page lies past the end of the region, as far as the switch has heard from the controller; \
+    it is not known whether either or the network is at fault";
 
 /// Why a request goes no further.
 pub enum Stop {
@@ -86,7 +91,7 @@ impl Stages {
             Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent)),
             Some(_) => Err(Stop::Refuse(Status::Invalid, format!("{pages} pages from page {page} leave their extent"))),
             // Ports check their bounds, so the region has grown and this switch has yet to hear of it.
-            None => Err(Stop::Unheard("the page lies past the end of the region, as far as the switch has heard")),
+            None => Err(Stop::Unheard(UNGROWN)),
         }
     }
 
