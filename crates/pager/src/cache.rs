@@ -70,8 +70,6 @@ impl Packed {
 
 pub struct Cache {
     shards: Vec<Mutex<Shard>>,
-    /// Whether the cap is large enough for it to keep anything.
-    has_room: bool,
     is_on: AtomicBool,
     /// How long a quick miss has waited for the rack lately, in nanoseconds.
     miss_cost: AtomicU64,
@@ -82,7 +80,26 @@ impl Cache {
     pub fn new(cap: usize) -> Self {
         let shards = (cap / CAP_BYTES_PER_SHARD).clamp(1, SHARDS_MAX);
         let shards = (0..shards).map(|_| Mutex::new(Shard::new(cap / shards))).collect();
-        Self { shards, has_room: cap > ORDINARY_BYTES_MIN, is_on: false.into(), miss_cost: HIT_COST_NANOS.into() }
+        Self { shards, is_on: false.into(), miss_cost: HIT_COST_NANOS.into() }
+    }
+
+    /// Fits it to a cap that has changed. Nothing else is sure to free its memory, which faults may be waiting for.
+    pub fn follow_cap(&self, budget: &Budget) {
+        let (cap, room) = (cap_bytes(budget) / self.shards.len(), self.room_per_shard(budget));
+        for index in (0..).take(self.shards.len()) {
+            self.change(Slot::at(index), budget, |shard| {
+                (shard.margin, shard.limits) = (cap / MARGIN_SHARE, (SHARD_BYTES_MIN.min(room), room));
+                shard.limit = shard.limit.clamp(shard.limits.0, room);
+                // Dropping pages one by one would hold the tracer up for too long.
+                if shard.shelves.filled() > room + room / 8 {
+                    shard.shelves = Shelves::default();
+                }
+            });
+        }
+    }
+
+    fn room_per_shard(&self, budget: &Budget) -> usize {
+        usize::try_from(budget.cache_room()).unwrap_or(0) * PAGE_BYTES / self.shards.len()
     }
 
     /// Whether evicted pages should be offered to it.
@@ -92,7 +109,7 @@ impl Cache {
 
     /// Keeps a page that has just been evicted.
     pub fn insert(&self, slot: Slot, page: &Packed, budget: &Budget) {
-        let room = usize::try_from(budget.cache_room()).unwrap_or(0) * PAGE_BYTES / self.shards.len();
+        let room = self.room_per_shard(budget);
         self.change(slot, budget, |shard| {
             shard.limits.1 = room.max(shard.limits.0);
             shard.limit = shard.limit.min(shard.limits.1);
@@ -108,7 +125,7 @@ impl Cache {
     /// Takes note of the shortest wait for the rack among many recent misses.
     pub fn record_quickest_miss(&self, wait: Duration, budget: &Budget) {
         self.miss_cost.store(wait.min(MISS_COST_MAX).subsec_nanos().into(), Relaxed);
-        if wait > DISTANT && self.has_room {
+        if wait > DISTANT && cap_bytes(budget) > ORDINARY_BYTES_MIN {
             self.is_on.store(true, Relaxed);
         } else if wait < NEAR {
             self.is_on.store(false, Relaxed);
@@ -139,6 +156,10 @@ impl Cache {
         change(&mut shard);
         budget.charge(pages(&shard) - before);
     }
+}
+
+fn cap_bytes(budget: &Budget) -> usize {
+    usize::try_from(budget.cap()).unwrap_or(0).saturating_mul(PAGE_BYTES)
 }
 
 struct Shard {
@@ -283,6 +304,17 @@ mod tests {
         assert!(cache.is_on() && budget.charged() > 0);
         cache.record_quickest_miss(NEAR / 2, &budget);
         assert!(!cache.is_on() && budget.charged() == 0);
+    }
+
+    #[test]
+    fn it_leaves_room_for_faults_when_the_cap_falls() {
+        let (cache, budget) =
+            (Cache::new(16 * CAP_PAGES * PAGE_BYTES), Budget::new(16 * CAP_PAGES.cast_signed() as i64));
+        (0..10_000).for_each(|number| cache.insert(Slot::at(number), &Packed::new(&page(number, 800)), &budget));
+        budget.set_cap(1024);
+        assert!(budget.cached() > budget.cap());
+        cache.follow_cap(&budget);
+        assert_eq!(budget.cached(), 0);
     }
 
     #[test]

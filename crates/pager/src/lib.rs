@@ -54,7 +54,7 @@ mod usage;
 use std::io;
 
 pub use privilege::{OwnPrivilege, Privilege};
-pub use supervise::{Ending, Job};
+pub use supervise::{Ending, Job, Summary};
 pub use tenant::{Exit, Tenant};
 
 const PAGE_BYTES: usize = 4096;

@@ -260,6 +260,7 @@ impl Pager {
     /// Changes the cap. Reclaimers work off what no longer fits, and faults need not wait for all of that.
     pub fn resize(self: &Arc<Self>, cap: i64) {
         self.budget.set_cap(cap);
+        self.cache.follow_cap(&self.budget);
         let (servers, reclaimers) = threads_afforded(cap, self.cores);
         self.servers.set_most(servers);
         self.reclaimers.set_most(reclaimers);

@@ -14,8 +14,8 @@ use fatewire_client::pipelined::now;
 use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_port::gate::{Gauge, State};
 use fatewire_sys::priority::{self, Priority};
-use fatewire_wire::cap::{Cap, Summary};
-use fatewire_wire::usage::LocalMemory;
+use fatewire_wire::cap::Cap;
+use fatewire_wire::usage::{LocalMemory, Paging};
 
 use self::sizing::Sizing;
 use crate::abi::PAGE;
@@ -51,6 +51,19 @@ pub enum Ending {
     Exit(Exit),
     /// The task failed for this reason, and its processes were ended.
     Fate(String),
+}
+
+/// What paging cost a job.
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    /// How long it ran.
+    pub elapsed: Duration,
+    /// For how much of that at least one thread waited for a fault.
+    pub stalled: Duration,
+    /// Its figures at the end.
+    pub last: Paging,
+    /// Its local memory when it was seen to have the most.
+    pub fullest: LocalMemory,
 }
 
 impl Job<'_> {

@@ -1,8 +1,6 @@
 //! How much of a `run` task's memory may be local.
 
-use crate::usage::{LocalMemory, Paging};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 /// The least cap. One instruction can need several pages at once, in each of many threads.
 pub const CAP_BYTES_MIN: u64 = 1 << 20;
@@ -35,19 +33,6 @@ impl Cap {
             Self::Auto(budget) => Some(budget),
         }
     }
-}
-
-/// What paging cost a task under its cap.
-#[derive(Clone, Copy, Debug)]
-pub struct Summary {
-    /// How long it ran.
-    pub elapsed: Duration,
-    /// For how much of that at least one thread waited for a fault.
-    pub stalled: Duration,
-    /// Its figures at the end.
-    pub last: Paging,
-    /// Its local memory when it was seen to have the most.
-    pub fullest: LocalMemory,
 }
 
 /// A fraction from 0 to 1, in parts per million.

@@ -3,7 +3,7 @@
 use crate::cli::{Global, complain};
 use crate::operate::paging::{percent, reasons};
 use crate::units::show_size;
-use fatewire_wire::cap::Summary;
+use fatewire_pager::Summary;
 use std::io::Write;
 use std::time::Duration;
 
