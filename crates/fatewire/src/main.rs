@@ -77,6 +77,7 @@ commands! {
     Credentials(launch::bundle::Args) => launch::bundle::run,
     Doctor(doctor::Args) => doctor::run,
     Bench(bench::Args) => bench::run,
+    Fabric(operate::fabric::Args) => operate::fabric::run,
     Inject(inject::Args) => inject::run,
     FaultAgent(faults::agent::Args) => faults::agent::run,
     Chaos(chaos::Args) => chaos::run,

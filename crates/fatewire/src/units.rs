@@ -28,6 +28,23 @@ pub fn time_with_unit(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(text).map_err(|_| "write a number and its unit, such as 20us, 50ms or 2s".to_owned())
 }
 
+/// Bytes a second, from bits as in `10Gbit/s`, `10Gbps` or `10Gb/s`, or from a size as in `500MB/s` or `1GiB`. No limit is zero.
+pub fn rate(text: &str) -> Result<u64, String> {
+    if ["0", "unlimited", "none"].contains(&text) {
+        return Ok(0);
+    }
+    let amount = ["/s", "ps"].iter().find_map(|ending| text.strip_suffix(ending)).unwrap_or(text);
+    let bytes = match ["bits", "bit", "b"].iter().find_map(|ending| amount.strip_suffix(ending)) {
+        // A size that ends in `mb` is in bytes everywhere else, so here it could be either.
+        Some(_) if amount == text && text.ends_with('b') => {
+            return Err("write bit/s for bits, or B/s for bytes".to_owned());
+        }
+        Some(bits) => size(&format!("{bits}B")).map(|bits| bits.div_ceil(8)),
+        None => size(amount),
+    };
+    bytes.map_err(|_| "write a rate such as 10Gbit/s or 500MB/s, or `unlimited`".to_owned())
+}
+
 /// A size for people, such as `1.5 GiB`.
 pub fn show_size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()
@@ -45,6 +62,17 @@ mod tests {
         }
         for text in ["", "0", "-1", "G", "1.5.5G", "ten", "12 parsecs", "99999999999999999999999", "NaN", "1e3"] {
             assert!(size(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn rates_read_as_people_write_them() {
+        for text in ["8Gbit/s", "8 Gbps", "8Gb/s", "8gbit", "8000mbps", "1GB/s", "1GBps", "1000MB", "1000000000"] {
+            assert_eq!(rate(text), Ok(1_000_000_000), "{text}");
+        }
+        assert_eq!(["1GiB/s", "1G", "unlimited"].map(rate), [Ok(1 << 30), Ok(1 << 30), Ok(0)]);
+        for text in ["", "/s", "100mb", "-1Gbit", "fast", "1GB/h"] {
+            assert!(rate(text).is_err(), "{text}");
         }
     }
 

@@ -113,6 +113,7 @@ impl Rack {
             | Command::ApplySpec { .. }
             | Command::SetQuota { .. }
             | Command::SetUser { .. }
+            | Command::ChangeFabric(_)
             | Command::Drain(_)
             | Command::Undrain(_)
             | Command::Remove(_)

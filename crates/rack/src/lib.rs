@@ -11,6 +11,7 @@ mod balance;
 mod declare;
 mod departures;
 mod derived;
+mod fabric;
 mod history;
 mod ids;
 mod index;
@@ -212,6 +213,7 @@ impl Rack {
             Command::Reset(name) => self.reset(&name)?,
             Command::ApplySpec { spec, dry_run } => self.apply_spec(spec, dry_run)?,
             Command::SetQuota { tenant, quota } => self.set_quota(tenant, quota)?,
+            Command::ChangeFabric(change) => self.change_fabric(change)?,
             Command::Drain(part) => self.drain(&part)?,
             Command::Undrain(part) => self.undrain(&part)?,
             Command::Remove(part) => self.remove(&part)?,

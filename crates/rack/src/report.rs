@@ -44,6 +44,7 @@ impl Rack {
             rebuilding_groups: self.index.rebuilding.total(),
             stalled_groups: 0,
             copied_bytes: 0,
+            fabric: view.fabric.clone(),
             removed: self.state.removed.iter().cloned().collect(),
         };
         let shelf = |shelf: Shelf| {

@@ -55,6 +55,8 @@ pub struct RackStatus {
     pub copied_bytes: u64,
     /// Parts that the operator has removed.
     pub removed: Vec<String>,
+    /// The latency and bandwidth that it emulates.
+    pub fabric: fabric::Fabric,
 }
 
 /// Where a part stands.

@@ -7,6 +7,7 @@ use crate::cap::Cap;
 use crate::class::{FailsOn, Spec};
 use crate::derived::Survey;
 use crate::domain::{Cause, Domain, Seeds, Touch};
+use crate::fabric::FabricChange;
 use crate::service::{Account, Ending, NewService, Placed};
 use crate::view::{Extent, PartKind};
 use crate::*;
@@ -381,6 +382,8 @@ pub enum Command {
     /// Drops the extents of a `run` task's private region that lie within `pages`. Answers [`Reply::Attached`].
     /// Their page numbers are never used again, so this does no harm if it takes effect late or twice.
     Shrink { task: TaskId, pages: std::ops::Range<u64> },
+    /// Changes the latency and bandwidth that the rack emulates.
+    ChangeFabric(FabricChange),
 }
 
 /// What a command yields.

@@ -59,12 +59,18 @@ impl Fabric {
     }
 }
 
+/// A number of millions or billions, to two decimal places.
+fn with_prefix(number: f64) -> String {
+    let (unit, prefix) = if number < 1e9 { (1e6, 'M') } else { (1e9, 'G') };
+    format!("{}{prefix}", (number / unit * 100.0).round() / 100.0)
+}
+
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let latency = (self.latency_ns > 0).then(|| format!("latency {:?}", Duration::from_nanos(self.latency_ns)));
-        let bandwidth = self.bandwidth_bytes_per_s.map(|rate| match (rate as f64 * 8e-3).round() / 1e3 {
-            megabits if megabits < 1e3 => format!("bandwidth {megabits}Mbit/s"),
-            megabits => format!("bandwidth {}Gbit/s", megabits.round() / 1e3),
+        let bandwidth = self.bandwidth_bytes_per_s.map(|rate| {
+            let [bits, bytes] = [rate as f64 * 8.0, rate as f64].map(with_prefix);
+            format!("bandwidth {bits}bit/s ({bytes}B/s)")
         });
         f.write_str(&latency.into_iter().chain(bandwidth).collect::<Vec<_>>().join(" and "))
     }

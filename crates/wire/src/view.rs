@@ -5,6 +5,7 @@
 
 use crate::derived::{Link, Pending};
 use crate::domain::{Cause, Edge, Verdict};
+use crate::fabric::Fabric;
 use crate::service::ServiceRow;
 use crate::*;
 use serde::{Deserialize, Serialize};
@@ -312,6 +313,9 @@ pub struct View {
     /// Steps that wait for the switch's survey.
     #[serde(deserialize_with = "stored::since_5")]
     pub pending: BTreeSet<Pending>,
+    /// How slow the switch makes the links that carry pages.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub fabric: Fabric,
 }
 
 /// A row's new value, or `None` once it has gone.
@@ -328,6 +332,7 @@ pub enum Change {
     Link(Link, Option<String>),
     /// The flag says whether the step is now pending.
     Pending(Pending, bool),
+    Fabric(Fabric),
 }
 
 /// The changes of one committed command, which take effect together.
@@ -361,6 +366,7 @@ impl View {
             Change::Link(link, row) => put(&mut self.links, link, row),
             Change::Pending(step, true) => _ = self.pending.insert(*step),
             Change::Pending(step, false) => _ = self.pending.remove(step),
+            Change::Fabric(fabric) => self.fabric = fabric.clone(),
         }
     }
 
@@ -390,6 +396,7 @@ impl View {
             .chain(rows(&self.groups, &newer.groups, Change::Group))
             .chain(rows(&self.services, &newer.services, Change::Service))
             .chain(rows(&self.links, &newer.links, Change::Link))
+            .chain((self.fabric != newer.fabric).then(|| Change::Fabric(newer.fabric.clone())))
             .chain(steps.map(|step| Change::Pending(*step, newer.pending.contains(step))));
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }

@@ -60,12 +60,12 @@ pub struct Drawn {
     pub is_harmless: bool,
 }
 
-/// Chooses the parts, the delay and the directions, unless the rack lacks the parts for that.
+/// Chooses the parts, the delay and the directions, unless the rack lacks the parts to get around the fault.
 pub fn draw(plan: LinkPlan, status: &Status, clients_host: &str, random: &mut StdRng) -> Option<Drawn> {
     let select = |wanted: &dyn Fn(&PartStatus) -> bool| -> Parts {
         status.parts.iter().filter(|part| wanted(part)).map(|part| part.name.clone()).collect()
     };
-    let holder = |role| status.parts.iter().find(|part| part.role == Some(role));
+    let holder = |role| status.parts.iter().find(|part| part.role == Some(role) && !part.drained);
     let (active, standby, leader) = (holder(Role::Active)?, holder(Role::Standby)?, holder(Role::Leader)?);
     let only = |part: &PartStatus| Parts::from([part.name.clone()]);
     let host = |name: &str| select(&|part| part.host == name);

@@ -43,7 +43,7 @@ Examples:
 pub struct Args {
     /// The file, or - for stdin
     file: PathBuf,
-    /// Only check the file
+    /// Only check the file, and list its steps
     #[arg(long)]
     check: bool,
 }
@@ -54,9 +54,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let names = Names { parts: session.config.parts.clone(), rack: session.config.rack(global.rack)? };
     let steps = plan::read(&args.file, &names)?;
     if args.check {
-        let length = steps.iter().map(|step| step.at + step.lasts.unwrap_or_default()).max().unwrap_or_default();
-        let result = serde_json::json!({ "steps": steps.len(), "seconds": length.as_secs_f64() });
-        return global.print(&result, || format!("steps: {}; they take {length:?}", steps.len()));
+        return list(global, &steps);
     }
     session.client.status(&[names.rack], false)?;
 
@@ -71,6 +69,16 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         true => undone,
         false => undone.and_then(|()| bail!("interrupted; every fault that has a `for` is undone")),
     }
+}
+
+/// Shows the steps in the order in which they would be played.
+fn list(global: &Global, steps: &[Step]) -> anyhow::Result<()> {
+    let row = |Step { line, text, at, lasts, .. }: &Step| {
+        let (seconds, ends) = (at.as_secs_f64(), lasts.map(|lasts| (*at + lasts).as_secs_f64()));
+        serde_json::json!({ "line": line, "step": text, "seconds": seconds, "ends_seconds": ends })
+    };
+    let text = || steps.iter().map(|step| format!("{:8.3}s  {}\n", step.at.as_secs_f64(), step.text)).collect();
+    global.print(&serde_json::json!({ "steps": steps.iter().map(row).collect::<Vec<_>>() }), text)
 }
 
 /// The hosts on which some step may have something to do.

@@ -2,6 +2,7 @@
 
 pub mod domain;
 pub mod events;
+pub mod fabric;
 pub mod fate;
 mod hosts;
 mod mount;

@@ -72,6 +72,7 @@ fn show(status: &Status, all: bool) -> String {
     let troubled: Vec<_> = status.parts.iter().filter_map(PartStatus::complaint).collect();
     sections([
         status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
+        status.racks.iter().filter_map(super::fabric::note).collect(),
         brief(&troubled, all, |_| false, |lines| lines.into_iter().map(|line| format!("{line}\n")).collect()),
         brief(&status.parts, all, |part| part.state == PartHealth::Live && !part.drained, part_table),
         brief(&running, all, |task| task_note(task).is_none(), running_table),

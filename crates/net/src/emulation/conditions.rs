@@ -72,15 +72,8 @@ impl Emulator {
         }
     }
 
-    /// Replaces the fabric. Only a switch has one, since every page passes through it.
-    pub fn set_fabric(&self, fabric: &Fabric) {
-        let mut conditions = self.lock();
-        conditions.fabric = fabric.clone();
-        conditions.meters.clear();
-        self.version.0.fetch_add(1, Relaxed);
-    }
-
-    /// Follows an update of a switch's rows, which say where each task runs.
+    /// Follows a switch's rows, which hold the fabric and say where each task runs. Every page passes through the switch,
+    /// so no other part needs them.
     pub fn follow(&self, update: &Update) {
         let mut conditions = self.lock();
         for change in &update.changes {
@@ -89,6 +82,11 @@ impl Emulator {
                 Change::Task(task, None) => _ = conditions.processors.remove(task),
                 Change::Part(part, Some(row)) => _ = conditions.names.insert(*part, row.name.clone()),
                 Change::Part(part, None) => _ = conditions.names.remove(part),
+                Change::Fabric(fabric) => {
+                    conditions.fabric = fabric.clone();
+                    conditions.meters.clear();
+                    self.version.0.fetch_add(1, Relaxed);
+                }
                 _ => {}
             }
         }

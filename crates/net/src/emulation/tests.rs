@@ -92,6 +92,10 @@ impl Rig {
         self.wire.1.iter().filter(|it| it.0 == link).map(|it| it.1.0 / 1000).collect()
     }
 
+    fn set_fabric(&self, fabric: &Fabric) {
+        self.emulator.follow(&Update { changes: vec![Change::Fabric(fabric.clone())], ..Update::default() });
+    }
+
     fn fault(&self, from: &str, to: &str, micros: Option<u64>) {
         let [from, to] = [from, to].map(|name| [name.to_owned()].into());
         self.emulator.set_faults(vec![LinkFault { from, to, delay: micros.map(Duration::from_micros) }]);
@@ -106,7 +110,7 @@ fn latency(micros: u64) -> Setting {
 fn latencies_add_up_on_pages_and_spare_the_control_lane() {
     let fabric = Fabric { all: latency(5), parts: [("proc".into(), latency(9000)), ("mem".into(), latency(2))].into() };
     for (mut rig, wanted) in [(Rig::new(Emulated::data), [9005, 2, 0]), (Rig::new(Emulated::control), [0; 3])] {
-        rig.emulator.set_fabric(&fabric);
+        rig.set_fabric(&fabric);
         [PORT, BLADE, OPERATOR].into_iter().for_each(|link| rig.event(Event::Frame(link, b"x")));
         rig.run(20_000);
         assert_eq!([PORT, BLADE, OPERATOR].map(|link| rig.left(link)), wanted.map(|micros| vec![micros]));
@@ -118,7 +122,7 @@ fn a_blade_s_links_take_turns_on_its_bandwidth_in_each_direction() {
     let mut rig = Rig::new(Emulated::data);
     rig.event(Event::Accepted(LinkId(4), Identity::Part("mem".into())));
     let all = Setting { latency_ns: 0, bandwidth_bytes_per_s: Some(1_000_000) };
-    rig.emulator.set_fabric(&Fabric { all, ..Fabric::default() });
+    rig.set_fabric(&Fabric { all, ..Fabric::default() });
     // With its length, each frame takes a millisecond.
     [BLADE, BLADE, BLADE, LinkId(4), PORT].into_iter().for_each(|link| rig.event(Event::Frame(link, &[0; 996])));
     rig.run(10_000);
@@ -128,10 +132,10 @@ fn a_blade_s_links_take_turns_on_its_bandwidth_in_each_direction() {
 #[test]
 fn clearing_the_fabric_frees_what_waits_and_keeps_the_order() {
     let mut rig = Rig::new(Emulated::data);
-    rig.emulator.set_fabric(&Fabric { all: latency(400_000), ..Fabric::default() });
+    rig.set_fabric(&Fabric { all: latency(400_000), ..Fabric::default() });
     rig.event(Event::Frame(PORT, b"first"));
     rig.run(10);
-    rig.emulator.set_fabric(&Fabric::default());
+    rig.set_fabric(&Fabric::default());
     rig.event(Event::Frame(PORT, b"second"));
     rig.run(10);
     assert_eq!(rig.wire.1, [&b"first"[..], b"second"].map(|frame| (PORT, Time(10_000), Some(frame.to_vec()))));

@@ -113,7 +113,7 @@ impl Loader {
                 Change::Region(id, _) => regions.insert(*id),
                 Change::Mapping(id, _) => mappings.insert(*id),
                 Change::Active(_) | Change::Part(..) | Change::Group(..) | Change::Service(..) => continue,
-                Change::Link(..) | Change::Pending(..) => continue,
+                Change::Link(..) | Change::Pending(..) | Change::Fabric(_) => continue,
             };
         }
         // Whatever has gone goes first, so that its room is there for what comes.
