@@ -42,7 +42,9 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, patience: Durat
     }
     for task in &mut status.tasks {
         let Some(Usage { pid, paging, waiting, .. }) = usages.remove(&(task.rack, task.id)) else { continue };
-        (task.pid, task.waiting) = (Some(pid).filter(|pid| *pid != 0), waiting.or(task.waiting.take()));
+        task.pid = Some(pid).filter(|pid| *pid != 0);
+        // The switch knows for whose death it holds a task, and the task does not.
+        task.waiting = waiting.filter(|_| !task.held).or(task.waiting.take());
         (task.local_bytes, task.pinned_bytes) = (paging.local.total_bytes(), paging.local.pinned_bytes());
         (task.local, task.remote_bytes, task.local_limit_bytes) = (paging.local, paging.remote_bytes, paging.cap_bytes);
         (task.faults, task.remote_faults) = (paging.faults, paging.remote_faults);

@@ -215,7 +215,9 @@ impl Supervisor<'_> {
                 Some("its processor blade has lost touch with the switch, and it is not known which is at fault")
             }
             State::Open => None,
-            State::Held(_) | State::Failed | State::Ended => Some("the rack is deciding on its fate"),
+            State::Held(_) | State::Failed | State::Ended => Some(
+                "the rack is deciding on its fate; which part is at fault is not known here, and `fatewire status` names it",
+            ),
         };
         match frozen_because {
             Some(_) => self.tenant.freeze(),

@@ -322,10 +322,15 @@ impl Status {
             }
         }
 
+        let dying = self.parts.iter().filter(|part| health.suspects.contains(&part.id)).map(|part| &*part.name);
+        let why_held = match &*dying.collect::<Vec<_>>().join(" or ") {
+            "" => "held until the controller rules on a failed task in its domain; no part is suspected".to_owned(),
+            parts => format!("held until the controller rules on the death of {parts}"),
+        };
         let held: BTreeSet<_> = health.held.iter().collect();
         for task in self.tasks.iter_mut().filter(|task| task.state == TaskHealth::Running && held.contains(&task.id)) {
             task.held = true;
-            task.waiting.get_or_insert_with(|| "held until the controller rules on a death in its domain".to_owned());
+            task.waiting.get_or_insert_with(|| why_held.clone());
         }
 
         let suspects = self.parts.iter().filter(|part| part.state == PartHealth::Suspect);
