@@ -273,6 +273,16 @@ fn namespace(id: Tracee, kind: &str) -> Option<PathBuf> {
     fs::read_link(format!("/proc/{0}/task/{0}/ns/{kind}", id.0)).ok()
 }
 
+/// Whether the thread knows System V objects by the same ids as the pager.
+pub fn shares_ipc_namespace(id: Tracee) -> bool {
+    namespace(id, "ipc").is_some_and(|theirs| fs::read_link("/proc/self/ns/ipc").is_ok_and(|own| own == theirs))
+}
+
+/// The thread's user ids.
+pub fn users(id: Tracee) -> Option<String> {
+    read(id, "status").ok()?.lines().find(|line| line.starts_with("Uid:")).map(String::from)
+}
+
 /// Whether the thread's children would be in another pid namespace than its own.
 pub fn sends_children_elsewhere(id: Tracee) -> bool {
     namespace(id, "pid") != namespace(id, "pid_for_children")

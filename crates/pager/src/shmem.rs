@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
 
-use fatewire_sys::maps::Mapping;
+use fatewire_sys::maps::{Mapping, Maps};
 
 pub use self::evict::evict;
 pub use self::hold::Hold;
@@ -27,6 +27,9 @@ pub use self::serve::{Served, serve};
 use crate::abi::PAGE;
 use crate::crew;
 use crate::space::{Space, addresses, pages};
+
+/// A System V segment is on the same device as memfds, and has its id for the number of its file. This bit is added.
+pub const SEGMENT: u64 = 1 << 63;
 
 /// A task's paged shared memory.
 #[derive(Default)]
@@ -63,6 +66,10 @@ impl Objects {
         crew::read(&self.all).values().cloned().collect()
     }
 
+    pub fn has(&self, file: (u64, u64)) -> bool {
+        crew::read(&self.all).contains_key(&file)
+    }
+
     pub fn add(&self, object: &Arc<Object>) {
         crew::write(&self.all).insert(object.file, Arc::clone(object));
         self.is_any.store(true, SeqCst);
@@ -78,14 +85,15 @@ impl Objects {
     }
 
     pub fn behind(&self, mapping: &Mapping) -> Option<Arc<Object>> {
-        crew::read(&self.all).get(&mapping.file).filter(|object| object.is_behind(mapping)).cloned()
+        crew::read(&self.all).get(&file_of(mapping)).filter(|_| mapping.is_shared).cloned()
     }
 
     /// What these pages of an address space show of the objects, in order.
     pub fn within(&self, space: &Space, range: Range<u64>) -> io::Result<Vec<Window>> {
         let mut windows = Vec::new();
         let range = addresses(range.start.min(u64::MAX / PAGE)..range.end.min(u64::MAX / PAGE));
-        for mapping in if self.is_any() { shared_mappings(space, range.clone())? } else { Vec::new() } {
+        let Some(maps) = space.maps.get().filter(|_| self.is_any()) else { return Ok(windows) };
+        for mapping in shared_mappings(maps, range.clone())? {
             if let Some(object) = self.behind(&mapping) {
                 let shown = mapping.addresses.start.max(range.start)..mapping.addresses.end.min(range.end);
                 // A mapping may have been made to reach past the end of its file.
@@ -98,10 +106,20 @@ impl Objects {
     }
 }
 
+/// The id of the System V segment that a mapping shows, if it shows one.
+pub fn segment_of(mapping: &Mapping) -> Option<i32> {
+    i32::try_from(mapping.file.1).ok().filter(|_| mapping.name.starts_with(b"/SYSV"))
+}
+
+/// What tells a mapping's file from all others.
+pub fn file_of(mapping: &Mapping) -> (u64, u64) {
+    (mapping.file.0, mapping.file.1 | segment_of(mapping).map_or(0, |_| SEGMENT))
+}
+
 /// An address space's shared mappings that overlap these addresses, in order.
-pub fn shared_mappings(space: &Space, mut range: Range<u64>) -> io::Result<Vec<Mapping>> {
+pub fn shared_mappings(maps: &Maps, mut range: Range<u64>) -> io::Result<Vec<Mapping>> {
     let mut mappings = Vec::new();
-    while let Some(maps) = space.maps.get().filter(|_| !range.is_empty())
+    while !range.is_empty()
         && let Some(mapping) = maps.next_shared(range.start)?.filter(|mapping| mapping.addresses.start < range.end)
     {
         range.start = mapping.addresses.end;

@@ -25,6 +25,7 @@ pub mod page_map;
 pub mod ptrace;
 mod raw;
 pub mod ring;
+pub mod segment;
 pub mod shmem;
 pub mod stretch;
 pub mod tenant;

@@ -292,6 +292,42 @@ static void a_memfd_that_can_still_be_reached_stays_local(void) {
     verify(private, 0, PAGES, "through a private mapping");
 }
 
+static char *attach_marked(int *segment) {
+    char *memory = shmat(*segment = shmget(IPC_PRIVATE, BYTES, 0600), NULL, 0);
+    MUST(memory != MAP_FAILED && fill(memory, PAGES / 2) && !shmctl(*segment, IPC_RMID, NULL));
+    return fill(memory, PAGES);
+}
+
+static void a_marked_segment_is_paged_and_can_be_attached_and_detached(void) {
+    int segment;
+    char *memory = chill(attach_marked(&segment), PAGES), *again, id[16], *place = map(BYTES, 0);
+    snprintf(id, sizeof id, "%d", segment);
+    pid_t child = fork();
+    if (!child) verify(memory, 0, PAGES, "in a child"), chill(memory, PAGES), execl(program, program, "attaches", id, NULL);
+    reap(child);
+    MUST(shmat(segment, place, 0) == MAP_FAILED && errno == EINVAL && !munmap(place, BYTES));
+    MUST((again = shmat(segment, place, SHM_RDONLY)) == place && !mprotect(memory + PAGE, PAGE, PROT_READ));
+    MUST(shmdt(memory + PAGE) && errno == EINVAL && !shmdt(memory) && msync(memory + BYTES - PAGE, PAGE, 0) && errno == ENOMEM);
+    verify(chill(again, PAGES), 0, PAGES, "attached again");
+    MUST(shmat(segment, chill(again, PAGES), SHM_REMAP) == again);
+    must_stay_local(again);
+}
+
+static void a_segment_that_others_can_attach_stays_local(void) {
+    int unmarked = shmget(IPC_PRIVATE, BYTES, 0600), shared = shmget(IPC_PRIVATE, BYTES, 0600), later, tube[2];
+    char *named = fill(shmat(unmarked, NULL, 0), PAGES), *both = fill(shmat(shared, NULL, 0), PAGES), byte;
+    MUST(!pipe(tube));
+    /* To the kernel this child's attachment is like an outsider's. */
+    pid_t child = fork();
+    if (!child) MUST(read(tube[0], &byte, 1) == 1), verify(both, 0, PAGES, "in the other process"), _exit(0);
+    MUST(!shmctl(shared, IPC_RMID, NULL));
+    chill(attach_marked(&later), PAGES);
+    size_t local = count_local(named, PAGES) + count_local(both, PAGES);
+    MUST(!shmctl(unmarked, IPC_RMID, NULL) && local == 2 * PAGES && write(tube[1], "", 1) == 1);
+    reap(child);
+    verify(chill(both, PAGES), 0, PAGES, "once the other has gone");
+}
+
 /* The remaining scenes need something of the test. */
 
 static void forks_past_the_limit(void) {
@@ -324,6 +360,8 @@ static void forks_after_forbidding_inspection(void) {
     expect(memory, 9, "in the parent");
 }
 
+static void attaches(void) { verify(shmat(atoi(file_name), NULL, 0), 0, PAGES, "in another program"), _exit(0); }
+
 static void crashes(void) {
     dumped = (void *)remote();
     abort();
@@ -339,7 +377,7 @@ static void unmaps(void) {
 static void fills_a_segment_and_a_memfd(void) {
     int segment = shmget(IPC_PRIVATE, LARGE, 0600), file = memfd_create("kept", 0);
     char *attached = shmat(segment, NULL, 0), copy[PAGE];
-    MUST(attached != MAP_FAILED && !shmctl(segment, IPC_RMID, NULL) && !ftruncate(file, LARGE));
+    MUST(attached != MAP_FAILED && shmat(segment, NULL, 0) != MAP_FAILED && !shmctl(segment, IPC_RMID, NULL) && !ftruncate(file, LARGE));
     char *mapped = fill(mmap(NULL, LARGE, RW, MAP_SHARED, file, 0), LARGE / PAGE), *paged = fill(map(4 * LARGE, 0), LARGE / 1024);
     fill(attached, LARGE / PAGE);
     wait_for_input();
@@ -352,7 +390,7 @@ static void fills_a_segment_and_a_memfd(void) {
 
 #define SCENE(name) {#name, name}
 static const struct { const char *name; void (*play)(void); } scenes[] = {
-    SCENE(forks_past_the_limit), SCENE(forks_after_forbidding_inspection), SCENE(crashes),
+    SCENE(forks_past_the_limit), SCENE(forks_after_forbidding_inspection), SCENE(attaches), SCENE(crashes),
     SCENE(unmaps), SCENE(fills_a_segment_and_a_memfd),
     SCENE(every_kind_of_anonymous_mapping_is_paged), SCENE(a_child_keeps_what_its_parent_has_unmapped),
     SCENE(children_that_exec_or_are_killed_leave_it_whole), SCENE(a_removal_is_followed_as_far_as_it_gets),
@@ -363,8 +401,9 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
     SCENE(a_memfd_is_paged_once_its_descriptors_are_closed), SCENE(a_memfd_that_can_still_be_reached_stays_local),
+    SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
 };
-enum { UNLISTED = 5 };
+enum { UNLISTED = 6 };
 
 int main(int count, char **arguments) {
     program = arguments[0], file_name = arguments[count - 1];

@@ -15,7 +15,7 @@ use crate::growth::GROWTH_PAGES_MIN;
 use crate::pager::Pager;
 use crate::remote::{Link, Request};
 use crate::slots::{Slot, Stored};
-use crate::table::State;
+use crate::table::{State, Table};
 use crate::{Failure, PAGE_BYTES};
 
 /// How long memory must stay free before it is given back.
@@ -192,25 +192,32 @@ impl Mover<'_> {
         }
         for space in self.pager.all_spaces() {
             let mut next = 0;
-            loop {
-                let mut table = space.table();
-                let Some(number) = table.next_chunk(next) else { break };
-                let mut replaced = Vec::new();
-                for entry in table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries) {
-                    if (entry.state() == State::Absent || entry.is_local())
-                        && let Some(new) = entry.slot.and_then(|old| self.moved.get(&old))
-                    {
-                        lock(&self.pager.slots).share(*new);
-                        replaced.extend(entry.slot.replace(*new));
-                    }
-                }
-                table.released.extend(replaced);
-                next = number + 1;
-            }
+            while self.redirect_chunk(&mut space.table(), &mut next) {}
+        }
+        for object in self.pager.objects.all() {
+            let mut next = 0;
+            while object.with_table(|table| self.redirect_chunk(table, &mut next)) {}
         }
         for slot in std::mem::take(&mut self.moved).into_iter().flat_map(<[Slot; 2]>::from) {
             self.release(slot);
         }
+    }
+
+    /// Does that for the first chunk from `next` on, and moves `next` past it. Returns false if there is none.
+    fn redirect_chunk(&self, table: &mut Table, next: &mut u64) -> bool {
+        let Some(number) = table.next_chunk(*next) else { return false };
+        let mut replaced = Vec::new();
+        for entry in table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries) {
+            if (entry.state() == State::Absent || entry.is_local())
+                && let Some(new) = entry.slot.and_then(|old| self.moved.get(&old))
+            {
+                lock(&self.pager.slots).share(*new);
+                replaced.extend(entry.slot.replace(*new));
+            }
+        }
+        table.released.extend(replaced);
+        *next = number + 1;
+        true
     }
 
     fn release(&self, slot: Slot) {

@@ -3,11 +3,9 @@
 use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut};
-use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use fatewire_sys::maps::Mapping;
 use fatewire_sys::shmem::Shmem;
 
 use crate::abi::PAGE;
@@ -20,7 +18,7 @@ use crate::table::{Census, State, Table};
 pub struct Object {
     pub(super) pager: Arc<Pager>,
     pub memory: Shmem,
-    /// The numbers of its file's device and of the file.
+    /// See [`super::file_of`].
     pub file: (u64, u64),
     pub pages: u64,
     contents: Mutex<Contents>,
@@ -59,7 +57,7 @@ impl Contents {
 
 impl Object {
     /// It stays local until [`Object::allow_eviction`].
-    pub fn new(pager: &Arc<Pager>, file: File) -> io::Result<Arc<Self>> {
+    pub fn new(pager: &Arc<Pager>, file: File, id: (u64, u64)) -> io::Result<Arc<Self>> {
         let about = file.metadata()?;
         let pages = about.len().div_ceil(PAGE);
         let memory = Shmem::new(file, usize::try_from(pages * PAGE).map_err(io::Error::other)?)?;
@@ -69,8 +67,7 @@ impl Object {
         if !about.len().is_multiple_of(PAGE) {
             contents.table.keep(pages - 1);
         }
-        let (pager, file) = (Arc::clone(pager), (about.dev(), about.ino()));
-        Ok(Arc::new(Self { pager, memory, file, pages, contents: contents.into() }))
+        Ok(Arc::new(Self { pager: Arc::clone(pager), memory, file: id, pages, contents: contents.into() }))
     }
 
     /// Takes note of the pages that the file has, once all of its mappings are registered.
@@ -87,9 +84,9 @@ impl Object {
         self.pager.make_room();
     }
 
-    pub fn is_behind(&self, mapping: &Mapping) -> bool {
-        // A System V segment is on the same device, and has its id for the number of its file.
-        mapping.file == self.file && mapping.is_shared && !mapping.name.starts_with(b"/SYSV")
+    /// Has `visit` look at the table, or change the slots in it.
+    pub fn with_table<T>(&self, visit: impl FnOnce(&mut Table) -> T) -> T {
+        visit(&mut self.lock().table)
     }
 
     pub fn bytes(&self) -> u64 {

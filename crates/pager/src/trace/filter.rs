@@ -52,6 +52,8 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_remap_file_pages, &[]),
         (SYS_process_vm_writev, &[]),
         (SYS_shmat, &[]),
+        (SYS_shmdt, &[]),
+        (SYS_shmctl, &[Is(argument(1), -1, IPC_RMID)]),
         (SYS_memfd_create, &[]),
         (FUTEX2_CALLS[0], &[]),
         (FUTEX2_CALLS[1], &[]),

@@ -3,6 +3,7 @@
 mod adoption;
 mod futexes;
 mod review;
+mod segments;
 mod survey;
 
 use std::fs;
@@ -31,7 +32,7 @@ const EVERYTHING: Range<u64> = 0..u64::MAX;
 pub enum Reason {
     #[error("it is in mappings of under 256 KiB")]
     Small,
-    #[error("it is in System V segments, which any process on the host may attach")]
+    #[error("it is in System V segments, which stay local while a process outside the task could attach them")]
     SystemV,
     #[error("it is in memfds, which stay local while they are sealed or have a descriptor open")]
     Memfd,
@@ -69,6 +70,8 @@ pub struct Shared {
     candidates: Vec<adoption::Candidate>,
     /// Whether the task has asked for huge pages, which any of its memfds may then have.
     has_collapsed: bool,
+    segments: Vec<segments::Segment>,
+    has_replaced_segment: bool,
     review: review::Review,
 }
 
@@ -78,7 +81,10 @@ impl Tracer {
         let is_candidate = [libc::SYS_mmap, libc::SYS_madvise, libc::SYS_process_madvise].contains(&number);
         let entered = match number {
             libc::SYS_futex => return self.enter_shared_futex(id),
-            libc::SYS_shmat | libc::SYS_memfd_create => {
+            libc::SYS_shmat => return Some(self.enter_segment_attachment(id)),
+            libc::SYS_shmdt => return Some(self.enter_segment_detachment(id)),
+            libc::SYS_shmctl => return Some(self.enter_segment_removal(id)),
+            libc::SYS_memfd_create => {
                 self.shared.review.begin();
                 Ok(())
             }
@@ -115,6 +121,12 @@ impl Tracer {
             _ => return None,
         };
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
+    }
+
+    /// Waits while another thread of this one's address space is in a traced call.
+    fn await_turn(&mut self, id: Tracee) -> Handled {
+        let is_taken = self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id));
+        if is_taken { Err(Hitch::Wait) } else { Ok(()) }
     }
 
     /// Lets the pager ask a forked child about its mappings, if it may have inherited an object.
@@ -154,9 +166,7 @@ impl Tracer {
         if !self.maps_objects(id) {
             return self.resume(id, Resume::Run(0));
         }
-        if self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id)) {
-            return Err(Hitch::Wait);
-        }
+        self.await_turn(id)?;
         self.own(id);
         self.hold_shared(id, span(call.rdi, call.rsi), Hold::for_removal)?;
         self.thread(id).phase = Phase::Calling(Call::Remove);

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use fatewire_sys::maps::Maps;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use fatewire_sys::segment::Attachment;
 use fatewire_sys::shmem;
 use rustix::fs::{FlockOperation, MemfdFlags, OFlags, SealFlags};
 use rustix::process::{Resource, getrlimit};
@@ -20,22 +21,42 @@ use rustix::process::{Resource, getrlimit};
 use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages, survey};
 use crate::abi::{PAGE, trap};
 use crate::proc;
-use crate::shmem::{Object, shared_mappings};
+use crate::shmem::{Object, file_of, shared_mappings};
 use crate::space::Space;
 use crate::trace::calls::{has, is_evicting, span};
 use crate::trace::inject::{send_descriptor, take_descriptor};
 use crate::trace::screen::int;
 use crate::trace::signals::again;
-use crate::trace::{Handled, Hitch, Tracer};
+use crate::trace::{Handled, Hitch, Tracer, to};
 
 /// The name of a memfd that stands for a shared anonymous mapping.
 pub const MEMFD_NAME: &str = "fatewire-shared";
 
-/// An `mmap` that the stub is making. If it gives up, the thread makes the call again, and that one is left alone.
+/// An `mmap` that the stub is making. If it gives up, the thread makes its call again, and that one is left alone.
 pub struct Job {
+    /// The tenant's call, and the `mmap` that stands for it.
     call: Registers,
+    map: Registers,
     file: Arc<File>,
-    is_anonymous: bool,
+    purpose: Purpose,
+}
+
+impl Job {
+    /// The object that it is about to map once more.
+    pub fn object(&self) -> Option<&Object> {
+        if let Purpose::Attach(object) = &self.purpose { Some(object) } else { None }
+    }
+}
+
+/// What a job's mapping is of.
+#[derive(Clone)]
+pub enum Purpose {
+    /// New anonymous memory.
+    Anonymous(Arc<Object>),
+    Candidate,
+    /// A segment that is about to be marked for removal, and one that has been.
+    Replace(Arc<Object>, Arc<Attachment>),
+    Attach(Arc<Object>),
 }
 
 /// A memfd of the tenant's that is mapped, and may still have descriptors.
@@ -70,14 +91,14 @@ impl Tracer {
             return Some(self.resume(id, Resume::Run(0)));
         } else if self.thread(id).small.is_some() {
             return Some(self.attach_before(id, call));
-        } else if self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id)) {
-            return Some(Err(Hitch::Wait));
+        } else if let Err(hitch) = self.await_turn(id) {
+            return Some(Err(hitch));
         }
+        // It would be filled before it could be registered, however large it is.
+        let unwanted = libc::MAP_ANONYMOUS | if is_anonymous { libc::MAP_POPULATE } else { 0 };
+        let map = Registers { r10: call.r10 & !u64::from(unwanted.cast_unsigned()), ..call };
         Some(match self.file_to_map(id, &call, is_anonymous) {
-            Ok(file) => {
-                self.shared.jobs.insert(id, Job { call, file, is_anonymous });
-                self.begin_mapping(id, again(call))
-            }
+            Ok((file, purpose)) => self.begin_job(id, call, map, file, purpose),
             Err(reason) => {
                 self.shared.refusal = is_anonymous.then_some(reason).or(self.shared.refusal.take());
                 self.resume(id, Resume::Run(0))
@@ -85,15 +106,28 @@ impl Tracer {
         })
     }
 
-    fn file_to_map(&mut self, id: Tracee, call: &Registers, is_anonymous: bool) -> Result<Arc<File>, Reason> {
+    pub(super) fn begin_job(
+        &mut self,
+        id: Tracee,
+        call: Registers,
+        map: Registers,
+        file: Arc<File>,
+        purpose: Purpose,
+    ) -> Handled {
+        self.shared.jobs.insert(id, Job { call, map, file, purpose });
+        self.begin_mapping(id, again(call))
+    }
+
+    /// Checks that a new shared mapping of this thread's could be paged.
+    pub(super) fn prepare_mapping(&mut self, id: Tracee) -> Result<(), Reason> {
         let may_run_stub = self.thread(id).confinement.against_attaching().is_none();
         let image = self.image(id).filter(|_| may_run_stub).ok_or(Reason::UnpagedProcess)?;
-        if image.locks_new_mappings || has(call.r10, libc::MAP_LOCKED) {
+        if image.locks_new_mappings {
             return Err(Reason::Locked);
         }
         let space = Arc::clone(&image.space);
         self.check_obstacles([id])?;
-        if 2 * (self.pager.objects.all().len() + self.shared.candidates.len()) >= self.pager.spare_descriptors() {
+        if self.pager.objects.all().len() + self.shared.candidates.len() >= self.pager.spare_descriptors() {
             return Err(io::Error::from_raw_os_error(libc::EMFILE).into());
         }
         if space.maps.get().is_none() {
@@ -101,6 +135,19 @@ impl Tracer {
             maps.at(0)?;
             let _ = space.maps.set(maps);
         }
+        Ok(())
+    }
+
+    fn file_to_map(
+        &mut self,
+        id: Tracee,
+        call: &Registers,
+        is_anonymous: bool,
+    ) -> Result<(Arc<File>, Purpose), Reason> {
+        if has(call.r10, libc::MAP_LOCKED) {
+            return Err(Reason::Locked);
+        }
+        self.prepare_mapping(id)?;
         let given =
             (!has(call.r10, libc::MAP_ANONYMOUS)).then(|| take_descriptor(id, int(call.r8).cast_unsigned().into()));
         let given = given.transpose()?;
@@ -111,10 +158,19 @@ impl Tracer {
         {
             return Err(io::Error::other("its descriptor is not open for writing").into());
         }
-        match given.filter(|_| !is_anonymous) {
-            Some(memfd) => self.add_candidate(id, call.r8, memfd.into()),
-            None => Ok(new_file(call.rsi)?.into()),
+        if let Some(memfd) = given.filter(|_| !is_anonymous) {
+            return Ok((self.add_candidate(id, call.r8, memfd.into())?, Purpose::Candidate));
         }
+        let file = new_file(call.rsi)?;
+        let object = self.new_object(&file, id_of(&file)?)?;
+        Ok((file.into(), Purpose::Anonymous(object)))
+    }
+
+    pub(super) fn new_object(&self, file: &File, id: (u64, u64)) -> io::Result<Arc<Object>> {
+        if self.pager.objects.has(id) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        Object::new(&self.pager, file.try_clone()?, id)
     }
 
     /// What keeps the memory of these processes from being paged.
@@ -132,14 +188,13 @@ impl Tracer {
 
     /// Marks the tenant's open file with a lock, which lasts exactly as long as that does.
     fn add_candidate(&mut self, id: Tracee, fd: u64, memfd: File) -> Result<Arc<File>, Reason> {
-        let about = memfd.metadata()?;
-        let file_id = (about.dev(), about.ino());
+        let file_id = id_of(&memfd)?;
         if let Some(known) = self.shared.candidates.iter().find(|known| known.id == file_id) {
             return Ok(Arc::clone(&known.file));
         }
         let is_locked = proc::read(id, &format!("fdinfo/{}", int(fd)))?.contains("lock:");
-        let is_known = self.pager.objects.all().iter().any(|object| object.file == file_id);
-        if is_locked || is_known || about.blksize() != PAGE || !allows_holes(&memfd) {
+        if is_locked || self.pager.objects.has(file_id) || memfd.metadata()?.blksize() != PAGE || !allows_holes(&memfd)
+        {
             return Err(Reason::Memfd);
         }
         // A lease overlooks only the open file that `memfd_create` gave. So if it is granted, this is that one.
@@ -154,51 +209,55 @@ impl Tracer {
 
     /// Deals with a trap of the stub while it makes a mapping.
     pub(in crate::trace) fn follow_mapping(&mut self, id: Tracee, now: Registers) -> Handled {
-        let Some(Job { call, file, is_anonymous }) = self.shared.jobs.get(&id) else { return Ok(()) };
-        let (call, file, is_anonymous) = (*call, Arc::clone(file), *is_anonymous);
+        let Some(Job { call, map, file, purpose }) = self.shared.jobs.get(&id) else { return Ok(()) };
+        let (call, map, file, purpose) = (*call, *map, Arc::clone(file), purpose.clone());
         if now.rdi == trap::CHANNEL {
             // If this fails, the stub finds its channel closed and gives up.
             let _ = take_descriptor(id, now.rsi).and_then(|socket: OwnedFd| send_descriptor(&socket, file.as_fd()));
             return self.resume(id, Resume::Run(0));
         } else if now.rdi == trap::MAP {
-            // It would be filled before it could be registered, however large it is.
-            let unwanted = libc::MAP_ANONYMOUS | if is_anonymous { libc::MAP_POPULATE } else { 0 };
-            let (r10, r8) = (call.r10 & !u64::from(unwanted.cast_unsigned()), now.rsi);
-            let Registers { orig_rax, rdi, rsi, rdx, r9, .. } = call;
-            id.set_registers(&Registers { orig_rax, rdi, rsi, rdx, r10, r8, r9, ..now })?;
+            let Registers { orig_rax, rdi, rsi, rdx, r10, r9, .. } = map;
+            id.set_registers(&Registers { orig_rax, rdi, rsi, rdx, r10, r8: now.rsi, r9, ..now })?;
             return self.resume(id, Resume::Run(0));
+        } else if now.rsi != 0 && matches!(purpose, Purpose::Attach(_)) {
+            self.shared.jobs.remove(&id);
+            let error = if int(now.rsi) == libc::EEXIST { libc::EINVAL } else { int(now.rsi) };
+            return self.end_mapping(id, Registers { rax: i64::from(-error).cast_unsigned(), ..call });
         } else if now.rsi != 0 {
             self.shared.refusal = Some(io::Error::from_raw_os_error(int(now.rsi)).into());
             return self.end_mapping(id, again(call));
         }
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
-        let new = span(now.rdx, call.rsi);
+        let new = span(now.rdx, map.rsi);
         let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Hitch::Wait)?;
         space.table().unmap(new);
         drop(events);
-        if is_anonymous {
-            match self.check_obstacles([]).and_then(|()| self.adopt_shared(&file, &[space])) {
-                Ok(object) => object.allow_eviction(),
-                Err(reason) => self.shared.refusal = Some(reason),
+        match purpose {
+            Purpose::Anonymous(object) => {
+                if self.adopt_shared(&object, &[space]) {
+                    object.allow_eviction();
+                }
             }
+            Purpose::Candidate => {}
+            Purpose::Replace(object, attachment) => {
+                self.adopt_shared(&object, &[space]);
+                self.add_segment(id, object, file, attachment);
+                return self.end_mapping(id, again(call));
+            }
+            Purpose::Attach(object) => register(&space, &object).map_err(to("register a segment"))?,
         }
         self.shared.jobs.remove(&id);
         self.end_mapping(id, Registers { rax: now.rdx, ..call })
     }
 
-    /// Begins to page a file that only these address spaces map. None of them may be copying or moving a mapping.
-    fn adopt_shared(&mut self, file: &File, spaces: &[Arc<Space>]) -> Result<Arc<Object>, Reason> {
-        let object = Object::new(&self.pager, file.try_clone()?)?;
-        self.pager.objects.add(&object);
-        match spaces.iter().try_for_each(|space| register(space, &object)).and_then(|()| object.find_pages()) {
-            Ok(()) => Ok(object),
-            // Some mappings may be registered, so the object has to go on answering their faults.
-            Err(error) => {
-                let reason = Reason::from(error);
-                self.shared.reasons.insert(object.file, reason.clone());
-                Err(reason)
-            }
-        }
+    /// Begins to answer these address spaces' faults on an object, and says whether it could be evicted. None of them
+    /// may be copying or moving a mapping.
+    fn adopt_shared(&mut self, object: &Arc<Object>, spaces: &[Arc<Space>]) -> bool {
+        self.pager.objects.add(object);
+        let adopted = spaces.iter().try_for_each(|space| register(space, object)).and_then(|()| object.find_pages());
+        let reason = adopted.err().map(Reason::from).or(self.shared.bar.clone());
+        self.shared.reasons.extend(reason.clone().map(|reason| (object.file, reason)));
+        reason.is_none()
     }
 
     /// Begins to page the memfds that have lost their last descriptors.
@@ -218,7 +277,8 @@ impl Tracer {
             let is_fit = !self.shared.has_collapsed && allows_holes(&candidate.file) && !processes.iter().any(is_unfit);
             if is_fit
                 && self.check_obstacles(processes).is_ok()
-                && let Ok(object) = self.adopt_shared(&candidate.file, &spaces)
+                && let Ok(object) = self.new_object(&candidate.file, candidate.id)
+                && self.adopt_shared(&object, &spaces)
             {
                 self.hold_last_futexes();
                 object.allow_eviction();
@@ -229,10 +289,15 @@ impl Tracer {
 
 /// Registers each of an address space's mappings of an object.
 fn register(space: &Space, object: &Object) -> io::Result<()> {
-    for mapping in shared_mappings(space, 0..u64::MAX)?.into_iter().filter(|mapping| object.is_behind(mapping)) {
+    let Some(maps) = space.maps.get() else { return Ok(()) };
+    for mapping in shared_mappings(maps, 0..u64::MAX)?.into_iter().filter(|mapping| file_of(mapping) == object.file) {
         space.uffd.register_shared(mapping.addresses)?;
     }
     Ok(())
+}
+
+fn id_of(file: &File) -> io::Result<(u64, u64)> {
+    file.metadata().map(|about| (about.dev(), about.ino()))
 }
 
 fn has_locked(id: Tracee, candidate: &Candidate) -> bool {

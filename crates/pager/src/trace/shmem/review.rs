@@ -54,6 +54,7 @@ impl Tracer {
         if self.shared.review.due.is_some_and(|due| due <= Instant::now()) && !self.dying {
             self.notice_outsiders();
             self.adopt_closed_memfds();
+            self.review_segments();
             self.forget_unmapped_objects();
             self.survey_shared();
             self.count_shared();
@@ -109,6 +110,9 @@ impl Tracer {
     /// Only `fork` and `mremap` could hide a mapping from this search, and neither can begin while the tracer is here.
     fn forget_unmapped_objects(&mut self) {
         let mut unseen: BTreeSet<_> = self.pager.objects.all().iter().map(|object| object.file).collect();
+        for job in self.shared.jobs.values() {
+            job.object().inspect(|object| _ = unseen.remove(&object.file));
+        }
         for image in self.images.values().filter(|image| image.space.maps.get().is_some()) {
             let phase = image.owner.and_then(|owner| self.threads.get(&owner)).map(|thread| &thread.phase);
             if unseen.is_empty() || matches!(phase, Some(Phase::Calling(Call::Fork | Call::Remap { .. }))) {
@@ -127,6 +131,7 @@ impl Tracer {
         for object in self.pager.objects.all().iter().filter(|it| unseen.contains(&it.file) && !is_returning(it)) {
             self.pager.objects.remove(object);
             self.shared.reasons.remove(&object.file);
+            self.shared.segments.retain(|segment| segment.object.file != object.file);
         }
     }
 
@@ -165,9 +170,9 @@ impl Tracer {
             }
         }
         for object in self.pager.objects.all() {
-            if let Some(reason) = self.shared.reasons.get(&object.file) {
-                *pages.entry(reason.clone()).or_default() += object.kept_pages();
-            }
+            // Only a segment that still has its id stays local without a reason of its own.
+            let reason = self.shared.reasons.get(&object.file).unwrap_or(&Reason::SystemV);
+            *pages.entry(reason.clone()).or_default() += object.kept_pages();
         }
         let (pager, now) = (Arc::clone(&self.pager), Census { pinned: pages.values().sum(), ..Census::default() });
         if now != self.shared.review.counted {

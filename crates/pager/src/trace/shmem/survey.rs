@@ -9,6 +9,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 use super::adoption::MEMFD_NAME;
 use super::{PAGED_BYTES_MIN, Reason};
 use crate::proc;
+use crate::shmem::SEGMENT;
 use crate::trace::direct::{PINNING, file_system_of, is_direct};
 
 /// What the kernel calls the file behind a shared anonymous mapping.
@@ -57,9 +58,11 @@ impl Survey {
 fn unpaged(line: &str, objects: &[u64]) -> Option<(Option<Reason>, u64)> {
     let bytes = proc::addresses(line).map(|range| range.end - range.start)?;
     let mut fields = line.splitn(6, ' ').skip(1);
-    let (is_shared, file) = (fields.next()?.ends_with('s'), fields.nth(2)?.parse().ok()?);
+    let (is_shared, file) = (fields.next()?.ends_with('s'), fields.nth(2)?.parse::<u64>().ok()?);
     let reason = match fields.next().filter(|_| is_shared)?.trim_start() {
-        name if name.starts_with("/SYSV") => Some(Reason::SystemV),
+        name if name.starts_with("/SYSV") => {
+            Some(Some(Reason::SystemV)).filter(|_| !objects.contains(&(file | SEGMENT)))?
+        }
         _ if objects.contains(&file) => return None,
         name if name.strip_prefix("/memfd:").is_some_and(|name| name.starts_with(MEMFD_NAME)) => None,
         name if name.starts_with("/memfd:") => Some(Reason::Memfd),

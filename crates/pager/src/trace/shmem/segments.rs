@@ -1,0 +1,187 @@
+//! System V segments.
+//!
+//! The kernel refuses to register an attached segment with a userfaultfd, and nothing can make another process wait at
+//! `shmat`. So a segment is paged only once the kernel has forgotten its id. When the tenant marks one for removal, its
+//! mapping is replaced by one of the file behind the segment. The id then goes with the last true attachment.
+//!
+//! Linux lets a process attach a segment that is marked, and some programs rely on that. For processes outside the
+//! task the pager keeps the id alive for a while, and for the task's own it answers `shmat` and `shmdt` itself.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::maps::{Mapping, Maps};
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use fatewire_sys::segment::{self, Attachment};
+
+use super::adoption::Purpose;
+use super::{PAGED_BYTES_MIN, Reason};
+use crate::abi::PAGE;
+use crate::proc;
+use crate::shmem::{Hold, Object, file_of, segment_of, shared_mappings};
+use crate::trace::calls::has;
+use crate::trace::screen::int;
+use crate::trace::{Handled, Hitch, Tracer};
+
+/// The least time for which a process outside the task can still attach a marked segment.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// A marked segment that has become an object.
+pub struct Segment {
+    pub object: Arc<Object>,
+    id: i32,
+    file: Arc<File>,
+    marked: Instant,
+    /// The user ids of the process that marked it.
+    users: Option<String>,
+    /// The pager's own attachment, which keeps the id alive.
+    attachment: Option<Arc<Attachment>>,
+    is_forgotten: bool,
+}
+
+impl Tracer {
+    /// Deals with the entry of `shmctl` with `IPC_RMID`. The thread makes the call once its mapping has been replaced.
+    pub(super) fn enter_segment_removal(&mut self, id: Tracee) -> Handled {
+        let (call, is_retry) = (id.registers()?, self.shared.jobs.remove(&id).is_some());
+        let Some(mapping) = sole_attachment(id, int(call.rdi)).filter(|_| !is_retry) else {
+            return self.resume(id, Resume::Run(0));
+        };
+        if self.thread(id).small.is_some() {
+            return self.attach_before(id, call);
+        }
+        self.await_turn(id)?;
+        // Another thread could detach the segment meanwhile, and use its addresses for something else.
+        let is_alone = self.image(id).is_some_and(|image| image.users == 1);
+        let open = |tracer: &Self| {
+            let path = format!("/proc/{}/map_files/{:x}-{:x}", id.0, mapping.addresses.start, mapping.addresses.end);
+            let file = File::options().read(true).write(true).open(path)?;
+            let object = tracer.new_object(&file, file_of(&mapping))?;
+            io::Result::Ok((file, Purpose::Replace(object, Attachment::new(int(call.rdi))?.into())))
+        };
+        let Some(Ok((file, purpose))) = (is_alone && self.prepare_mapping(id).is_ok()).then(|| open(self)) else {
+            return self.resume(id, Resume::Run(0));
+        };
+        self.shared.has_replaced_segment = true;
+        let (start, bytes) = (mapping.addresses.start, mapping.addresses.end - mapping.addresses.start);
+        let map = mapping_call(call, start, bytes, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_FIXED);
+        self.begin_job(id, call, map, file.into(), purpose)
+    }
+
+    /// Makes an object of a segment whose mapping has been replaced. It stays local for now.
+    pub(super) fn add_segment(
+        &mut self,
+        marker: Tracee,
+        object: Arc<Object>,
+        file: Arc<File>,
+        attachment: Arc<Attachment>,
+    ) {
+        let (id, marked, users) = (attachment.id(), Instant::now(), proc::users(marker));
+        self.shared.segments.push(Segment {
+            object,
+            id,
+            file,
+            marked,
+            users,
+            attachment: Some(attachment),
+            is_forgotten: false,
+        });
+    }
+
+    /// Lets go of the ids of marked segments if memory is short, and begins to page those whose ids have gone.
+    pub(super) fn review_segments(&mut self) {
+        let is_short = self.pager.budget.has_evicted() || self.pager.budget.pinned() > self.pager.budget.cap() / 2;
+        for segment in self.shared.segments.iter_mut().filter(|segment| !segment.is_forgotten) {
+            let may_page = !self.shared.reasons.contains_key(&segment.object.file);
+            segment.attachment.take_if(|_| may_page && is_short && segment.marked.elapsed() > GRACE);
+            segment.is_forgotten = segment.attachment.is_none() && !segment::exists(segment.id);
+            // Other attachments may have added pages.
+            if segment.is_forgotten && may_page && segment.object.find_pages().is_ok() {
+                segment.object.allow_eviction();
+            }
+        }
+    }
+
+    pub(super) fn enter_segment_attachment(&mut self, id: Tracee) -> Handled {
+        self.shared.review.begin();
+        let call = id.registers()?;
+        let Some(segment) = self.shared.segments.iter().find(|segment| segment.id == int(call.rdi)) else {
+            return self.resume(id, Resume::Run(0));
+        };
+        let (object, file, has_id) =
+            (Arc::clone(&segment.object), Arc::clone(&segment.file), segment.attachment.is_some());
+        let is_same = proc::shares_ipc_namespace(id) && !(segment.is_forgotten && segment::exists(segment.id));
+        // Another user's permission is for the kernel to check.
+        let is_same = is_same && proc::users(id) == segment.users;
+        if is_same && self.thread(id).small.is_some() {
+            return self.attach_before(id, call);
+        }
+        self.await_turn(id)?;
+        // The mapping of another segment with this id would look like one of the object. A new mapping that replaces
+        // or locks memory could be touched before it is registered.
+        let is_fit = is_same && self.prepare_mapping(id).is_ok() && !has(call.rdx, libc::SHM_REMAP);
+        if !is_fit {
+            self.keep_objects(vec![Arc::clone(&object)], &Reason::SystemV)?;
+            let space = self.images.values().next().map(|image| Arc::clone(&image.space));
+            if space.is_some_and(|space| !Hold::whole(Arc::clone(&object)).is_ready(&space)) {
+                return Err(Hitch::Wait);
+            }
+        }
+        let may_run_stub = self.image(id).is_some() && self.thread(id).confinement.against_attaching().is_none();
+        if !is_fit && (has_id || !is_same || !may_run_stub) {
+            return self.resume(id, Resume::Run(0));
+        }
+        let flag = |given, then, otherwise| if has(call.rdx, given) { then } else { otherwise };
+        let protection =
+            libc::PROT_READ | flag(libc::SHM_RDONLY, 0, libc::PROT_WRITE) | flag(libc::SHM_EXEC, libc::PROT_EXEC, 0);
+        let place = if call.rsi == 0 { 0 } else { flag(libc::SHM_REMAP, libc::MAP_FIXED, libc::MAP_FIXED_NOREPLACE) };
+        let start = if has(call.rdx, libc::SHM_RND) { call.rsi / PAGE * PAGE } else { call.rsi };
+        self.begin_job(
+            id,
+            call,
+            mapping_call(call, start, object.bytes(), protection, place),
+            file,
+            Purpose::Attach(object),
+        )
+    }
+
+    /// Deals with the entry of `shmdt`, which the kernel would refuse for a mapping that has been replaced.
+    pub(super) fn enter_segment_detachment(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let first = Maps::open(id.0).ok().and_then(|maps| Some((maps.at(call.rdi).ok()??, maps)));
+        let is_start =
+            |(it, _): &(Mapping, Maps)| segment_of(it).is_some() && (it.addresses.start, it.offset) == (call.rdi, 0);
+        // For a true attachment, `munmap` does the same.
+        let Some((first, maps)) = first.filter(is_start).filter(|_| self.shared.has_replaced_segment) else {
+            return self.resume(id, Resume::Run(0));
+        };
+        let is_part = |it: &Mapping| file_of(it) == file_of(&first) && it.offset == it.addresses.start - call.rdi;
+        let mut end = first.addresses.end;
+        while let Some(next) = maps.at(end).ok().flatten().filter(is_part) {
+            end = next.addresses.end;
+        }
+        let unmap = Registers { orig_rax: libc::SYS_munmap.cast_unsigned(), rsi: end - call.rdi, ..call };
+        self.substitute(id, unmap, Registers { orig_rax: u64::MAX, rax: 0, ..call })
+    }
+}
+
+/// The `mmap` that stands for a call on a segment.
+fn mapping_call(call: Registers, start: u64, bytes: u64, protection: i32, flags: i32) -> Registers {
+    let [rdx, r10] = [protection, flags | libc::MAP_SHARED].map(|bits| bits.cast_unsigned().into());
+    Registers { orig_rax: libc::SYS_mmap.cast_unsigned(), rdi: start, rsi: bytes, rdx, r10, r9: 0, ..call }
+}
+
+/// The thread's mapping of a segment, if it has just one, of a size worth paging, and a new one would be the same.
+fn sole_attachment(id: Tracee, segment: i32) -> Option<Mapping> {
+    let all = Maps::open(id.0).and_then(|maps| shared_mappings(&maps, 0..u64::MAX));
+    let mut found = all.ok()?.into_iter().filter(|mapping| segment_of(mapping) == Some(segment));
+    let mapping =
+        found.next().filter(|it| it.offset == 0 && found.next().is_none() && proc::shares_ipc_namespace(id))?;
+    let flags = |all: io::Result<Vec<_>>| all.ok()?.into_iter().find(|(at, _): &(_, String)| *at == mapping.addresses);
+    let is_large = mapping.addresses.end - mapping.addresses.start >= PAGED_BYTES_MIN;
+    let (_, flags) = is_large.then(|| flags(proc::mapping_flags(id)))??;
+    let is_plain =
+        flags.split_whitespace().all(|flag| ["rd", "wr", "sh", "mr", "mw", "me", "ms", "sd"].contains(&flag));
+    (is_plain && flags.contains("rd wr")).then_some(mapping)
+}
