@@ -251,16 +251,19 @@ impl Config {
             address: part.address(bound.port()),
             pid: std::process::id(),
             data_dir: self.data_dir(part).to_string_lossy().into_owned(),
-            capacity: if overcommits { host_memory() } else { part.capacity },
+            capacity: if overcommits { host_memory().unwrap_or(UNKNOWN_HOST_BYTES) } else { part.capacity },
             overcommits,
         }
     }
 }
 
-/// The bytes of memory that this host has.
-fn host_memory() -> u64 {
-    let info = rustix::system::sysinfo();
-    info.totalram * u64::from(info.mem_unit)
+/// What a host of unknown size is taken to have, so that it refuses no task.
+const UNKNOWN_HOST_BYTES: u64 = 1 << 47;
+
+/// The bytes of memory that this host has, if `/proc` says. A seccomp filter may refuse the system call for that.
+pub fn host_memory() -> Option<u64> {
+    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    info.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<u64>().ok().map(|kib| kib << 10)
 }
 
 /// The cores that the calling thread may run on.

@@ -170,9 +170,9 @@ fn priority() -> Finding {
 
 /// Blades are sparse, so they may promise more than the host has. That is harmless until tenants fill them.
 fn memory(config: &Config) -> Finding {
-    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let kib = info.strip_prefix("MemTotal:").and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
-    let Some(ram) = kib.map(|kib| kib << 10) else { return (Verdict::Warning, "cannot read /proc/meminfo".into()) };
+    let Some(ram) = fatewire_config::host_memory() else {
+        return (Verdict::Warning, "cannot read /proc/meminfo".into());
+    };
     let blades = config.local().filter(|part| part.kind == PartKind::Memory);
     let promised = blades.fold(0, |sum: u64, part| sum.saturating_add(part.capacity));
     let sizes = format!("this host's memory blades offer {}, and it has {}", show_size(promised), show_size(ram));

@@ -1,6 +1,6 @@
 //! Regions and volumes as files, and file systems on volumes.
 //!
-//! [`show`] serves a [`Device`] (a [`Remote`], on a cluster) through FUSE as one file that nothing caches.
+//! A [`Device`] (a [`Remote`], on a cluster) is served through FUSE as one file that nothing caches.
 //! [`Maps`] gives such files to a task's programs, and [`Mounted`] puts ext4 on one.
 
 mod call;
@@ -12,7 +12,6 @@ mod users;
 mod whole_pages;
 
 pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
-pub use fuse::show;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;
 pub use users::OpenWatcher;

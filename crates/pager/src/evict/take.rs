@@ -206,7 +206,7 @@ fn await_evictor(space: &Space) -> MutexGuard<'_, Option<Arc<Evictor>>> {
 
 /// Whether the kernel may be asked to reclaim this space's pages. With swap it would write out their neighbours.
 fn may_reclaim(space: &Space) -> bool {
-    !must_move(space) && rustix::system::sysinfo().totalswap == 0
+    !must_move(space) && fatewire_sys::kernel::has_no_swap()
 }
 
 /// A mapping that is not paged could take a victim's place, and its page would be freed.

@@ -45,6 +45,7 @@ fn a_rack_that_is_refused_every_optional_call_loses_no_part_and_no_page() {
         refused(&["up", "--detach", "--processors", "1", "--memory", "2", "--storage", "2", "--links", links]);
         let churn = build(&cluster, "churn", &[]);
         assert!(cluster.ok(&["run", "--local", "4MiB", "--", &churn, "32", "1"]).ends_with("right\n"));
+        filter.run(errno, &["sysinfo"], &["run", "--local", "4MiB", "--", &churn, "8", "1"]).ok();
 
         cluster.ok(&["volume", "create", "data", "--size", "256MiB"]);
         let uri = format!("--uri={}", refused(&["export", "data", "--name", "nbd"]).trim());
