@@ -56,6 +56,11 @@ fn split(page: u32) -> (usize, usize, usize) {
 }
 
 impl MemoryPages {
+    fn frame(&self, page: u32) -> Option<&Page> {
+        let (branch, leaf, index) = split(page);
+        self.branches.get(branch)?.as_ref()?[leaf].as_ref()?[index].as_deref()
+    }
+
     fn write(&mut self, page: u32, image: &Page) -> Result<(), StoreError> {
         let (branch, leaf, index) = split(page);
         if self.branches.len() <= branch {
@@ -96,9 +101,11 @@ impl Pages for MemoryPages {
     }
 
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
-        let (branch, leaf, index) = split(page);
-        let frame = self.branches.get(branch).and_then(|leaves| leaves.as_ref()?[leaf].as_ref()?[index].as_deref());
-        Ok(frame.map_or(Content::Hole, Content::Data))
+        Ok(self.frame(page).map_or(Content::Hole, Content::Data))
+    }
+
+    fn prefetch(&self, page: u32) {
+        std::hint::black_box(self.frame(page).map(|frame| frame[0]));
     }
 
     fn next_filled(&self, mut page: u32) -> Option<u32> {

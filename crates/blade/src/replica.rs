@@ -144,6 +144,10 @@ impl<P: Pages> Replica<P> {
         Ok(self.pages.read(page)?)
     }
 
+    pub fn prefetch(&self, page: u32) {
+        self.pages.prefetch(page);
+    }
+
     /// A bitmap of which pages are filled.
     pub fn probe(&self, first: u32, count: u32) -> Result<Vec<u8>, Malformed> {
         let range = self.range(first, count.min(PROBE_PAGES_MAX))?;

@@ -259,6 +259,25 @@ impl<S: Store> Machine for Server<S> {
         }
     }
 
+    /// Each page is a miss in the index, the TLB and the cache. Here the misses of a batch overlap.
+    fn preview_frames<'a>(&self, _: LinkId, frames: impl Iterator<Item = &'a [u8]>) {
+        let wanted = frames.filter_map(|frame| match Inbound::parse(frame) {
+            Ok(Inbound::Apply(apply, _)) => Some((apply.group.get(), apply.page.get())),
+            Ok(Inbound::Fetch(fetch)) => Some((fetch.group.get(), fetch.page.get())),
+            _ => None,
+        });
+        let wanted: Vec<_> = wanted.collect();
+        for run in wanted.chunk_by(|one, next| one.0 == next.0).filter(|run| run.len() > 1) {
+            if let Some(shelf) = self.blade.shelf(GroupId(run[0].0))
+                && let Some(copy) = &lock(&shelf).replica
+            {
+                for (_, page) in run {
+                    copy.prefetch(*page);
+                }
+            }
+        }
+    }
+
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         if let Err(error) = self.acknowledge(io) {
             self.fail(error, io);

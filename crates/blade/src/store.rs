@@ -62,6 +62,9 @@ pub trait Pages: Send + 'static {
     /// What a page holds.
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError>;
 
+    /// Starts to draw a page into the processor's cache, if that is quick. It may be any number.
+    fn prefetch(&self, _page: u32) {}
+
     /// The first page from `page` on that is not a hole.
     fn next_filled(&self, page: u32) -> Option<u32>;
 

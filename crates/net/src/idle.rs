@@ -37,6 +37,12 @@ const YIELD_MAX: Duration = Duration::from_micros(500);
 /// So many slow yields in close succession are put down to a partner that works through a batch.
 const SLOW_YIELDS_EXCUSED: u32 = 2;
 
+/// No batch takes this long, so a thread that has had the core for longer would take it again at every yield.
+const TIME_SLICE_MIN: Duration = Duration::from_micros(1500);
+
+/// Such a loss counts as this many slow yields in close succession, which stops polling for four times as long.
+const SLOW_YIELDS_PER_SLICE: u32 = SLOW_YIELDS_EXCUSED + 2;
+
 /// The longest that polling stops for.
 const BACK_OFF_MAX: Duration = Duration::from_millis(200);
 
@@ -145,10 +151,21 @@ impl Idle {
             return;
         }
         self.streak = if time <= self.streak_until + took { self.streak.saturating_add(1) } else { 1 };
+        if took > TIME_SLICE_MIN {
+            self.streak = self.streak.max(SLOW_YIELDS_PER_SLICE);
+        }
         if let Some(beyond) = self.streak.checked_sub(SLOW_YIELDS_EXCUSED + 1) {
             self.not_before = time + took.saturating_mul(2_u32.saturating_pow(beyond + 1)).min(BACK_OFF_MAX);
         }
         self.streak_until = self.not_before.max(time) + 2 * took;
+    }
+
+    /// Learns from writes that took from `start` to `end`. One that wakes a peer on this core can lose the core too.
+    #[inline]
+    pub fn sent(&mut self, start: Time, end: Time) {
+        if end.since(start) > TIME_SLICE_MIN {
+            self.yielded(end, end.since(start));
+        }
     }
 
     /// Learns from a wait that began at `start` and had to sleep until `time`.
@@ -173,22 +190,38 @@ pub fn wait(poller: &OwnedFd, events: &mut Vec<(u64, EventFlags)>, timeout: Opti
 mod tests {
     use super::*;
 
+    const BATCH: Duration = Duration::from_millis(1);
     const SLICE: Duration = Duration::from_millis(3);
 
-    /// How long polling stops after each of some slow yields, which begin `gap` after polling has resumed.
-    fn pauses(gap: Duration, yields: usize) -> Vec<u128> {
+    /// How long polling stops after each of some yields that each `took` so long, and begin `gap` after it has resumed.
+    fn pauses(took: Duration, gap: Duration, yields: usize) -> Vec<u128> {
         let (mut idle, mut time) = (Idle::default(), Time(1_000_000_000));
         let mut pause = || {
-            time = time.max(idle.not_before) + gap + SLICE;
-            idle.yielded(time, SLICE);
+            time = time.max(idle.not_before) + gap + took;
+            idle.yielded(time, took);
             idle.not_before.since(time).as_millis()
         };
         (0..yields).map(|_| pause()).collect()
     }
 
     #[test]
-    fn polling_stops_only_for_a_thread_that_stays_and_then_ever_longer() {
-        assert_eq!(pauses(10 * SLICE, 50), [0; 50]);
-        assert_eq!(pauses(Duration::ZERO, 100)[..10], [0, 0, 6, 12, 24, 48, 96, 192, 200, 200]);
+    fn batches_stop_polling_only_if_they_keep_coming_and_then_ever_longer() {
+        assert_eq!(pauses(BATCH, 10 * BATCH, 50), [0; 50]);
+        assert_eq!(pauses(BATCH, Duration::ZERO, 100)[..11], [0, 0, 2, 4, 8, 16, 32, 64, 128, 200, 200]);
+    }
+
+    #[test]
+    fn a_lost_time_slice_stops_polling_at_once_and_for_longer_only_if_the_thread_stays() {
+        assert_eq!(pauses(SLICE, 10 * SLICE, 50), [12; 50]);
+        assert_eq!(pauses(SLICE, Duration::ZERO, 100)[..7], [12, 24, 48, 96, 192, 200, 200]);
+    }
+
+    #[test]
+    fn a_write_stops_polling_only_if_it_lost_a_time_slice() {
+        let (mut idle, start) = (Idle { window: BATCH, ..Idle::default() }, Time(1_000_000_000));
+        for (took, polls) in [(BATCH, true), (SLICE, false)] {
+            idle.sent(start, start + took);
+            assert_eq!(idle.poll_until(start + took) > start + took, polls);
+        }
     }
 }

@@ -30,6 +30,7 @@ pub struct Options {
     /// One entry for each pipeline of the rack: the core that its lane is pinned to, if any.
     pub lane_cores: Vec<Option<usize>>,
     /// Lanes poll briefly before they sleep. One such thread keeps a core awake, and a second only gets in its way.
+    /// Such lanes also start to send a long burst before their turn ends.
     pub spin: bool,
     /// The cores on which a lane that does not spin may poll, while it is busy and they are idle.
     pub spare_cores: Vec<usize>,
@@ -118,6 +119,7 @@ where
                     tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
                 }
                 driver.offers_rings = options.shared_memory;
+                driver.writes_early = options.spin;
                 driver.preview = Data::preview;
                 driver.idle.favour();
                 if options.spin {

@@ -65,7 +65,7 @@ pub enum Event<'a, Mail> {
     Mail(Mail),
 }
 
-/// What a machine can do. Nothing blocks: output is queued, and leaves at the end of the turn.
+/// What a machine can do. Nothing blocks: output is queued, and leaves by the end of the turn.
 pub trait Io<Mail> {
     /// Starts a link. Frames may be sent at once; failure arrives as [`Event::Closed`].
     fn dial(&mut self, to: &Endpoint) -> LinkId;
@@ -114,6 +114,10 @@ pub trait Machine {
 
     /// Sees a turn's mail before it is handled, so as to draw into the cache what other cores wrote.
     fn preview(_mail: &[Self::Mail]) {}
+
+    /// Sees the frames that have come together on a link before they are handled, so as to draw into the cache what
+    /// they will need. It changes nothing.
+    fn preview_frames<'a>(&self, _link: LinkId, _frames: impl Iterator<Item = &'a [u8]>) {}
 
     /// Ends a turn, and returns the latest time at which the next must begin.
     fn tick(&mut self, now: Time, io: &mut impl Io<Self::Mail>) -> Time;

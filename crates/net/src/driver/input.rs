@@ -1,5 +1,6 @@
 //! What a turn does with its mail, and with the bytes that have come on a link.
 
+use super::handler::Handler;
 use super::{BELL, Driver};
 use crate::error::LinkError;
 use crate::link::{Limits, Link, Phase};
@@ -12,19 +13,19 @@ use fatewire_wire::{Event, Identity, LinkId, Time};
 use std::mem;
 
 impl<Mail> Driver<Mail> {
-    pub(super) fn read_post(&mut self, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+    pub(super) fn read_post(&mut self, handle: &mut impl Handler<Mail>) {
         let mut post = mem::take(&mut self.post);
         self.mailbox.collect(&mut post);
         (self.preview)(&post.mail);
         let time = now();
-        post.mail.drain(..).for_each(|mail| handle(time, Event::Mail(mail), self));
+        post.mail.drain(..).for_each(|mail| handle.event(time, Event::Mail(mail), self));
         for (peer, mut stream) in post.links.drain(..) {
             let input = stream.take_held();
             let reads_left = (self.offers_rings && stream.unix).then_some(READS_WHEN_BUSY);
             if let Ok(id) = self.insert(stream, Phase::Open, Limits::accepted_from(&peer), reads_left) {
                 let link = self.links.get(id).expect("it has just been inserted");
                 link.traffic = matches!(peer, Identity::Port(..)).then_some(Traffic::Light);
-                handle(now(), Event::Accepted(id, peer), self);
+                handle.event(now(), Event::Accepted(id, peer), self);
                 self.deliver(now(), id, input, handle);
             }
         }
@@ -38,7 +39,7 @@ impl<Mail> Driver<Mail> {
         id: LinkId,
         signalled: bool,
         scratch: &mut Scratch,
-        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
+        handle: &mut impl Handler<Mail>,
     ) {
         if self.links.peek(id).is_some_and(|link| link.traffic == Some(Traffic::Bulk)) {
             self.deferred.push((id, signalled));
@@ -48,11 +49,7 @@ impl<Mail> Driver<Mail> {
     }
 
     /// Reads the links with bulk traffic. What the turn has for the others leaves first, if they are waiting for it.
-    pub(super) fn read_deferred(
-        &mut self,
-        scratch: &mut Scratch,
-        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
-    ) {
+    pub(super) fn read_deferred(&mut self, scratch: &mut Scratch, handle: &mut impl Handler<Mail>) {
         let mut deferred = mem::take(&mut self.deferred);
         for (nth, (id, signalled)) in deferred.drain(..).enumerate() {
             let quantum = self.precedence.quantum(now(), id);
@@ -70,7 +67,7 @@ impl<Mail> Driver<Mail> {
         signalled: bool,
         limit: usize,
         scratch: &mut Scratch,
-        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
+        handle: &mut impl Handler<Mail>,
     ) {
         let Some(link) = self.links.get(id) else { return };
         if link.stream.is_encrypted() {
@@ -118,14 +115,9 @@ impl<Mail> Driver<Mail> {
     }
 
     /// `time` was read after `input` arrived.
-    fn deliver(
-        &mut self,
-        time: Time,
-        id: LinkId,
-        input: Input<'_>,
-        handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self),
-    ) {
-        let mut bytes = input.bytes();
+    fn deliver(&mut self, time: Time, id: LinkId, input: Input<'_>, handle: &mut impl Handler<Mail>) {
+        let (mut bytes, mut ahead) = (input.bytes(), input.bytes());
+        handle.preview(id, std::iter::from_fn(|| next_frame(&mut ahead, usize::MAX).ok()?));
         while let Some(link) = self.links.get(id) {
             let limit = match link.phase {
                 Phase::Open | Phase::Deaf => link.limits.frame,
@@ -137,7 +129,7 @@ impl<Mail> Driver<Mail> {
                     Ok(()) => self.dirty.push(id),
                     Err(error) => self.fail(id, error),
                 },
-                Ok(Some(frame)) => handle(time, Event::Frame(id, frame), self),
+                Ok(Some(frame)) => handle.event(time, Event::Frame(id, frame), self),
                 Ok(None) => {
                     let unused = bytes.len();
                     return link.stream.hold(input, unused);

@@ -1,5 +1,6 @@
 //! One thread's event loop.
 
+mod handler;
 mod input;
 mod waiting;
 
@@ -18,6 +19,7 @@ use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
 use fatewire_sys::boost::Watchdog;
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
+use handler::{Handler, OfMachine};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -27,6 +29,9 @@ use std::{io, mem};
 
 /// How long a closed link may take to drain.
 const LINGER: Duration = Duration::from_secs(2);
+
+/// A lane that writes early does so each time that a link's queue has grown by this much.
+const EARLY_WRITE_BYTES: usize = 128 << 10;
 
 /// Marks the tokens of the owner's descriptors. No link's id has this bit.
 const WATCHED: u64 = 1 << 63;
@@ -73,6 +78,9 @@ pub struct Driver<Mail = ()> {
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
+    /// Whether a long queue is written before the turn ends. The allocator keeps the most that a thread's queues have
+    /// ever needed, and one turn of a pipeline may pass on all that a port has in flight.
+    pub(crate) writes_early: bool,
     kernel: waiting::KernelSchedule,
     /// It is set on a part's control thread.
     watchdog: Option<Watchdog>,
@@ -114,6 +122,7 @@ impl<Mail> Driver<Mail> {
             links: Table::new(),
             polled: Polled::default(),
             offers_rings: false,
+            writes_early: false,
             kernel: waiting::KernelSchedule::default(),
             watchdog: None,
             precedence: Precedence::default(),
@@ -198,7 +207,7 @@ impl<Mail> Driver<Mail> {
     /// One turn of `machine`: waits for events, but not past its deadline or `until`, hands them over, and ticks.
     pub fn turn(&mut self, machine: &mut impl Machine<Mail = Mail>, until: Time) {
         if self.next_tick != Time::default() {
-            self.gather(until.min(self.next_tick), &mut |now, event, io| machine.handle(now, event, io));
+            self.gather(until.min(self.next_tick), &mut OfMachine(machine));
         }
         let time = now();
         self.next_tick = machine.tick(time, self).max(Time(1));
@@ -231,12 +240,16 @@ impl<Mail> Driver<Mail> {
         if let Some(outbox) = &mut self.outbox {
             outbox.deliver();
         }
-        let mut dirty = mem::take(&mut self.dirty);
+        if self.dirty.is_empty() {
+            return;
+        }
+        let (mut dirty, start) = (mem::take(&mut self.dirty), now());
         dirty.drain(..).for_each(|id| self.write(id));
         self.dirty = dirty;
+        self.idle.sent(start, now());
     }
 
-    fn gather(&mut self, until: Time, handle: &mut impl FnMut(Time, Event<'_, Mail>, &mut Self)) {
+    fn gather(&mut self, until: Time, handle: &mut impl Handler<Mail>) {
         self.resume();
         self.send_queued();
         self.ready.clear();
@@ -283,7 +296,7 @@ impl<Mail> Driver<Mail> {
             let Some((link, error)) = self.failed.pop_front() else { break };
             let refused = error.refused();
             self.last_failure = Some(error);
-            handle(now(), Event::Closed { link, refused }, self);
+            handle.event(now(), Event::Closed { link, refused }, self);
         }
     }
 
@@ -420,7 +433,11 @@ impl<Mail> Io<Mail> for Driver<Mail> {
             return self.fail(id, LinkError::Backlog);
         }
         self.spares.lend(queue);
+        let pieces = queue.unsent().len() / EARLY_WRITE_BYTES;
         queue.push(head, body);
+        if self.writes_early && queue.unsent().len() / EARLY_WRITE_BYTES > pieces {
+            self.write(id);
+        }
     }
 
     fn close(&mut self, id: LinkId) {

@@ -123,6 +123,11 @@ impl<M: Machine> Machine for Emulated<M> {
     }
 
     #[inline]
+    fn preview_frames<'a>(&self, link: LinkId, frames: impl Iterator<Item = &'a [u8]>) {
+        self.machine.preview_frames(link, frames);
+    }
+
+    #[inline]
     fn tick(&mut self, now: Time, io: &mut impl Io<M::Mail>) -> Time {
         self.links.follow_conditions(now);
         if self.links.holds_anything() {

@@ -12,7 +12,7 @@ use std::time::Duration;
 const MEMORY: Duration = Duration::from_millis(100);
 
 /// Bursts of up to this many requests are ordinary, and cost a rebuild no rest.
-const ORDINARY_BURST: u32 = 12;
+const ORDINARY_BURST: u32 = 20;
 
 /// The rest for each page copied, for each further request of the longest burst since the last chunk.
 const REST_PER_REQUEST: Duration = Duration::from_micros(1);
@@ -97,9 +97,10 @@ mod tests {
     fn the_rest_follows_the_longest_burst_and_ends_with_the_tenants() {
         let soon = Duration::ZERO;
         assert_eq!(rest(&[ORDINARY_BURST; 50], soon), Duration::ZERO);
-        assert!(rest(&[20], soon) > Duration::ZERO);
-        assert_eq!(rest(&[20; 50], soon), rest(&[20], soon));
-        assert!(rest(&[20, 60, 20], soon) > 5 * rest(&[20], soon));
+        let long = ORDINARY_BURST + 8;
+        assert!(rest(&[long], soon) > Duration::ZERO);
+        assert_eq!(rest(&[long; 50], soon), rest(&[long], soon));
+        assert!(rest(&[long, long + 40, long], soon) > 5 * rest(&[long], soon));
         assert_eq!(rest(&[100_000], soon), REST_MAX);
         assert_eq!([rest(&[], soon), rest(&[50], MEMORY)], [Duration::ZERO; 2]);
     }

@@ -77,6 +77,8 @@ struct Window {
 #[derive(Default)]
 pub struct Scheduler {
     windows: Map<Channel, Window>,
+    /// The pages in all windows.
+    pages: usize,
     /// Accounts that have groups waiting, and may now have room.
     due: Vec<(Channel, TenantId)>,
     has_recalls: bool,
@@ -97,12 +99,16 @@ impl Scheduler {
     /// `is_at_hand`, it also leaves room for the writes that have been recalled before it.
     #[inline]
     pub fn has_room(&self, now: Time, channel: Channel, tenant: TenantId, is_at_hand: bool) -> bool {
+        // No account can be full while all of them together hold so little.
+        let is_shared = now < self.shared_until && !channel.durable;
+        let share = EXTENT_SHARES_PER_ACCOUNT * channel.direction.extent_share();
+        if is_at_hand && self.pages < if is_shared { share } else { WINDOW_PAGES / (WINDOW_DIVISOR + 1) } {
+            return true;
+        }
         let Some(window) = self.windows.get(&channel) else { return true };
         let Some(account) = window.accounts.get(&tenant) else { return true };
         let taken = account.pages + if is_at_hand { 0 } else { account.recalled };
-        let is_shared = now < self.shared_until && !channel.durable;
-        taken <= WINDOW_PAGES.saturating_sub(window.pages) / WINDOW_DIVISOR
-            && !(is_shared && taken >= EXTENT_SHARES_PER_ACCOUNT * channel.direction.extent_share())
+        taken <= WINDOW_PAGES.saturating_sub(window.pages) / WINDOW_DIVISOR && !(is_shared && taken >= share)
     }
 
     /// Changes what one group has on the channel from `old` pages to `new`.
@@ -113,6 +119,7 @@ impl Scheduler {
         }
         let window = self.windows.entry(channel).or_default();
         let account = window.accounts.entry(tenant).or_default();
+        self.pages = self.pages + new - old;
         window.pages = window.pages + new - old;
         account.pages = account.pages + new - old;
         if new < old && !account.waiting.is_empty() {

@@ -1,0 +1,32 @@
+//! What a turn hands its events to: a closure or a machine.
+
+use super::Driver;
+use fatewire_wire::{Event, LinkId, Machine, Time};
+
+pub trait Handler<Mail> {
+    fn event(&mut self, now: Time, event: Event<'_, Mail>, driver: &mut Driver<Mail>);
+
+    /// See [`Machine::preview_frames`].
+    fn preview<'a>(&self, _link: LinkId, _frames: impl Iterator<Item = &'a [u8]>) {}
+}
+
+impl<Mail, F: FnMut(Time, Event<'_, Mail>, &mut Driver<Mail>)> Handler<Mail> for F {
+    #[inline]
+    fn event(&mut self, now: Time, event: Event<'_, Mail>, driver: &mut Driver<Mail>) {
+        self(now, event, driver);
+    }
+}
+
+pub struct OfMachine<'m, M>(pub &'m mut M);
+
+impl<M: Machine> Handler<M::Mail> for OfMachine<'_, M> {
+    #[inline]
+    fn event(&mut self, now: Time, event: Event<'_, M::Mail>, driver: &mut Driver<M::Mail>) {
+        self.0.handle(now, event, driver);
+    }
+
+    #[inline]
+    fn preview<'a>(&self, link: LinkId, frames: impl Iterator<Item = &'a [u8]>) {
+        self.0.preview_frames(link, frames);
+    }
+}
