@@ -206,6 +206,8 @@ pub struct Tenant {
     pub quota: Quota,
     /// Its regions, private ones included.
     pub memory_bytes: u64,
+    /// The sum of its tasks' caps on local memory.
+    pub local_bytes: u64,
     /// Its volumes.
     pub storage_bytes: u64,
     /// Its tasks that have not failed.

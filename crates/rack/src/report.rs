@@ -46,6 +46,7 @@ impl Rack {
             copied_bytes: 0,
             fabric: view.fabric.clone(),
             removed: self.state.removed.iter().cloned().collect(),
+            services_down: self.services_down(asker),
         };
         let shelf = |shelf: Shelf| {
             let wanted =
@@ -94,7 +95,7 @@ impl Rack {
             address: row.address,
             drained: row.drained,
             capacity_bytes: if row.kind == PartKind::Controller { 0 } else { bytes(info.capacity_pages) },
-            placed_bytes: bytes(self.index.pages_on.of(&id)),
+            placed_bytes: bytes(self.index.pages_on.of(&id)) + self.index.local_on.of(&id),
             groups: self.index.groups_on.of(id).count() as u64,
             tasks: self.index.tasks_on.of(id).count() as u64,
             operations: 0,
@@ -371,6 +372,7 @@ impl Rack {
             rack: self.state.settings.rack,
             quota: self.quota(name),
             memory_bytes: bytes(index.tenant_memory.of(name)),
+            local_bytes: index.tenant_local.of(name),
             storage_bytes: bytes(index.tenant_storage.of(name)),
             tasks: index.tenant_tasks.of(name),
             regions: index.region_names.count(name),

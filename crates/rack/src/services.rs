@@ -1,5 +1,7 @@
 //! Detached tasks: where each runs, as whom, and when it runs again.
 
+mod down;
+
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::state::TaskInfo;
 use crate::{Rack, Step, check_name, invalid};

@@ -55,8 +55,21 @@ pub struct RackStatus {
     pub copied_bytes: u64,
     /// Parts that the operator has removed.
     pub removed: Vec<String>,
+    /// The detached tasks that should run and do not, as far as the asker may see them.
+    pub services_down: Vec<ServiceDown>,
     /// The latency and bandwidth that it emulates.
     pub fabric: fabric::Fabric,
+}
+
+/// A detached task or a mount that its class restarts, and that is not running.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceDown {
+    /// The name of its tasks.
+    pub name: String,
+    /// Whose it is.
+    pub tenant: String,
+    /// What it waits for, or that it has been given up.
+    pub cause: String,
 }
 
 /// Where a part stands.
@@ -115,9 +128,9 @@ pub struct PartStatus {
     pub address: SocketAddr,
     /// It takes nothing new.
     pub drained: bool,
-    /// What a blade can hold.
+    /// What a blade can hold. For a processor blade that is local memory.
     pub capacity_bytes: u64,
-    /// What is placed on a blade, written or not.
+    /// What is placed on a blade, written or not. For a processor blade it is the sum of its tasks' caps.
     pub placed_bytes: u64,
     /// Mirror groups with a copy on it.
     pub groups: u64,

@@ -29,6 +29,8 @@ pub struct Topology {
     ports: Option<RangeInclusive<u16>>,
     #[serde(default, deserialize_with = "blade_size")]
     blade_size: Option<u64>,
+    #[serde(default, deserialize_with = "local_capacity")]
+    local_capacity: Option<u64>,
     web_bind: Option<IpAddr>,
     tables: Option<TableSizes>,
     /// Parts that the counts name, and that `fatewire remove` has taken out.
@@ -47,6 +49,8 @@ struct Host {
     ports: Option<RangeInclusive<u16>>,
     #[serde(default, deserialize_with = "blade_size")]
     blade_size: Option<u64>,
+    #[serde(default, deserialize_with = "local_capacity")]
+    local_capacity: Option<u64>,
     data_dir: Option<PathBuf>,
     #[serde(default)]
     controllers: Vec<String>,
@@ -70,6 +74,10 @@ fn parsed<'de, D: Deserializer<'de>, T>(from: D, parse: fn(&str) -> Result<T, St
 
 fn blade_size<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
     parsed(from, super::blade_size)
+}
+
+fn local_capacity<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    parsed(from, super::local_capacity)
 }
 
 fn round_trip<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
@@ -162,10 +170,14 @@ impl Topology {
                 (PartKind::Processor, share.processors),
             ] {
                 ensure!(count <= COUNT_MAX, "a host has at most {COUNT_MAX} parts of one kind in a rack");
-                let size = host.blade_size.or(self.blade_size).unwrap_or(BLADE_BYTES);
+                let capacity = match kind {
+                    PartKind::Processor => host.local_capacity.or(self.local_capacity).unwrap_or(0),
+                    _ if holds_pages(kind) => host.blade_size.or(self.blade_size).unwrap_or(BLADE_BYTES),
+                    _ => 0,
+                };
                 for number in 0..count.into() {
                     let usual = Part::new(kind, RackId(rack), number, name);
-                    let (name, capacity) = (format!("{name}-{}", usual.name), if holds_pages(kind) { size } else { 0 });
+                    let name = format!("{name}-{}", usual.name);
                     parts.push(Part { name, capacity, bind: next(unknown)?, ..usual });
                 }
             }

@@ -41,6 +41,10 @@ pub struct Args {
     /// The requests a second on a pipeline that make other regions move away [default: 20000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000_000))]
     busy_rate: Option<u64>,
+    /// What the caps on each processor blade may add up to, from its next start; with `host`, each cap need only fit
+    /// in this host's memory [default: as last time, or host]
+    #[arg(long, value_name = "SIZE", conflicts_with = "topology", value_parser = super::local_capacity)]
+    local_capacity: Option<u64>,
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
@@ -132,6 +136,12 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let mut config = describe(global, args, &folder)?;
     config.links = args.links.unwrap_or(config.links);
     config.busy_rate = args.busy_rate.unwrap_or(config.busy_rate);
+    if args.topology.is_none() {
+        let usual = config.of_kind(PartKind::Processor).next().map_or(0, |first| first.capacity);
+        for processor in config.parts.iter_mut().filter(|part| part.kind == PartKind::Processor) {
+            processor.capacity = args.local_capacity.unwrap_or(usual);
+        }
+    }
     let (idle, fresh) = (idle(&config)?, !folder.description().exists());
     let alone = config.local().count() == config.parts.len();
     let running = idle.len() < config.local().count();

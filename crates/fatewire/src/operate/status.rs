@@ -69,7 +69,9 @@ fn show(status: &Status, all: bool) -> String {
         let healthy = |region: &fatewire_rack::status::RegionStatus| region.state == RegionHealth::Healthy;
         brief(regions, all, healthy, |rows| region_table(noun, rows))
     };
-    let troubled: Vec<_> = status.parts.iter().filter_map(PartStatus::complaint).collect();
+    let down = status.racks.iter().flat_map(|rack| &rack.services_down);
+    let down = down.map(|it| format!("detached task {} of {} is not running: {}", it.name, it.tenant, it.cause));
+    let troubled: Vec<_> = status.parts.iter().filter_map(PartStatus::complaint).chain(down).collect();
     sections([
         status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
         status.racks.iter().filter_map(super::fabric::note).collect(),
@@ -91,9 +93,11 @@ fn headline(status: &Status, rack: &RackStatus) -> String {
 fn part_table(parts: Vec<&PartStatus>) -> String {
     let row = |part: &PartStatus| {
         let load = match (part.capacity_bytes, part.tasks) {
-            (0, 0) => None,
-            (0, tasks) => Some(format!("tasks: {tasks}")),
-            (capacity, _) => Some(format!("{} of {}", show_size(part.placed_bytes), show_size(capacity))),
+            (0, _) => None,
+            (capacity, 0) => Some(format!("{} of {}", show_size(part.placed_bytes), show_size(capacity))),
+            (capacity, tasks) => {
+                Some(format!("{} of {}, tasks: {tasks}", show_size(part.placed_bytes), show_size(capacity)))
+            }
         };
         let state = word(&part.state) + if part.drained { ",drained" } else { "" };
         let (role, pid) = (cell(Some(word(&part.role))), cell(Some(part.pid).filter(|pid| *pid != 0)));

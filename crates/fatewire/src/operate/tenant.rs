@@ -91,7 +91,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     };
     let mut listed = tenants(&mut session)?;
     listed.retain(|tenant| changed.as_ref().is_none_or(|name| *name == tenant.name));
-    global.print(&listed, || table("TENANT,RACK,MEMORY,STORAGE,TASKS,REGIONS,USER", listed.iter().map(row)))
+    global.print(&listed, || table("TENANT,RACK,MEMORY,LOCAL,STORAGE,TASKS,REGIONS,USER", listed.iter().map(row)))
 }
 
 fn set_quota(
@@ -114,7 +114,9 @@ fn set_quota(
     Ok(name)
 }
 
-fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks, regions, user }: &Tenant) -> [String; 7] {
+fn row(
+    Tenant { name, rack, quota, memory_bytes, local_bytes, storage_bytes, tasks, regions, user }: &Tenant,
+) -> [String; 8] {
     let used = |held: &u64, limit: Option<u64>, show: fn(u64) -> String| match limit {
         Some(limit) => format!("{} of {}", show(*held), show(limit)),
         None => show(*held),
@@ -125,6 +127,7 @@ fn row(Tenant { name, rack, quota, memory_bytes, storage_bytes, tasks, regions, 
         name.clone(),
         rack.to_string(),
         memory,
+        used(local_bytes, quota.local, show_size),
         storage,
         used(tasks, quota.tasks, |count| count.to_string()),
         used(regions, quota.regions, |count| count.to_string()),

@@ -37,6 +37,7 @@ impl Status {
         let counts = [
             (Severity::Degraded, "parts not live", parts().filter(|it| it.state != PartHealth::Live).count() as u64),
             (Severity::Failing, "regions broken", regions.filter(|it| is_broken(it.state)).count() as u64),
+            (Severity::Failing, "detached tasks not running", rack.services_down.len() as u64),
             (Severity::Failing, "mirror groups whose requests wait", rack.stalled_groups),
             (Severity::Degraded, "mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
             (Severity::Degraded, "degraded mirror groups whose copies share a host", rack.colocated_groups),

@@ -8,6 +8,7 @@ mod hosts;
 mod ids;
 mod lives;
 mod local_memory;
+mod mounts;
 mod placement;
 mod policy;
 mod rebuilds;

@@ -28,6 +28,13 @@ fn only_its_own_tenant_hears_of_a_restart() {
     let heard = |asker| rig.rack.events(&asker, 0).iter().filter(|event| event.cause.contains("secret")).count();
     assert_eq!([Identity::Operator, Identity::Tenant("ann".into())].map(heard), [31, 31]);
     assert_eq!(heard(Identity::Tenant("bob".into())), 0);
+
+    let down = |rig: &Rig, tenant: &str| {
+        rig.rack.status(&Identity::Tenant(tenant.into()), false).racks.remove(0).services_down
+    };
+    assert!(down(&rig, "ann")[0].cause.contains("given up") && down(&rig, "bob").is_empty());
+    rig.ok(Command::RemoveService { tenant: "ann".into(), name: "secret".into() });
+    assert_eq!(down(&rig, "ann"), []);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Services and mounts that come back, in the right order and never beside their own remains.
 
 use super::{apply_restarting_class, detach, nth_life};
-use crate::harness::{Cluster, process_state, signal, wait_until};
+use crate::harness::{Cluster, FATEWIRE, output, process_state, signal, wait_until};
 use fatewire_rack::status::{PartHealth, TaskHealth, TaskStatus};
 use rustix::process::Signal;
 use std::fs;
@@ -138,8 +138,52 @@ fn only_the_users_of_a_mount_die_with_it_and_they_wait_until_it_is_back() {
     let states = tasks.map(|(name, ..)| cluster.wait_task(name, |_| true).state);
     assert_eq!(states, [TaskHealth::Failed, TaskHealth::Failed, TaskHealth::Running, TaskHealth::Running]);
     cluster.start("r0-proc0");
+    let waiting = "detached task writer of default is not running: it waits for volume data to be mounted";
+    wait_until("the writer's wait to be explained", || cluster.ok(&["status"]).contains(waiting));
+    assert!(cluster.ok(&["status"]).starts_with("rack 0: detached tasks not running: 1;"));
 
     drop(unmount);
     cluster.ok(&["volume", "mount", "data", "mnt"]);
     nth_life(&cluster, "writer", 2);
+    assert_eq!(cluster.status().racks[0].services_down, []);
+}
+
+#[test]
+fn a_cap_must_fit_its_processor_blade_and_its_tenants_quota() {
+    let cluster = Cluster::up_with(&["--processors", "2", "--local-capacity", "64MiB"]);
+    let run = |options: &str| cluster.run(&format!("run {options}").split(' ').collect::<Vec<_>>());
+    for detach in ["", "--detach "] {
+        let refused = run(&format!("{detach}--local 65MiB -- true"));
+        assert_eq!(refused.status.code(), Some(125));
+        refused.refused("above the capacity of r0-proc");
+    }
+    assert_eq!(cluster.status().tasks, []);
+
+    run("--detach --name first --on r0-proc0 --local 40MiB -- sleep 1000").ok();
+    run("--on r0-proc0 --local 40MiB -- true").refused("does not fit on r0-proc0");
+    // Each tries the processor blades in a random order.
+    (0..5).for_each(|_| drop(run("--local 40MiB -- true").ok()));
+    cluster.run(&["resize", "first", "--local", "65MiB"]).refused("above the capacity of r0-proc0");
+    assert_eq!(cluster.part("r0-proc0").placed_bytes, 40 << 20);
+
+    assert!(cluster.ok(&["tenant", "set", "default", "--local", "48MiB"]).contains("40.0 MiB of 48.0 MiB"));
+    run("--local 9MiB -- true").refused("local-memory quota");
+    run("--local 8MiB -- true").ok();
+}
+
+/// Runs the small size of the script, which starts a rack of its own.
+fn check_comebacks(service: &str) {
+    let place = Cluster::unstarted("unused");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-comebacks.py");
+    output(place.program(script).args(["--fatewire", FATEWIRE, "--small", "--only", service])).ok();
+}
+
+#[test]
+fn a_loaded_redis_comes_back_after_its_processor_is_killed_declared_dead_and_paused() {
+    check_comebacks("redis");
+}
+
+#[test]
+fn postgresql_comes_back_on_its_mounted_volume_with_every_transaction() {
+    check_comebacks("postgres");
 }

@@ -1,0 +1,52 @@
+//! The services that should run and do not, each with the reason.
+
+use super::{STREAK_MAX, Service};
+use crate::Rack;
+use crate::authority::may_see;
+use crate::status::ServiceDown;
+use bytesize::ByteSize;
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Identity, ServiceId};
+
+impl Rack {
+    pub(crate) fn services_down(&self, asker: &Identity) -> Vec<ServiceDown> {
+        let visible = self.state.services.all.iter().filter(|(_, it)| it.restart && may_see(asker, &it.tenant));
+        let down = |(id, service): (&ServiceId, &Service)| {
+            let cause = self.why_down(*id, service)?;
+            Some(ServiceDown { name: service.name.clone(), tenant: service.tenant.clone(), cause })
+        };
+        visible.filter_map(down).collect()
+    }
+
+    /// A first attempt that is starting does not count, because its caller is waiting for it.
+    fn why_down(&self, id: ServiceId, service: &Service) -> Option<String> {
+        let Some(row) = self.view().services.get(&id) else { return Some(self.why_unplaced(service)) };
+        let (processor, name) = (self.state.part_name(row.processor.part), &service.name);
+        match service.task.map(|task| (task, self.state.tasks.get(&task))) {
+            Some((task, None)) => self.state.history.failure(task).map(|(_, cause)| cause),
+            Some((_, Some(info))) if info.mounted || !service.mount => None,
+            _ if service.attempt == 0 => None,
+            _ => Some(format!("it is starting again on {processor}; `fatewire logs {name}` shows how that goes")),
+        }
+    }
+
+    fn why_unplaced(&self, service: &Service) -> String {
+        let name = &service.name;
+        if service.is_given_up() {
+            return format!(
+                "it failed {STREAK_MAX} restarts, and was given up; start it again, or `fatewire stop {name}`"
+            );
+        }
+        let usable: Vec<_> =
+            self.available(PartKind::Processor).filter(|it| self.user_on(service, *it).is_some()).collect();
+        let missing: Option<Vec<_>> = usable.iter().map(|part| self.missing_mount(service, *part)).collect();
+        match missing.as_deref() {
+            Some([]) => format!("it waits for a processor blade on host {}", service.origin.0),
+            Some([volume, ..]) => format!("it waits for {} to be mounted", self.state.regions[volume].title()),
+            None => format!(
+                "it waits for {} of local memory, on a processor blade and in its tenant's quota",
+                ByteSize(service.local_bytes)
+            ),
+        }
+    }
+}
