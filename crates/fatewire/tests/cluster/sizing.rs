@@ -1,9 +1,14 @@
 //! Seeing what paging costs a task, and changing its cap.
 
-use crate::harness::{Background, Cluster, FATEWIRE, output, signal, wait_until};
+use crate::harness::{Background, Cluster, FATEWIRE, PATIENCE, output, signal, wait_until};
 use crate::tenant::{SMALL, build};
 use fatewire_client::{Options, Task};
+use fatewire_config::Config;
+use fatewire_net::Connection;
 use fatewire_rack::status::{TaskHealth, TaskStatus};
+use fatewire_wire::cap::Cap;
+use fatewire_wire::processor::{Answer, Question};
+use fatewire_wire::{Endpoint, Lane};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::io::Write;
@@ -121,6 +126,14 @@ fn a_resize_that_is_refused_gets_one_line_and_changes_nothing() {
     ] {
         cluster.run(&[&["resize"], arguments].concat()).refused(complaint);
     }
+    // The command above never reached the processor blade, which must refuse another tenant too.
+    let (task, config) = (job(&cluster), Config::load(cluster.dir()).unwrap());
+    let part = cluster.part(&task.processor);
+    let endpoint = Endpoint { name: part.name, address: part.address, lane: Lane::Control };
+    let mut link = Connection::open(&config.caller(Some("other")).unwrap(), &endpoint).unwrap();
+    let answer = link.call(&Question::Resize(task.id, Cap::Fixed(8 * MIB)), PATIENCE).unwrap();
+    assert!(matches!(answer, Answer::Refused(_)), "{answer:?}");
+
     let task = job(&cluster);
     assert_eq!((task.state, task.local_limit_bytes, task.stall_budget), (TaskHealth::Running, 32 * MIB, None));
 
