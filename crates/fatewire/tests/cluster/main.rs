@@ -11,6 +11,7 @@ mod balance;
 mod bench_pages;
 mod controller;
 mod docs;
+mod emulation;
 mod endings;
 mod failures;
 mod files;
