@@ -125,8 +125,10 @@ impl Part {
         }
     }
 
+    /// The parts of one host have one IP address, which follows from its name. A dial finds its part by name.
     fn address(&self, port: u16) -> SocketAddr {
-        SocketAddr::from(([127, 0, 0, u8::try_from(self.site + 1).expect("a small rack")], port))
+        let number = self.host.bytes().fold(0_u32, |sum, byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
+        SocketAddr::from((number.to_be_bytes(), port))
     }
 }
 

@@ -8,7 +8,7 @@ use fatewire_wire::processor::Told;
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{
-    Boot, Endpoint, Epoch, GroupId, Incarnation, LinkId, MapId, PartId, PipelineId, PortId, Position, Version,
+    Boot, Endpoint, Epoch, GroupId, Incarnation, LinkId, MapId, PartId, PipelineId, PortId, Position, Time, Version,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,6 +132,8 @@ pub(crate) struct Report {
     pub blade_operations: Vec<(PartId, u64)>,
     /// Blades that owe this pipeline an answer, and for how long it has been asking.
     pub unanswered: Vec<(Incarnation, Duration)>,
+    /// When each blade last sent this pipeline anything.
+    pub heard: Vec<(Incarnation, Time)>,
     pub stalled: Vec<(GroupId, String)>,
     pub rebuilding: Vec<(GroupId, u32)>,
 }

@@ -179,6 +179,24 @@ fn a_switch_that_is_cut_off_from_one_host_gives_way_and_nobody_dies() {
 }
 
 #[test]
+fn a_switch_that_still_hears_a_host_gives_way_only_to_save_a_part_of_it() {
+    play(|it| {
+        let blade = it.rig.host("blades1")[0];
+        for _ in 0..3 {
+            it.fault(Fault::Cut(vec![it.rig.active_switch()], vec![blade]));
+            it.rig.run_for(700 * MILLISECOND);
+            it.heal();
+            it.rig.run_for(SECOND);
+        }
+        it.settles_after(0);
+        it.fault(Fault::Cut(vec![it.rig.active_switch()], vec![blade]));
+        assert!(it.rig.run_until(1300 * MILLISECOND, |rig| rig.view().active.unwrap().epoch.0 > 1));
+        it.settles_after(1);
+        assert!(!it.rig.has_died(blade));
+    });
+}
+
+#[test]
 fn no_death_is_proposed_while_a_better_standby_waits_for_its_promotion() {
     play(|it| {
         // The replicas still grant leases, and can commit nothing.

@@ -4,7 +4,9 @@
 //! any sooner. While one replica is silent, the group sequences no more writes: each would wait for that replica
 //! anyway, and would make the readers of its page wait with it.
 //!
-//! Lateness is counted in checks and not in time, which leaves out this thread's own stalls.
+//! Lateness is counted in checks and not in time, which leaves out this thread's own stalls. A check that itself
+//! comes late shows a crowded host, where the blades wait for cores too. The next is then put off, since second fetches
+//! and held writes would only add to the crowd.
 
 use super::{Group, Replica};
 use crate::mail::{Lag, Mail};
@@ -14,6 +16,10 @@ use std::time::Duration;
 
 /// The time between checks, while a group has requests. An answer is late at the third check that it misses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A check that comes a whole interval late puts the next off by this many times its own delay, up to the limit.
+const CROWDED_DELAYS: u32 = 4;
+const CROWDED_INTERVAL_MAX: Duration = Duration::from_millis(250);
 
 /// For how long reads avoid a replica after its last late answer.
 const AVOIDANCE: Duration = Duration::from_secs(1);
@@ -79,7 +85,7 @@ impl Group {
     /// Makes sure that a check is coming, if the group has a second replica to turn to.
     pub(super) fn schedule_check(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         if self.checks.next.is_none() && self.replicas.len() > 1 {
-            let at = *self.checks.next.insert(turn.now + CHECK_INTERVAL);
+            let at = *self.checks.next.insert(turn.shared.blades.no_check_before.max(turn.now + CHECK_INTERVAL));
             turn.wake_at(at, self.id);
             self.follow_avoidance(turn);
         }
@@ -117,8 +123,9 @@ impl Group {
 
     /// Judges each replica if a check is due, and sends the reads of those that are late to better ones.
     pub(super) fn check_lateness(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        if self.checks.next.take_if(|at| *at <= turn.now).is_none() {
-            return;
+        let Some(delay) = self.checks.next.take_if(|at| *at <= turn.now).map(|at| turn.now.since(at)) else { return };
+        if delay > CHECK_INTERVAL {
+            turn.shared.blades.no_check_before = turn.now + CROWDED_INTERVAL_MAX.min(delay * CROWDED_DELAYS);
         }
         let stream = &self.stream;
         let [due, last] = self.checks.asked;

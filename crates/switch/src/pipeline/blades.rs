@@ -21,8 +21,11 @@ struct Blade {
 #[derive(Default)]
 pub struct Blades {
     blades: BTreeMap<Incarnation, Blade>,
-    lives: Map<LinkId, Incarnation>,
+    /// Whose each link is, and when it last brought a frame.
+    lives: Map<LinkId, (Incarnation, Time)>,
     operations: BTreeMap<PartId, u64>,
+    /// While the host is crowded, groups put their checks for late answers off until this time.
+    pub no_check_before: Time,
 }
 
 impl Blades {
@@ -33,13 +36,16 @@ impl Blades {
         *blade.link.get_or_insert_with(|| {
             let link = io.dial(&holder.endpoint);
             io.say(link, &ToBlade::Claim { boot: holder.boot, switch: reign });
-            self.lives.insert(link, holder.life);
+            self.lives.insert(link, (holder.life, Time::default()));
             link
         })
     }
 
-    pub fn life_of(&self, link: LinkId) -> Option<Incarnation> {
-        self.lives.get(&link).copied()
+    /// Notes a frame on this link, if it is a blade's, and returns that blade.
+    pub fn heard_on(&mut self, link: LinkId, now: Time) -> Option<Incarnation> {
+        let (life, heard_at) = self.lives.get_mut(&link)?;
+        *heard_at = now;
+        Some(*life)
     }
 
     /// The link to a blade, if that owes an answer.
@@ -67,7 +73,7 @@ impl Blades {
 
     /// Forgets a link, and returns whose it was.
     pub fn closed(&mut self, link: LinkId) -> Option<Incarnation> {
-        let life = self.lives.remove(&link)?;
+        let (life, _) = self.lives.remove(&link)?;
         self.blades.entry(life).or_default().link = None;
         Some(life)
     }
@@ -92,6 +98,7 @@ impl Blades {
             blade.link.into_iter().for_each(|link| io.say(link, &ToBlade::Ping));
         }
         report.blade_operations = self.operations.iter().map(|(part, count)| (*part, *count)).collect();
+        report.heard = self.lives.values().copied().collect();
         !report.unanswered.is_empty()
     }
 }

@@ -498,7 +498,7 @@ impl Machine for Pipeline {
         match event {
             Event::Accepted(link, who) => self.shared.ports.accept(link, &who, self.shared.tables.reign(), io),
             Event::Frame(link, frame) => {
-                let outcome = match self.shared.blades.life_of(link) {
+                let outcome = match self.shared.blades.heard_on(link, now) {
                     Some(blade) => self.blade_frame(now, blade, frame, io),
                     None => (self.shared.ports.receive(link, frame))
                         .map(|(origin, request, body)| self.arrive(now, origin, request, body, io)),

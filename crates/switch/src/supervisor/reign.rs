@@ -260,7 +260,8 @@ impl Reign {
         let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
-        self.second_opinion.weigh(base, &self.processors);
+        let pages_heard = self.reports.values().flat_map(|report| &report.heard);
+        self.second_opinion.weigh(base, &self.processors, pages_heard.map(|(life, at)| (*life, now.since(*at))));
         let is_doubtful = |life: &Incarnation| {
             let silence = base.uplink.view().parts[&life.part].detect.silence;
             self.second_opinion.defers(base, *life) || self.lease.may_explain(base, silence)

@@ -2,6 +2,9 @@
 //!
 //! If the standby would lose less, the fault is this switch's own, so it gives way and proposes no death. Both switches
 //! are ranked by one measure, and only a strictly better one takes over. So they cannot depose each other in turn.
+//!
+//! A link that pages fill loses or delays some heartbeats, and only the active switch's links carry pages. So while this
+//! switch hears anything else from a part's host, it gives way only when that part would otherwise be declared dead.
 
 use super::Base;
 use super::processors::Processors;
@@ -70,12 +73,17 @@ impl SecondOpinion {
         }
     }
 
-    /// Compares the two switches as they stand now.
-    pub fn weigh(&mut self, base: &Base, processors: &Processors) {
+    /// Compares the two switches as they stand now. `on_data_links` gives how long each of those has been quiet.
+    pub fn weigh(
+        &mut self,
+        base: &Base,
+        processors: &Processors,
+        on_data_links: impl Iterator<Item = (Incarnation, Duration)>,
+    ) {
         let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
         let parts = || base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
-        let overdue =
-            || parts().filter(|(peer, row, quiet)| base.watch.is_overdue(row, processors.lag(peer.life).max(*quiet)));
+        let parts = || parts().map(|(peer, row, quiet)| (peer, row, processors.lag(peer.life).max(quiet)));
+        let overdue = || parts().filter(|(_, row, quiet)| base.watch.is_overdue(row, *quiet));
         self.unheard = overdue().map(|(peer, ..)| peer.life).collect();
         let is_there = |standby: &(&super::watch::Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
         let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch && !row.drained);
@@ -96,7 +104,16 @@ impl SecondOpinion {
         self.better_since = self.compared.2.then(|| self.better_since.unwrap_or(clock));
         let heartbeat = overdue().map(|(_, row, _)| row.detect.heartbeat).min().unwrap_or_default();
         let confirmed_after = heartbeat * HEARTBEATS_TO_CONFIRM + base.timing.slack();
-        self.gives_way = self.better_since.is_some_and(|since| clock.since(since) >= confirmed_after);
+        let is_confirmed = self.better_since.is_some_and(|since| clock.since(since) >= confirmed_after);
+
+        // Pipelines report only a few times a second, so their word counts for longer than a heartbeat does.
+        let sending = on_data_links.filter(|(_, quiet)| *quiet < 2 * confirmed_after);
+        let answering = parts().filter(|(peer, ..)| !self.unheard.contains(&peer.life)).map(|(_, row, _)| row);
+        let rows = sending.filter_map(|(life, _)| view.alive(life)).chain(answering);
+        let heard_hosts: BTreeSet<_> = rows.map(|row| row.address.ip()).collect();
+        let mut lost = overdue().filter(|(peer, ..)| opinion.heard.contains(&peer.life));
+        self.gives_way = is_confirmed
+            && lost.any(|(_, row, quiet)| !heard_hosts.contains(&row.address.ip()) || quiet >= row.detect.silence);
     }
 
     /// What to tell the standby, if this switch's lease is in order.

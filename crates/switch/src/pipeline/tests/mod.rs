@@ -1,5 +1,6 @@
 //! One pipeline against scripted ports and blades.
 
+mod crowds;
 mod faulty_blades;
 mod greed;
 mod parking;
