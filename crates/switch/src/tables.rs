@@ -128,6 +128,7 @@ pub struct Tables {
     stamp: AtomicU64,
     /// Until this time, a large domain's tasks need the cores to freeze and to hear their notices.
     crowded_until: AtomicU64,
+    rebuilds_resume: AtomicU64,
     index: RwLock<Index>,
     /// What the supervisor knows to be wrong, and whose fault that is.
     pub(crate) trouble: ArcSwapOption<String>,
@@ -150,6 +151,7 @@ impl Tables {
             lease: AtomicU64::new(0),
             stamp: AtomicU64::new(0),
             crowded_until: AtomicU64::new(0),
+            rebuilds_resume: AtomicU64::new(0),
             index: RwLock::default(),
             trouble: ArcSwapOption::empty(),
             admitted: (0..sizes.tasks).map(|_| AtomicU64::new(0)).collect(),
@@ -196,6 +198,15 @@ impl Tables {
 
     pub(crate) fn set_crowded(&self, until: Time) {
         self.crowded_until.store(until.0, SeqCst);
+    }
+
+    /// No rebuild starts a chunk before this.
+    pub(crate) fn rebuilds_resume(&self) -> Time {
+        Time(self.rebuilds_resume.load(SeqCst))
+    }
+
+    pub(crate) fn pause_rebuilds(&self, until: Time) {
+        self.rebuilds_resume.store(until.0, SeqCst);
     }
 
     /// Rises whenever a request that had to wait might now pass.

@@ -204,3 +204,16 @@ fn chunks_are_cut_smaller_only_beside_tenants() {
         });
     }
 }
+
+#[test]
+fn a_rebuild_pauses_while_a_heartbeat_is_missing_and_only_until_that_part_is_silent() {
+    play(|it| {
+        it.complete(it.t0, Write, 0);
+        it.fault(Fault::Pause(it.p1));
+        it.rig.run_for(200 * MILLISECOND);
+        it.fault(Fault::Crash(it.b));
+        assert_eq!(it.rig.run_until_sent(500 * MILLISECOND, "Export"), None);
+        assert!(it.rig.run_until_sent(600 * MILLISECOND, "Export").is_some());
+        await_whole(it);
+    });
+}

@@ -117,7 +117,7 @@ impl Group {
         });
         let pace = &mut turn.shared.pace;
         let in_pieces = pace.has_tenants(turn.now) && rebuild.quickest < FAR && !self.durable();
-        let (start, next_chunk) = (pace.start(), pace.next_chunk());
+        let (start, next_chunk) = (pace.start(), pace.next_chunk().max(turn.shared.tables.rebuilds_resume()));
         match rebuild.step {
             Step::Idle(at) if at.max(start) > turn.now => turn.wake_at(at.max(start), self.id),
             Step::Idle(_) => {

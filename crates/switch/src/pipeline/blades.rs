@@ -98,7 +98,7 @@ impl Blades {
             blade.link.into_iter().for_each(|link| io.say(link, &ToBlade::Ping));
         }
         report.blade_operations = self.operations.iter().map(|(part, count)| (*part, *count)).collect();
-        report.heard = self.lives.values().copied().collect();
+        report.heard = self.lives.values().copied().filter(|(_, at)| *at != Time::default()).collect();
         !report.unanswered.is_empty()
     }
 }

@@ -28,6 +28,9 @@ use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId,
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// Rebuilds pause for this long after any heartbeat is late. They may have filled a link, which must carry it again.
+const REBUILD_PAUSE: Duration = Duration::from_millis(50);
+
 pub struct Reign {
     epoch: SwitchEpoch,
     began: Time,
@@ -250,6 +253,9 @@ impl Reign {
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
         let mut unanswered = BTreeMap::<_, Duration>::new();
         for (pipeline, report) in &self.reports {
+            for (life, at) in &report.heard {
+                base.watch.heard_by_pipeline(*life, now.since(*at));
+            }
             for (life, wait) in &report.unanswered {
                 unanswered.entry(*life).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
                 if base.watch.returned.contains(life) {
@@ -260,8 +266,7 @@ impl Reign {
         let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
-        let pages_heard = self.reports.values().flat_map(|report| &report.heard);
-        self.second_opinion.weigh(base, &self.processors, pages_heard.map(|(life, at)| (*life, now.since(*at))));
+        self.second_opinion.weigh(base, &self.processors);
         let is_doubtful = |life: &Incarnation| {
             let silence = base.uplink.view().parts[&life.part].detect.silence;
             self.second_opinion.defers(base, *life) || self.lease.may_explain(base, silence)
@@ -326,6 +331,9 @@ impl Reign {
         }
         if base.tables.leased(now) {
             self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);
+        }
+        if base.watch.misses_a_heartbeat(base.uplink.view()) {
+            base.tables.pause_rebuilds(now + REBUILD_PAUSE);
         }
         trouble::publish(now, base, &self.lease, &self.second_opinion);
         self.scrubs.tick(base.uplink.view(), &self.groups, io);

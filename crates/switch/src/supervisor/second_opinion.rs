@@ -8,6 +8,7 @@
 
 use super::Base;
 use super::processors::Processors;
+use super::watch::Peer;
 use fatewire_wire::domain::{Domain, Seeds, Verdict};
 use fatewire_wire::switch::{Condition, Opinion};
 use fatewire_wire::view::PartKind;
@@ -73,19 +74,14 @@ impl SecondOpinion {
         }
     }
 
-    /// Compares the two switches as they stand now. `on_data_links` gives how long each of those has been quiet.
-    pub fn weigh(
-        &mut self,
-        base: &Base,
-        processors: &Processors,
-        on_data_links: impl Iterator<Item = (Incarnation, Duration)>,
-    ) {
+    /// Compares the two switches as they stand now.
+    pub fn weigh(&mut self, base: &Base, processors: &Processors) {
         let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
         let parts = || base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
         let parts = || parts().map(|(peer, row, quiet)| (peer, row, processors.lag(peer.life).max(quiet)));
         let overdue = || parts().filter(|(_, row, quiet)| base.watch.is_overdue(row, *quiet));
         self.unheard = overdue().map(|(peer, ..)| peer.life).collect();
-        let is_there = |standby: &(&super::watch::Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
+        let is_there = |standby: &(&Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
         let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch && !row.drained);
         let has_standby = !self.unheard.is_empty() && standby.as_ref().is_some_and(is_there);
         let opinion = self.latest.as_ref().filter(|(at, _)| has_standby && clock.since(*at) < fresh_for);
@@ -107,13 +103,17 @@ impl SecondOpinion {
         let is_confirmed = self.better_since.is_some_and(|since| clock.since(since) >= confirmed_after);
 
         // Pipelines report only a few times a second, so their word counts for longer than a heartbeat does.
-        let sending = on_data_links.filter(|(_, quiet)| *quiet < 2 * confirmed_after);
-        let answering = parts().filter(|(peer, ..)| !self.unheard.contains(&peer.life)).map(|(_, row, _)| row);
-        let rows = sending.filter_map(|(life, _)| view.alive(life)).chain(answering);
-        let heard_hosts: BTreeSet<_> = rows.map(|row| row.address.ip()).collect();
+        let is_heard = |peer: &Peer| {
+            !self.unheard.contains(&peer.life) || base.watch.quiet_to_pipelines(peer) < 2 * confirmed_after
+        };
+        let heard_hosts: BTreeSet<_> =
+            parts().filter(|(peer, ..)| is_heard(peer)).map(|(_, row, _)| row.address.ip()).collect();
         let mut lost = overdue().filter(|(peer, ..)| opinion.heard.contains(&peer.life));
         self.gives_way = is_confirmed
-            && lost.any(|(_, row, quiet)| !heard_hosts.contains(&row.address.ip()) || quiet >= row.detect.silence);
+            && lost.any(|(peer, row, quiet)| {
+                !heard_hosts.contains(&row.address.ip())
+                    || quiet.min(base.watch.quiet_to_pipelines(peer)) >= row.detect.silence
+            });
     }
 
     /// What to tell the standby, if this switch's lease is in order.

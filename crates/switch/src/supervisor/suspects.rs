@@ -43,6 +43,7 @@ impl Suspects {
         let mut suspects = Self { doubted: proposed.collect(), ..Self::default() };
         let mut uncertain = Vec::new();
         for (peer, row, quiet) in base.watch.peers(view) {
+            let quiet = quiet.min(base.watch.quiet_to_pipelines(peer));
             let lane_silences =
                 if row.kind == PartKind::Storage { LANE_SILENCES_STORAGE } else { LANE_SILENCES_MEMORY };
             let lane_quiet = unanswered.get(&peer.life).copied().unwrap_or_default();

@@ -36,6 +36,8 @@ pub struct Peer {
     pub life: Incarnation,
     /// On the detector's clock.
     heard_at: Time,
+    /// When it last sent a pipeline anything, on the same clock.
+    sent_pages_at: Time,
     /// Its link has closed since it last spoke.
     hung_up: bool,
     lifeline: Lifeline,
@@ -153,6 +155,7 @@ impl Watch {
         Peer {
             life,
             heard_at: self.attention.clock(),
+            sent_pages_at: Time(0),
             hung_up: false,
             lifeline: Lifeline::default(),
             refused: false,
@@ -221,6 +224,24 @@ impl Watch {
         if let Some(peer) = self.peers.get_mut(&part) {
             peer.heard_at = self.attention.clock();
         }
+    }
+
+    /// Notes that a blade sent a pipeline something, so long ago.
+    pub fn heard_by_pipeline(&mut self, life: Incarnation, ago: Duration) {
+        if let Some(peer) = self.peers.get_mut(&life.part).filter(|peer| peer.life == life) {
+            peer.sent_pages_at = peer.sent_pages_at.max(Time(0) + self.attention.clock().since(Time(0) + ago));
+        }
+    }
+
+    /// How long a part has sent the pipelines nothing. Pages can fill a link so that its heartbeats are lost.
+    pub fn quiet_to_pipelines(&self, peer: &Peer) -> Duration {
+        if peer.sent_pages_at == Time(0) { Duration::MAX } else { self.attention.clock().since(peer.sent_pages_at) }
+    }
+
+    /// Whether some blade or processor is half an interval late with a heartbeat, and not yet silent.
+    pub fn misses_a_heartbeat(&self, view: &View) -> bool {
+        let mut parts = self.peers(view).filter(|(peer, row, _)| row.kind != PartKind::Switch && peer.greeted);
+        parts.any(|(_, row, quiet)| (row.detect.heartbeat * 3 / 2 + self.slack..row.detect.silence).contains(&quiet))
     }
 
     /// Notes that a link which this switch dialled has ended.
