@@ -40,7 +40,6 @@ pub struct Objects {
     /// Their pages that are local, and those of them that may be evicted.
     local: AtomicI64,
     evictable: AtomicI64,
-    balance: evict::Balance,
 }
 
 /// The part of an object that one mapping shows.

@@ -59,7 +59,10 @@ impl Pager {
     pub fn report_stall_share(&self, recent: &mut Recent, waits_for_rack: bool) {
         let now = Instant::now();
         let Some(last) = recent.due_since(now) else { return };
-        let has_fault = || self.all_spaces().iter().any(|space| !space.table().stalls.is_empty());
+        let has_fault = || {
+            self.all_spaces().iter().any(|space| !space.table().stalls.is_empty())
+                || self.objects.all().iter().any(|object| object.with_table(|table| !table.stalls.is_empty()))
+        };
         if waits_for_rack && (self.budget.free() == 0 || has_fault()) {
             self.totals.count_stall(last, now);
         }

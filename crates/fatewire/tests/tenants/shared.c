@@ -204,8 +204,22 @@ static void a_write_by_another_process_keeps_it_local(void) {
 }
 
 static void a_descriptor_of_a_device_keeps_it_local(void) {
-    MUST(open("/dev/fuse", O_RDWR) >= 0);
+    MUST(open("/dev/fuse", O_RDONLY) >= 0);
     must_stay_local(fill(share(BYTES), PAGES));
+}
+
+static void a_device_that_is_opened_for_a_moment_keeps_it_local(void) {
+    char *memory = remote();
+    MUST(!close(open("/dev/fuse", O_RDWR)));
+    must_stay_local(memory);
+}
+
+static void a_request_for_huge_pages_keeps_it_local(void) {
+    enum { COLLAPSE = 25 };
+    char *memory = remote();
+    /* The kernel may well refuse. */
+    madvise(memory, BYTES, COLLAPSE);
+    must_stay_local(memory);
 }
 
 static void the_newer_futex_calls_keep_it_local(void) {
@@ -401,6 +415,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
     SCENE(a_memfd_is_paged_once_its_descriptors_are_closed), SCENE(a_memfd_that_can_still_be_reached_stays_local),
+    SCENE(a_device_that_is_opened_for_a_moment_keeps_it_local), SCENE(a_request_for_huge_pages_keeps_it_local),
     SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
 };
 enum { UNLISTED = 6 };

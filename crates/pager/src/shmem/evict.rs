@@ -1,7 +1,7 @@
 //! Evicting shared memory, and sharing the shortage between it and private memory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use fatewire_sys::shmem::TakeError;
 use rand::seq::IndexedRandom;
@@ -17,12 +17,6 @@ use crate::{Failure, PAGE_BYTES, ZEROS, clock, growth};
 
 /// The most chunks that the hand passes in search of one batch, while faults wait for the object's lock.
 const CHUNKS_PER_BATCH_MAX: usize = 16;
-
-/// How often evicted shared pages have been wanted back.
-#[derive(Default)]
-pub struct Balance {
-    pub refaults: AtomicU64,
-}
 
 /// Evicts a batch of shared pages if it is their turn, by way of `data`. Says whether it did.
 pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {

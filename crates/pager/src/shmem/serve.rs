@@ -1,7 +1,6 @@
 //! Answering faults on shared memory.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use fatewire_sys::uffd::FillError;
@@ -78,7 +77,6 @@ pub fn serve(pager: &Pager, fault: &Fault, link_room: usize) -> Served {
     let (most, is_ready) = ((free / 2).min(link_room).max(1), |entry: Entry| entry.slot.is_none() || link_room > 0);
     let plan = readahead::plan(table, offset, fault.write, most, pager.budget.now(), is_ready);
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
-    pager.objects.balance.refaults.fetch_add(entry.slot.is_some().into(), Relaxed);
     Served::By(object.runs(space, table, &plan))
 }
 

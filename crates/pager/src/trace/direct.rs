@@ -72,6 +72,7 @@ impl Tracer {
 
     /// The same for a descriptor that has just been opened, perhaps without that flag.
     pub(super) fn check_opened_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
+        self.check_shared_against(id, fd)?;
         if is_direct(id, &fd.to_string()) { self.check_direct_descriptor(id, fd) } else { self.check_hidden(id) }
     }
 

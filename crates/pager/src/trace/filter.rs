@@ -51,6 +51,9 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_mlock2, &[]),
         (SYS_remap_file_pages, &[]),
         (SYS_process_vm_writev, &[]),
+        // This is how a device is opened that could pin shared memory, and few files are.
+        (SYS_open, &[Is(argument(1), O_ACCMODE | O_CREAT, O_RDWR)]),
+        (SYS_openat, &[Is(argument(2), O_ACCMODE | O_CREAT, O_RDWR)]),
         (SYS_shmat, &[]),
         (SYS_shmdt, &[]),
         (SYS_shmctl, &[Is(argument(1), -1, IPC_RMID)]),

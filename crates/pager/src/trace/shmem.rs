@@ -92,6 +92,11 @@ impl Tracer {
             libc::SYS_process_vm_writev => self.bar_shared(Reason::Call("process_vm_writev")),
             _ if FUTEX2_CALLS.contains(&number) => self.bar_shared(Reason::Call("futex_waitv or one of its kin")),
             _ if is_candidate => return self.enter_by_arguments(id, &id.registers().ok()?),
+            libc::SYS_open | libc::SYS_openat => {
+                let call = id.registers().ok()?;
+                let is_direct = has(if number == libc::SYS_open { call.rsi } else { call.rdx }, libc::O_DIRECT);
+                (!is_direct && (self.shared.bar.is_some() || !self.maps_objects(id))).then_some(Ok(()))?
+            }
             // These calls have more to them.
             libc::SYS_io_uring_setup => return self.bar_shared(Reason::Call("io_uring_setup")).err().map(Err),
             libc::SYS_fork | libc::SYS_clone if self.maps_objects(id) && !may_inspect(id) => {
@@ -121,6 +126,12 @@ impl Tracer {
             _ => return None,
         };
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
+    }
+
+    /// Stops eviction if the kernel could write to memory through a pin on behalf of this new descriptor.
+    pub(super) fn check_shared_against(&mut self, id: Tracee, fd: u64) -> Handled {
+        let may_pin = self.maps_objects(id) && survey::may_read_directly(id, &fd.to_string(), &mut Default::default());
+        if may_pin { self.bar_shared(Reason::DirectIo) } else { Ok(()) }
     }
 
     /// Waits while another thread of this one's address space is in a traced call.

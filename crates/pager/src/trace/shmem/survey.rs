@@ -90,8 +90,8 @@ pub fn has_descriptor_of(id: Tracee, file: (u64, u64)) -> bool {
     files.any(|it| (makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == file)
 }
 
-/// `devices` remembers the answer for each file system.
-fn may_read_directly(id: Tracee, fd: &str, devices: &mut BTreeMap<(u32, u32), bool>) -> bool {
+/// The same for one descriptor. `devices` remembers the answer for each file system.
+pub fn may_read_directly(id: Tracee, fd: &str, devices: &mut BTreeMap<(u32, u32), bool>) -> bool {
     let path = format!("/proc/{}/fd/{fd}", id.0);
     let Ok(file) = statx(CWD, &path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE) else { return false };
     match FileType::from_raw_mode(file.stx_mode.into()) {
