@@ -43,7 +43,8 @@ sealed page, a guard that is installed by a call that then fails, and a discard 
 | `CLONE_UNTRACED` | Stripped from `clone`. `clone3` has its flags in memory, and fails with `ENOSYS`. |
 | `CLONE_VM`, `vfork` | The same address space, and the same table. |
 | A fork of a process that forbids inspection, and hides memory from forks | Its child's `smaps` cannot be read, so every page comes back first. |
-| Shared mappings, files, hugetlb, `MAP_DROPPABLE` | Not paged. |
+| Shared memory | It has [a table of its own](paging-shared-memory.md). |
+| Files, hugetlb, `MAP_DROPPABLE` | Not paged. |
 | KSM, and pages shared since a fork | `UFFDIO_MOVE` refuses them, and they are unshared first. |
 
 ## Holding pages
