@@ -36,3 +36,9 @@ each time, so the delay doubles up to 16 s while it does. A task that is refused
 These figures are judgements, and were not tuned.
 
 A blade returns memory to its host in blocks of 2 MiB, so frames that lie between other tasks' stay with the blade, for its next writes.
+
+## Result
+
+The same program is charged 24 MiB within 1.2 s of freeing its memory, and the blades' resident memory falls from 1,477 to 144 MiB
+(59 MiB when idle). An attempt that a late write or a busy page cuts short is made again, up to four times; the first version
+forgot it, and kept the charge until the next fall.

@@ -23,6 +23,8 @@ const DELAY_MIN: Duration = Duration::from_millis(500);
 /// The delay doubles, up to this, each time that the region has had to grow again soon after it shrank.
 const DELAY_MAX: Duration = Duration::from_secs(16);
 const SOON: Duration = Duration::from_secs(60);
+/// How often an attempt that fell short is made again. A late write ends one, and so does a page that cannot be moved.
+const RETRIES_MAX: u8 = 4;
 /// Pages that are being fetched or written are passed over, so the copying has a few goes.
 const PASSES_MAX: usize = 8;
 const PASS_PAUSE: Duration = Duration::from_millis(20);
@@ -39,12 +41,13 @@ pub struct Shrinker {
     peak: u32,
     /// When the last attempt began, and the capacity that it aimed for.
     last: Option<(Instant, u32)>,
+    retries_left: u8,
     worker: Option<JoinHandle<()>>,
 }
 
 impl Shrinker {
     pub fn new() -> Self {
-        Self { looked: Instant::now(), delay: DELAY_MIN, peak: 0, last: None, worker: None }
+        Self { looked: Instant::now(), delay: DELAY_MIN, peak: 0, last: None, retries_left: 0, worker: None }
     }
 
     /// Starts a thread that shrinks the region, if its use has stayed well below its peak.
@@ -62,7 +65,11 @@ impl Shrinker {
         self.peak = self.peak.max(recent);
         // This leaves more room than makes the region grow again.
         let wanted = recent.saturating_add(recent / 4).saturating_add(GROWTH_PAGES_MIN);
-        if recent > self.peak - self.peak / 8 {
+        if recent <= self.peak - self.peak / 8 {
+            self.retries_left = RETRIES_MAX;
+        } else if self.retries_left > 0 && self.last.is_some_and(|(_, end)| recent < end && end < slots.capacity()) {
+            self.retries_left -= 1;
+        } else {
             return;
         }
         let Some(end) = slots.close_beyond(wanted) else { return };

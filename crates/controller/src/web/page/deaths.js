@@ -39,6 +39,7 @@ export function forecastPanel(picked, toll, trouble) {
   const isCut = all.length > PREVIEW_MAX || all.some((it) => it.names.length > 1);
   return [
     title,
+    trouble && html("p", { class: "warn" }, `This may be out of date: ${trouble}.`),
     html("div", { class: "figures" },
       figure(size(toll.tasks), "bad", "task dies", "tasks die"),
       figure(size(toll.broken), "bad", "region breaks", "regions break"),

@@ -136,7 +136,8 @@ function draw() {
   drawRack(rack, picked);
 
   const told = detail.path?.startsWith(`racks/${rack.rack}?`) && detail.value;
-  const toll = picked && forecast.path === forecast.wanted() && !forecast.trouble ? forecast.value : null;
+  const isAlive = rack.parts.some((part) => part.name === picked && part.state !== "dead");
+  const toll = isAlive && forecast.path === forecast.wanted() ? forecast.value : null;
   const width = Math.max(GRAPH_WIDTH_MIN, element("graph").clientWidth);
   show("tasks", told && taskList(told.tasks, filter()));
   show("graph", told && graph({ detail: told, forecast: toll, parts: rack.parts, picked, filter: filter(), width }));

@@ -1,14 +1,15 @@
 //! The page of a full rack.
 
 use super::look_at;
-use crate::harness::{Cluster, wait_until};
+use crate::browser::Browser;
+use crate::harness::{Cluster, alone, wait_until};
 use fatewire_client::{Options, Task};
 
 const TASKS: usize = 10_000;
 const THREADS: usize = 16;
 
 /// The names in the list under this element, once it has some.
-fn names(browser: &mut crate::browser::Browser, selector: &str) -> Vec<String> {
+fn names(browser: &mut Browser, selector: &str) -> Vec<String> {
     let mut names: Vec<_> =
         browser.wait_text(&format!("{selector} .names"), "job-").split(", ").map(String::from).collect();
     names.sort();
@@ -17,6 +18,10 @@ fn names(browser: &mut crate::browser::Browser, selector: &str) -> Vec<String> {
 
 #[test]
 fn the_filter_finds_any_of_ten_thousand_tasks_and_lists_open_in_full() {
+    alone(browse_a_full_rack);
+}
+
+fn browse_a_full_rack() {
     fatewire_net::raise_descriptor_limit();
     let cluster = Cluster::up_with(&["--memory", "2", "--storage", "0"]);
     let dir = cluster.dir();

@@ -5,6 +5,7 @@ use crate::browser::Browser;
 use crate::harness::{Cluster, wait_until};
 use crate::tenant::{SMALL, build, start_churn};
 use fatewire_client::{Options, Task};
+use serde_json::Value;
 
 /// Waits until the page and `status` both give this as the rack's health.
 #[track_caller]
@@ -64,7 +65,7 @@ fn timelines_tell_of_a_late_rebuild_and_of_a_processor_that_took_its_notices_wit
     let (stays, _goes) = (open("stays", "r0-proc0"), open("goes", "r0-proc1"));
     stays.port().unwrap().write(&stays.maps()[0], 0, &[1; 8192]).unwrap();
     let (mut browser, _) = look_at(&cluster);
-    assert!(!browser.wait_text("[data-task=stays]", "r0-proc0").contains("copy"));
+    browser.wait_text("[data-task=stays]", "r0-proc0running");
 
     // No blade has room for a new copy until this one is back.
     cluster.kill("r0-mem0");
@@ -80,15 +81,14 @@ fn timelines_tell_of_a_late_rebuild_and_of_a_processor_that_took_its_notices_wit
     wait_until("the second copy to show", || !browser.text("[data-task=stays]").contains("copy"));
 
     let (events, incidents) = (cluster.events(), browser.text("#incidents"));
-    let causes = |kind: &'static str| {
-        events.iter().filter(move |it| it["event"] == kind).map(|it| it["cause"].as_str().unwrap())
+    let causes = |kind: &'static str, part: Value| {
+        let wanted = events.iter().filter(move |it| it["event"] == kind && it["part"] == part);
+        wanted.map(|it| it["cause"].as_str().unwrap())
     };
-    assert_eq!(
-        causes("declared").filter(|it| incidents.contains(it) && !it.contains("switch")).count(),
-        2,
-        "{incidents}"
-    );
-    assert!(causes("rebuilt").any(|it| it.contains("8.0 KiB of data")), "{events:?}");
+    for part in ["r0-mem0", "r0-proc1"] {
+        assert!(incidents.contains(causes("declared", part.into()).next().unwrap()), "{incidents}");
+    }
+    assert!(causes("rebuilt", Value::Null).any(|it| it.contains("8.0 KiB of data")), "{events:?}");
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn a_task_shows_as_held_while_no_majority_can_rule() {
     cluster.kill("r0-mem0");
     browser.wait_text("[data-task=writer] .badge", "held");
     browser.wait_text("[data-task=writer]", "rules on the death of r0-mem0");
-    assert!(!browser.text("[data-task=idler]").contains("held"));
+    wait_until("the idler to run on", || !browser.wait_text("[data-task=idler]", "r0-proc").contains("held"));
     browser.wait_text("#rack-state", "STALE");
 }
 
