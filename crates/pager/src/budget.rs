@@ -160,16 +160,14 @@ impl Budget {
         (self.cap() / 512).clamp(16, 64)
     }
 
-    /// How many pages to evict at a time. A reclaimer and its port hold about four copies of a batch.
+    /// How many pages to evict at a time.
     pub fn batch(&self) -> usize {
-        usize::try_from((self.cap() / 128).min(128).max(self.cap() / 1024))
-            .unwrap_or(0)
-            .clamp(BATCH_PAGES_MIN, BATCH_PAGES)
+        usize::try_from(self.cap() / 96).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
     }
 
-    /// The most reads that one server may have in flight, which bounds its buffers.
+    /// The most pages that one thread may be writing or reading ahead, which bounds its buffers and rings.
     pub fn window(&self) -> usize {
-        usize::try_from(self.cap() / 128).unwrap_or(0).clamp(32, 256)
+        usize::try_from(self.cap() / 1024).unwrap_or(0).clamp(32, 192)
     }
 
     pub fn charged(&self) -> i64 {

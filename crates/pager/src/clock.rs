@@ -29,6 +29,8 @@ pub struct Standing {
 pub const SCANNED: u8 = 0;
 /// The rank of a page about which nothing is known.
 pub const USUAL: u8 = 8;
+/// The rank of an unwritable page, which takes a hundred times as long to evict as another. It keeps that rank.
+pub const UNWRITABLE: u8 = 28;
 /// What a page that is wanted back at once would earn, but for the limit.
 const RANK_AT_ONCE: u8 = 24;
 pub const RANK_MAX: u8 = 18;
@@ -48,10 +50,15 @@ impl Standing {
     }
 
     pub fn arrive(&mut self, rank: u8) {
+        let rank = if self.rank == UNWRITABLE { UNWRITABLE } else { rank };
         let steps = u32::from(RANKS_PER_DOUBLING);
         let power = if rank == SCANNED { RANKS_PER_DOUBLING } else { rank };
         let life = ((steps + u32::from(power) % steps) << (power / RANKS_PER_DOUBLING)) / steps;
         (self.rank, self.life) = (rank, u8::try_from(life).unwrap_or(u8::MAX).min(!SURVIVED));
+    }
+
+    pub fn leave(&mut self, now: Moment, is_unwritable: bool) {
+        (self.evicted, self.rank) = (now, if is_unwritable { UNWRITABLE } else { self.rank.min(RANK_MAX) });
     }
 
     /// Whether the page was away so briefly that, scanned or not, it could have stayed.
@@ -94,6 +101,11 @@ impl Observation {
     /// Whether it is a guard page, or a page in swap, which older kernels show in the same way.
     pub fn is_guard(self) -> bool {
         self.0 >> 62 & 1 == 1
+    }
+
+    /// Whether it is anonymous, and this process alone maps it.
+    pub fn is_own(self) -> bool {
+        self.is_present() && !self.is_shared() && self.0 >> 61 & 1 == 0
     }
 
     /// Whether the other side of a fork maps it too.

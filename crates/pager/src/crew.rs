@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// Attempts on a lock before sleeping on it. Waking a sleeping core costs more than any of these locks is held for.
-const SPINS_MAX: usize = 4096;
+const SPINS_MAX: usize = 1024;
 
 /// A bounded set of like threads.
 pub struct Crew {
@@ -103,7 +103,8 @@ pub fn write<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
 fn spin<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
     (0..SPINS_MAX).find_map(|_| {
         attempt().or_else(|| {
-            std::hint::spin_loop();
+            // Each attempt takes the lock's cache line from its holder.
+            (0..4).for_each(|_| std::hint::spin_loop());
             None
         })
     })

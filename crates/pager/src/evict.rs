@@ -2,6 +2,7 @@
 
 mod hand;
 mod spans;
+mod store;
 mod take;
 mod write;
 
@@ -21,7 +22,7 @@ const DISCARDS_AT_ONCE: usize = 8;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     let writer = write::Writer::open(pager)?;
-    let mut reclaimer = Reclaimer { pager, writer, data: Vec::new() };
+    let mut reclaimer = Reclaimer { pager, writer, data: vec![0; store::PIECE_PAGES * PAGE_BYTES] };
     while !pager.reclaimers.is_disbanded() {
         reclaimer.step()?;
     }
@@ -31,7 +32,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
 struct Reclaimer<'a> {
     pager: &'a Arc<Pager>,
     writer: write::Writer,
-    /// The pages of the batch in hand.
+    /// The contents of the pages that are being stored.
     data: Vec<u8>,
 }
 
@@ -54,9 +55,7 @@ impl Reclaimer<'_> {
             return Ok(());
         };
         // The size of a batch follows the cap.
-        self.data.resize(budget.batch() * PAGE_BYTES, 0);
-        self.data.shrink_to_fit();
-        for batch in victims.chunks(self.data.len() / PAGE_BYTES).filter(|_| space.under_clock.load(Relaxed)) {
+        for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
             growth::grow_ahead(pager);
             let caches = is_worth_caching && pager.cache.is_on();
             relatives.evict_together(pager, &space, batch, |space, batch| self.evict(space, batch, caches))?;

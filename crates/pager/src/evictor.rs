@@ -1,16 +1,19 @@
 //! The pager's end of the channel to an address space's evictor.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Tracee;
+use rustix::io::retry_on_intr;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use zerocopy::IntoBytes;
 
 use crate::abi::{BATCH_PAGES, BAYS, Command, PAGE, action, area, outcome};
@@ -28,7 +31,6 @@ pub struct Evictor {
     process: OnceLock<(Tracee, File)>,
     /// Their addresses. Each is locked from an order until its pages have been read.
     bays: [Mutex<u64>; BAYS],
-    next_bay: AtomicUsize,
 }
 
 /// The use of one bay, for one order.
@@ -40,7 +42,7 @@ pub struct Bay<'a> {
 impl Evictor {
     pub fn new(channel: UnixStream, has_registered: Arc<AtomicBool>, stub: u64) -> Self {
         let bays = std::array::from_fn(|index| Mutex::new(stub + area::STAGING + index as u64 * area::BAY_BYTES));
-        Self { channel, has_registered, process: OnceLock::new(), bays, next_bay: 0.into() }
+        Self { channel, has_registered, process: OnceLock::new(), bays }
     }
 
     pub fn set_process(&self, process: Tracee) {
@@ -53,9 +55,12 @@ impl Evictor {
         self.process.get().is_some()
     }
 
-    /// Waits for the next bay.
+    /// Takes a free bay, or waits for one.
     pub fn bay(&self) -> Bay<'_> {
-        Bay { evictor: self, address: lock(&self.bays[self.next_bay.fetch_add(1, SeqCst) % BAYS]) }
+        Bay {
+            evictor: self,
+            address: self.bays.iter().find_map(|bay| bay.try_lock().ok()).unwrap_or_else(|| lock(&self.bays[0])),
+        }
     }
 
     /// Whether a page is local and holds only zeros. This never waits for a fault.
@@ -72,11 +77,26 @@ impl Evictor {
         self.receive_outcomes(pages.len())
     }
 
-    /// Lazily frees the pages, and copies each to its own place in `data`.
-    pub fn free(&self, pages: &[u64], data: &mut [u8]) -> io::Result<Vec<u8>> {
+    /// Lazily frees the pages. Those that it reports as taken come first, and can be read in order from the pipe.
+    pub fn free(&self, pages: &[u64]) -> io::Result<(Vec<u8>, Option<File>)> {
         self.send(action::FREE, 0, pages.iter().map(|page| page * PAGE))?;
-        (&self.channel).read_exact(&mut data[..pages.len() * PAGE_BYTES])?;
-        self.receive_outcomes(pages.len())
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        retry_on_intr(|| {
+            recvmsg(&self.channel, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
+        })?;
+        let file = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next().map(File::from),
+            _ => None,
+        });
+        // Any other kind of file would be read with the pager's privileges.
+        let pipe = file.filter(|file| file.metadata().is_ok_and(|found| found.file_type().is_fifo()));
+        Ok((self.receive_outcomes(pages.len())?, pipe))
+    }
+
+    /// Closes the channel, after pages that it has taken could not be read. It then exits, and the tracer ends the task.
+    pub fn hang_up(&self) {
+        let _ = self.channel.shutdown(Shutdown::Both);
     }
 
     /// Pages out these spans from the calling thread, which leaves the evictor free for the next batch. It takes
@@ -116,18 +136,12 @@ impl Bay<'_> {
         self.evictor.receive_outcomes(pages.len())
     }
 
-    /// Moves each page that was taken to its own place in `data`, which has room for all.
-    pub fn unload(self, outcomes: &[u8], mut data: &mut [u8]) -> io::Result<()> {
-        let mut address = *self.address;
-        for run in outcomes.chunk_by(|a, b| a == b) {
-            let pages = data.split_off_mut(..run.len() * PAGE_BYTES).expect("there is room for all");
-            if run[0] == outcome::TAKEN {
-                // An evictor whose channel has closed exits, and the tracer takes it from there.
-                let hang_up = |_: &_| drop(self.evictor.channel.shutdown(Shutdown::Both));
-                self.process()?.1.read_exact_at(pages, address).inspect_err(hang_up)?;
-            }
-            address += run.len() as u64 * PAGE;
-        }
+    /// Reads pages that were taken, from the one with this index on.
+    pub fn read(&self, index: usize, data: &mut [u8]) -> io::Result<()> {
+        self.process()?.1.read_exact_at(data, *self.address + index as u64 * PAGE)
+    }
+
+    pub fn empty(self) -> io::Result<()> {
         self.evictor.send(action::EMPTY, *self.address, std::iter::empty())
     }
 

@@ -13,6 +13,8 @@ use crate::remote::{Link, Request};
 use crate::slots::Slot;
 use crate::{Failure, PAGE_BYTES};
 
+/// No link takes more requests at once.
+const READS_MAX: usize = 256;
 /// The cache is told the shortest wait among this many misses.
 const MISSES_COMPARED: u32 = 512;
 
@@ -20,8 +22,8 @@ pub struct Fetcher<'a> {
     pager: &'a Pager,
     /// Opened at the first miss, which many tasks never have.
     link: Option<Box<dyn Link>>,
-    /// Runs to be started when there is room.
-    pub queued: VecDeque<Run>,
+    /// Runs to be started when the link has room.
+    queued: VecDeque<Run>,
     /// The runs that lack pages, by number, and when each was begun.
     waiting: HashMap<u64, (Run, Instant)>,
     next_run: u64,
@@ -50,13 +52,22 @@ impl<'a> Fetcher<'a> {
         !self.ready.is_empty() || !self.unsent.is_empty()
     }
 
-    /// How many more pages may be asked for.
-    pub fn room(&mut self) -> usize {
-        let port_room = self.link.as_mut().map_or(usize::MAX, |link| link.room().saturating_sub(self.unsent.len()));
-        port_room.min(self.pager.budget.window().saturating_sub(self.reads))
+    /// How many more pages the link would take.
+    fn room(&mut self) -> usize {
+        self.link.as_mut().map_or(usize::MAX, |link| link.room()).min(READS_MAX).saturating_sub(self.unsent.len())
     }
 
+    /// Whether it has so few pages in hand that it may take a run for which no thread waits yet.
+    pub fn may_read_ahead(&self) -> bool {
+        self.queued.is_empty() && self.ready.is_empty() && self.reads + RUN_PAGES_MAX <= self.pager.budget.window()
+    }
+
+    /// Asks for a run's pages, now or when the link has room.
     pub fn start(&mut self, mut run: Run) -> Result<(), Failure> {
+        if run.sources.len() > self.room() {
+            self.queued.push_back(run);
+            return Ok(());
+        }
         let pager = self.pager;
         run.data = vec![0; run.sources.len() * PAGE_BYTES];
         let pages = run.sources.iter().zip(run.data.chunks_exact_mut(PAGE_BYTES));
@@ -124,7 +135,7 @@ impl<'a> Fetcher<'a> {
             lock(&pager.slots).late_copy(*slot).map(|data| answer(*token, data, false)).is_none()
         });
         if let Some(link) = &mut self.link {
-            link.poll(&mut |token, data| answer(token, data, true)).map_err(Failure::Remote)?;
+            link.poll(Duration::ZERO, &mut |token, data| answer(token, data, true)).map_err(Failure::Remote)?;
         }
         if self.quickest.1 >= MISSES_COMPARED {
             let (wait, _) = std::mem::replace(&mut self.quickest, (Duration::MAX, 0));
@@ -136,6 +147,6 @@ impl<'a> Fetcher<'a> {
     /// If any answer is due, sleeps until one or a fault may have come, or `limit` has passed. Says whether it slept.
     pub fn wait(&mut self, limit: Duration) -> bool {
         let link = self.link.as_mut().filter(|_| self.reads > 0);
-        link.map(|link| link.wait(Some(self.pager.faults.as_fd()), limit)).is_some()
+        link.map(|link| link.wait(self.pager.faults.as_fd(), limit)).is_some()
     }
 }

@@ -16,7 +16,7 @@ use crate::table::{State, Table};
 use crate::{PAGE_BYTES, ZEROS};
 
 /// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
-pub const RUN_PAGES_MAX: usize = 32;
+pub const RUN_PAGES_MAX: usize = 16;
 
 /// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
 pub struct Run {

@@ -79,7 +79,8 @@ impl Link for HeapLink {
         Ok(())
     }
 
-    fn poll(&mut self, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String> {
+    fn poll(&mut self, limit: Duration, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String> {
+        std::thread::sleep(limit.min(self.delay));
         let now = Instant::now();
         let shard = |page: u32| lock(&self.pages[page as usize % self.pages.len()]);
         while let Some((_, token, page, action)) = self.queue.pop_front_if(|(due, ..)| *due <= now) {
@@ -94,7 +95,15 @@ impl Link for HeapLink {
         Ok(())
     }
 
-    fn wait(&mut self, _: Option<BorrowedFd<'_>>, limit: Duration) {
+    fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8])) {
+        for (_, token, _, action) in &self.queue {
+            if let Action::Write(data) = action {
+                visit(*token, data);
+            }
+        }
+    }
+
+    fn wait(&mut self, _: BorrowedFd<'_>, limit: Duration) {
         std::thread::sleep(limit.min(self.delay));
     }
 }

@@ -154,21 +154,25 @@ impl Link for RackLink {
         port.submit(token, self.layout.attachment.mapping, op).map_err(|error| error.to_string())
     }
 
-    fn poll(&mut self, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String> {
+    fn poll(&mut self, limit: Duration, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String> {
         let mut failure = None::<pipelined::Error>;
-        self.port.pipelined().poll(Time::default(), |completion| match completion.result {
+        let until = if limit.is_zero() { Time::default() } else { now() + limit };
+        self.port.pipelined().poll(until, |completion| match completion.result {
             Ok(data) => answer(completion.token, data),
             Err(error) => failure = Some(error),
         });
         failure.map_or(Ok(()), |error| Err(error.to_string()))
     }
 
-    fn wait(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) {
+    fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8])) {
+        self.port.pipelined().unanswered_writes().for_each(|(token, data)| visit(token, data));
+    }
+
+    fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration) {
         let port = self.port.pipelined();
         port.flush();
         let limit = limit.min(port.deadline().since(now()));
-        let fds = [Some(port.as_fd()), also].into_iter().flatten();
-        let mut fds: Vec<_> = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        let mut fds = [port.as_fd(), also].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         // Waking early does no harm.
         let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
     }

@@ -72,16 +72,8 @@ pub struct Plan {
     pub awaited: Option<u64>,
 }
 
-/// Marks up to `most` pages as `Fetching`, for a fault on an `Absent` or `Fetching` page. `is_ready` says whether a
-/// page's contents can be had now.
-pub fn plan(
-    table: &mut Table,
-    address: u64,
-    write: bool,
-    most: usize,
-    now: Moment,
-    is_ready: impl Fn(Entry) -> bool,
-) -> Plan {
+/// Marks up to `most` pages as `Fetching`, for a fault on an `Absent` or `Fetching` page.
+pub fn plan(table: &mut Table, address: u64, write: bool, most: usize, now: Moment) -> Plan {
     table.faults = table.faults.wrapping_add(1);
     let page = address / PAGE;
     let entry = table.get(page);
@@ -113,7 +105,7 @@ pub fn plan(
     for other in std::iter::once(page).chain(above).chain(below.rev()).filter(|other| Some(*other) != tripwire) {
         let entry = table.get(other);
         let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
-        if entry.state() == State::Absent && is_alike && is_ready(entry) && pages.len() < most {
+        if entry.state() == State::Absent && is_alike && pages.len() < most {
             let entry = table.set(other, State::Fetching);
             entry.trail = trail;
             entry.standing.arrive(if other == page { rank } else { guess_rank });
@@ -214,7 +206,7 @@ mod tests {
         if table.get(address / PAGE).state() != State::Absent {
             return Vec::new();
         }
-        let pages = plan(table, address, false, 256, 1000, |_| true).pages;
+        let pages = plan(table, address, false, 256, 1000).pages;
         assert_eq!(pages[0], address / PAGE);
         pages.iter().for_each(|page| _ = table.set(*page, State::Resident));
         pages

@@ -58,9 +58,13 @@ pub trait Link: Send {
     /// Queues a request, for which there must be room.
     fn submit(&mut self, token: u64, page: u32, request: Request<'_>) -> Result<(), String>;
 
-    /// Sends what is queued and hands over the answers that have come, without blocking. An error is final.
-    fn poll(&mut self, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String>;
+    /// Sends what is queued and hands over the answers that have come. With none, it may wait up to `limit` for the
+    /// first. An error is final.
+    fn poll(&mut self, limit: Duration, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String>;
+
+    /// Shows the token and the contents of each write that has no answer.
+    fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8]));
 
     /// Sleeps until [`Link::poll`] may have work, `also` is readable, or `limit` has passed.
-    fn wait(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration);
+    fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration);
 }

@@ -22,13 +22,15 @@ use crate::pager::{Pager, REQUESTS, ring, silence};
 use crate::polling::Polling;
 use crate::shmem::{self, Served};
 use crate::space::{CROWD, Fault, Space};
-use crate::table::{Entry, State};
+use crate::table::State;
 use crate::{Failure, PAGE_BYTES, ZEROS, fork, growth, holds, readahead};
 
 /// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
 const FAULTS_AT_ONCE: usize = 32;
 /// How often a sleeping server looks again at faults that had to wait.
 const RETRY: Duration = Duration::from_micros(500);
+/// The same for one that polls.
+const TRY_PERIOD: Duration = Duration::from_micros(10);
 /// A server asks for slices this short, so that it runs soon after it wakes on a busy core.
 const SLICE: Duration = Duration::from_micros(200);
 /// How often the userfaultfds are polled while threads are held, since few faults then come that way.
@@ -55,6 +57,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
         last_space: None,
         passed_over: None,
         listened: now,
+        tried: now,
         yielded: now,
         core_waits: CoreWaits::of_this_thread(),
         load: (now, Duration::ZERO),
@@ -68,7 +71,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
         } else if !server.polling.is_worthwhile(now) {
             server.sleep();
             now = Instant::now();
-            server.listened = now - LISTEN_PERIOD;
+            (server.listened, server.tried) = (now - LISTEN_PERIOD, now - TRY_PERIOD);
         }
         now = server.share_load(now);
         if server.polling.is_worthwhile(now) && now - server.yielded >= YIELD_PERIOD {
@@ -91,6 +94,7 @@ struct Server<'a> {
     /// A core whose held fault this server has left for an idle one, once.
     passed_over: Option<usize>,
     listened: Instant,
+    tried: Instant,
     yielded: Instant,
     core_waits: CoreWaits,
     /// When the present period began, and for how much of it the server has been busy.
@@ -106,7 +110,10 @@ impl Server<'_> {
             self.listened =
                 if self.pager.holds().is_some() && self.polling.is_allowed(now) { now } else { now - LISTEN_PERIOD };
         }
-        for _ in 0..self.faults.len().min(FAULTS_AT_ONCE) {
+        // Trying the same faults again at once would only keep their locks from the threads that they wait for.
+        let tries = if worked || now - self.tried >= TRY_PERIOD { self.faults.len().min(FAULTS_AT_ONCE) } else { 0 };
+        for _ in 0..tries {
+            self.tried = now;
             let Some(fault) = self.faults.pop_front() else { break };
             if self.serve(&fault)? {
                 worked = true;
@@ -123,7 +130,7 @@ impl Server<'_> {
             worked |= unfinished.is_none();
             self.fetcher.ready.extend(unfinished);
         }
-        Ok(worked || self.take_errand())
+        Ok(worked || self.take_errand()?)
     }
 
     fn claim_held_fault(&mut self, now: Instant) -> bool {
@@ -145,14 +152,15 @@ impl Server<'_> {
     }
 
     /// Takes one run of another fault's read-ahead.
-    fn take_errand(&mut self) -> bool {
-        if self.pager.errands_waiting.load(Relaxed) == 0 || !self.fetcher.queued.is_empty() {
-            return false;
+    fn take_errand(&mut self) -> Result<bool, Failure> {
+        if self.pager.errands_waiting.load(Relaxed) == 0 || !self.fetcher.may_read_ahead() {
+            return Ok(false);
         }
         let mut errands = lock(&self.pager.errands);
-        self.fetcher.queued.extend(errands.pop_front());
+        let run = errands.pop_front();
         self.pager.errands_waiting.store(errands.len(), Relaxed);
-        true
+        drop(errands);
+        run.map_or(Ok(false), |run| self.fetcher.start(run).map(|()| true))
     }
 
     /// Lets another thread have the core if any wants it, and returns the time afterwards.
@@ -246,7 +254,7 @@ impl Server<'_> {
             return Ok(true);
         }
         if pager.objects.is_any() {
-            let served = shmem::serve(pager, fault, self.fetcher.room());
+            let served = shmem::serve(pager, fault);
             if !matches!(served, Served::Private) {
                 drop(events);
                 pager.make_room();
@@ -262,14 +270,12 @@ impl Server<'_> {
             space.release(page..page + 1);
             return Ok(true);
         }
-        let link_room = self.fetcher.room();
         let free = usize::try_from(fork::room(space, &pager.budget, heard)).unwrap_or(0);
         match entry.state() {
             State::Moving | State::Dropped => return Ok(false),
             State::Absent if table.is_unsettled(page) => return Ok(false),
             State::Absent => {
-                let lacks_room = free == 0 && !table.overdraft.allows(page, heard, Instant::now());
-                if lacks_room || (entry.slot.is_some() && link_room == 0) {
+                if free == 0 && !table.overdraft.allows(page, heard, Instant::now()) {
                     drop((table, events));
                     pager.make_room();
                     return Ok(false);
@@ -294,9 +300,8 @@ impl Server<'_> {
 
         // Until a forked child has been seen to, its table may name pages that the fork wiped.
         let is_born = space.page_map.get().is_some();
-        let most = if is_born && table.unsettled.is_none() { (free / 2).min(link_room.max(1)).max(1) } else { 1 };
-        let is_ready = |entry: Entry| entry.slot.is_none() || link_room > 0;
-        let plan = readahead::plan(&mut table, address, write, most, pager.budget.now(), is_ready);
+        let most = if is_born && table.unsettled.is_none() { (free / 2).max(1) } else { 1 };
+        let plan = readahead::plan(&mut table, address, write, most, pager.budget.now());
         table.stalls.begin(page, heard, entry.slot.is_some());
         let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan);
         drop((table, events));

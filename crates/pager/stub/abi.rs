@@ -4,8 +4,8 @@
 pub const PAGE: u64 = 4096;
 /// The most pages that one [`Command`] names.
 pub const BATCH_PAGES: usize = 256;
-/// The staging area has this many bays, each for a batch. The evictor fills one while the pager reads another.
-pub const BAYS: usize = 2;
+/// The staging area has this many bays, each for a batch. The evictor fills one while the pager reads the others.
+pub const BAYS: usize = 4;
 
 /// Offsets within the area that the pager maps into each address space.
 pub mod area {
@@ -52,6 +52,8 @@ pub mod job {
     pub const ENABLE_RING: u64 = 2;
     /// Receive a descriptor, and have it mapped.
     pub const MAP_SHARED: u64 = 3;
+    /// Replace the read-only bytes from the third argument up to the fourth by an anonymous copy.
+    pub const COPY: u64 = 4;
 }
 
 /// Why the stub traps: the call's first argument.
@@ -78,8 +80,8 @@ pub mod action {
     pub const UNSHARE: u32 = 3;
     /// Only empty the bay, which every command does first. This one has no answer.
     pub const EMPTY: u32 = 4;
-    /// Free them lazily, and send a copy of each ahead of the outcomes. This one and those below use no bay. A page that
-    /// is reported as taken is still there, and must be named in a [`KEEP`] unless it is seen to have gone.
+    /// Free them lazily, and send a byte with a pipe that has them, ahead of the outcomes. This one and those below use
+    /// no bay. A page that is reported as taken is still there, and must be named in a [`KEEP`] unless it is seen to have gone.
     pub const FREE: u32 = 5;
     /// Have the kernel reclaim what it can between each pair of addresses.
     pub const PAGE_OUT: u32 = 6;

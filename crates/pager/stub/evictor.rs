@@ -110,7 +110,7 @@ fn confine() -> Result<()> {
         allow(kernel::PIPE2, 18),
         allow(kernel::FCNTL, 17),
         allow(kernel::VMSPLICE, 16),
-        allow(kernel::WRITEV, 15),
+        allow(kernel::SENDMSG, 15),
         allow(kernel::CLOSE, 14),
         allow(kernel::PKEY_MPROTECT, 13),
         allow(kernel::READ, 12),
@@ -166,7 +166,7 @@ fn obey(siding: u64) -> Result<()> {
     }
     match action {
         action::PAGE_OUT => reclaim::page_out(pages),
-        action::FREE => reclaim::free(pages, siding - area::SIDING, outcomes)?,
+        action::FREE => reclaim::free(pages, outcomes)?,
         action::KEEP => reclaim::keep(pages, outcomes),
         action::MOVE => take(pages, bay, outcomes),
         action::MOVE_EXECUTABLE => {
@@ -187,7 +187,7 @@ fn obey(siding: u64) -> Result<()> {
     transfer(kernel::WRITE, outcomes.as_ptr() as u64, BATCH_PAGES as u64)
 }
 
-fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
+pub fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
     for run in pages.chunk_by(|a, b| a + PAGE == *b) {
         if let Some(first) = run.first() {
             visit(*first, run.len());

@@ -11,8 +11,8 @@ pub const WRITE: u64 = 1;
 pub const CLOSE: u64 = 3;
 pub const MMAP: u64 = 9;
 pub const MPROTECT: u64 = 10;
+pub const MUNMAP: u64 = 11;
 pub const IOCTL: u64 = 16;
-pub const WRITEV: u64 = 20;
 pub const MREMAP: u64 = 25;
 pub const MADVISE: u64 = 28;
 pub const NANOSLEEP: u64 = 35;
@@ -156,6 +156,19 @@ pub fn channel_to_pager(also: u64) -> Result<Fd> {
     trap(crate::abi::trap::CHANNEL, ends[1].into(), also);
     drop(Fd(ends[1].into()));
     Ok(Fd(ends[0].into()))
+}
+
+/// Sends or receives one byte with one descriptor attached, and returns that descriptor.
+pub fn pass_descriptor(direction: u64, channel: u64, fd: u64) -> Result {
+    const CONTROL_BYTES: u64 = 20;
+    const SOCKET_RIGHTS: u64 = 1 << 32 | 1;
+    let mut byte = 0_u8;
+    let mut data = [&raw mut byte as u64, 1];
+    let mut control = [CONTROL_BYTES, SOCKET_RIGHTS, fd];
+    let mut header = [0, 0, &raw mut data as u64, 1, &raw mut control as u64, size_of_val(&control) as u64, 0];
+    // SAFETY: `header` is laid out as `msghdr`, and points to buffers of the lengths given.
+    unsafe { call(direction, [channel, &raw mut header as u64, 0, 0, 0]) }?;
+    if header[5] == 0 { Err(EMFILE) } else { Ok(control[2] & u64::from(u32::MAX)) }
 }
 
 fn decode(result: u64) -> Result {

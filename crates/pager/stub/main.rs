@@ -1,4 +1,4 @@
-//! The code that the pager places in each of a tenant's address spaces, for the two things that the kernel allows
+//! The code that the pager places in each of a tenant's address spaces, for what the kernel allows
 //! only from inside: making the userfaultfd, and taking pages away.
 //!
 //! It has no C library, no data and no relocations. A stopped thread of the tenant is pointed at `_start`, and gets
@@ -32,13 +32,15 @@ extern "C" fn _start() -> ! {
     )
 }
 
-extern "C" fn run(job: u64, base: u64, argument: u64) -> ! {
+extern "C" fn run(job: u64, base: u64, argument: u64, end: u64) -> ! {
     let result = match job {
         job::ATTACH => attach().map(|()| 0),
         job::START_EVICTOR => evictor::start(base).map(|()| 0),
         job::ENABLE_RING => enable_ring(argument),
         job::MAP_SHARED => map_shared(),
         _ => Ok(0),
+        job::COPY => copy(argument, end - argument),
+        _ => Ok(()),
     };
     loop {
         kernel::trap(trap::DONE, result.err().unwrap_or(0), result.unwrap_or(0));
@@ -60,10 +62,10 @@ fn attach() -> Result<()> {
     // SAFETY: the kernel chooses the address.
     unsafe { kernel::map(0, PAGE, 0, SHARED, anchor.0) }?;
     drop(anchor);
-    let device = Fd(pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
+    let device = Fd(kernel::pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
     // SAFETY: the request takes only flags.
     let uffd = Fd(unsafe { call(kernel::IOCTL, [device.0, NEW_USERFAULTFD, NONBLOCK_AND_CLOEXEC, 0, 0]) }?);
-    pass_descriptor(kernel::SENDMSG, channel.0, uffd.0).map(drop)
+    kernel::pass_descriptor(kernel::SENDMSG, channel.0, uffd.0).map(drop)
 }
 
 /// Returns the address of the mapping. It needs two descriptors, and leaves none behind.
@@ -80,17 +82,19 @@ fn enable_ring(ring: u64) -> Result {
     unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }
 }
 
-/// Sends or receives one byte with one descriptor attached, and returns that descriptor.
-fn pass_descriptor(direction: u64, channel: u64, fd: u64) -> Result {
-    const CONTROL_BYTES: u64 = 20;
-    const SOCKET_RIGHTS: u64 = 1 << 32 | 1;
-    let mut byte = 0_u8;
-    let mut data = [&raw mut byte as u64, 1];
-    let mut control = [CONTROL_BYTES, SOCKET_RIGHTS, fd];
-    let mut header = [0, 0, &raw mut data as u64, 1, &raw mut control as u64, size_of_val(&control) as u64, 0];
-    // SAFETY: `header` is laid out as `msghdr`, and points to buffers of the lengths given.
-    unsafe { call(direction, [channel, &raw mut header as u64, 0, 0, 0]) }?;
-    if header[5] == 0 { Err(kernel::EMFILE) } else { Ok(control[2] & u64::from(u32::MAX)) }
+/// Runs while the process has one thread. If it fails, nothing has changed.
+fn copy(address: u64, bytes: u64) -> Result<()> {
+    const PRIVATE_ANONYMOUS_POPULATED: u64 = 0x8022;
+    const TO_ADDRESS: u64 = 3;
+    // SAFETY: the kernel chooses the copy's address, and the copy replaces only the bytes that it equals.
+    unsafe {
+        let copy = kernel::map(0, bytes, READABLE | WRITABLE, PRIVATE_ANONYMOUS_POPULATED, u64::MAX)?;
+        core::arch::asm!("rep movsb", inout("rdi") copy => _, inout("rsi") address => _, inout("rcx") bytes => _, options(nostack));
+        call(kernel::MPROTECT, [copy, bytes, READABLE, 0, 0])
+            .and_then(|_| call(kernel::MREMAP, [copy, bytes, bytes, TO_ADDRESS, address]))
+            .inspect_err(|_| _ = call(kernel::MUNMAP, [copy, bytes, 0, 0, 0]))
+            .map(drop)
+    }
 }
 
 #[panic_handler]

@@ -1,55 +1,44 @@
 //! Takes scattered pages with a few TLB flushes for the whole batch, by having the kernel reclaim them.
 //!
-//! The pages are lazily freed, copied to the pager, and paged out. The kernel drops a lazily freed page only if it has
+//! The pages are lazily freed, lent to the pager through a pipe, and paged out. The kernel drops a lazily freed page only if it has
 //! not been written since and nothing else refers to it, so a page that has gone equals its copy.
 
 use core::mem::MaybeUninit;
 
 use crate::abi::{BATCH_PAGES, PAGE, UNTRACED, outcome};
-use crate::evictor::{ADVISE_POPULATE_WRITE, CHANNEL, advise, set, transfer};
+use crate::evictor::{ADVISE_POPULATE_WRITE, CHANNEL, advise, for_each_run, set, transfer};
 use crate::kernel::{self, Fd, Result, call};
 
 const ADVISE_FREE: u64 = 8;
 const ADVISE_PAGEOUT: u64 = 21;
 
-/// An `iovec` of one page.
+/// An `iovec` of adjacent pages.
 type Range = [u64; 2];
 
-/// Sends a copy of each page, or other bytes in its place, and lazily frees those that it has copied.
-/// `padding` is the address of a page that can always be read.
-pub fn free(pages: &[u64], padding: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
-    let mut ranges = [const { MaybeUninit::<Range>::uninit() }; BATCH_PAGES];
-    for (range, page) in ranges.iter_mut().zip(pages) {
-        range.write([*page, PAGE]);
-    }
-    // SAFETY: the loop has written as many as there are pages, which are no more than a batch.
-    let ranges = unsafe { core::slice::from_raw_parts(ranges.as_ptr().cast::<Range>(), pages.len()) };
-
-    let (mut freed, pipe) = match hold(ranges) {
-        Ok((held, pipe)) => (advise_all(first(ranges, held), ADVISE_FREE).unwrap_or(0), Some(pipe)),
+/// Lazily frees the first of these pages, and sends one byte with a pipe from which those can be read.
+pub fn free(pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+    match hold(pages).and_then(|(held, _holder)| lend(first(pages, held))) {
+        Ok(lent) => outcomes.iter_mut().take(lent).for_each(|place| set(place, outcome::TAKEN)),
         Err(error) => {
             if matches!(error, kernel::EPERM | kernel::EBADF | kernel::EACCES | kernel::ENOSYS) {
                 outcomes.iter_mut().for_each(|place| set(place, outcome::UNSUPPORTED));
             }
-            (0, None)
+            transfer(kernel::WRITE, outcomes.as_ptr() as u64, 1)?;
         }
-    };
-    // SAFETY: the call only reads the ranges.
-    let mut sent = unsafe { call(kernel::WRITEV, [CHANNEL, ranges.as_ptr() as u64, freed as u64, 0, 0]) }.unwrap_or(0);
-    if sent < freed as u64 * PAGE {
-        // The tenant has just unmapped one of them. The others must not be dropped without a copy.
-        first(ranges, freed).iter().for_each(|[page, _]| _ = dirty(*page));
-        freed = 0;
     }
-    drop(pipe);
-    while sent < pages.len() as u64 * PAGE {
-        let bytes = PAGE - sent % PAGE;
-        transfer(kernel::WRITE, padding, bytes)?;
-        sent += bytes;
-    }
-
-    outcomes.iter_mut().take(freed).for_each(|place| set(place, outcome::TAKEN));
     Ok(())
+}
+
+/// Lazily frees pages that are being held, and sends the pipe. Returns how many are in it. No others stay freed.
+fn lend(pages: &[u64]) -> Result<usize> {
+    let [output, input] = pipe(pages.len())?;
+    let freed = advise_all(pages, ADVISE_FREE);
+    // The references are taken after the advice, so a page that replaces one of these is never a freed one.
+    let lent = freed.and_then(|freed| splice(first(pages, freed), &input));
+    let lent = lent.and_then(|lent| kernel::pass_descriptor(kernel::SENDMSG, CHANNEL, output.0).map(|_| lent));
+    // The tenant may have just unmapped or locked part of a run. The other pages must not be dropped without a copy.
+    pages.iter().skip(lent.unwrap_or(0)).for_each(|page| _ = dirty(*page));
+    lent
 }
 
 pub fn page_out(bounds: &[u64]) {
@@ -67,32 +56,59 @@ pub fn keep(pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) {
 }
 
 /// Puts references to the first of these pages in a pipe, so that memory pressure cannot drop them before they have
-/// been copied. Returns how many it holds.
-fn hold(ranges: &[Range]) -> Result<(usize, [Fd; 2])> {
-    const SET_PIPE_SIZE: u64 = 1031;
-    const DO_NOT_BLOCK: u64 = 2;
-    let mut ends = [0_u32; 2];
+/// been lent. Returns how many it holds.
+fn hold(pages: &[u64]) -> Result<(usize, [Fd; 2])> {
+    let mut word = 0_u32;
     // Nothing is freed unless that can be undone.
-    dirty(&raw mut ends as u64)?;
+    dirty(&raw mut word as u64)?;
     // This fails for a page that `dirty` could not write. It also unshares each, so that no write replaces it.
-    let writable = advise_all(ranges, ADVISE_POPULATE_WRITE)? as u64;
-    // SAFETY: the first call stores two descriptors, and the last only reads the ranges.
-    unsafe {
-        call(kernel::PIPE2, [&raw mut ends as u64, 0, 0, 0, 0])?;
-        let pipe = [Fd(ends[0].into()), Fd(ends[1].into())];
-        // A user who has many pipes is refused a larger one, which only makes the batch shorter.
-        let _ = call(kernel::FCNTL, [pipe[1].0, SET_PIPE_SIZE, writable * PAGE, 0, 0]);
-        let bytes = call(kernel::VMSPLICE, [pipe[1].0, ranges.as_ptr() as u64, writable, DO_NOT_BLOCK, 0])?;
-        Ok(((bytes / PAGE) as usize, pipe))
-    }
+    let writable = first(pages, advise_all(pages, ADVISE_POPULATE_WRITE)?);
+    let pipe = pipe(writable.len())?;
+    Ok((splice(writable, &pipe[1])?, pipe))
 }
 
-/// Gives advice on each page in turn, with one TLB flush for all. Returns for how many it did before any failure.
-fn advise_all(ranges: &[Range], advice: u64) -> Result<usize> {
+/// The output and the input of a new pipe for this many pages.
+fn pipe(pages: usize) -> Result<[Fd; 2]> {
+    const SET_PIPE_SIZE: u64 = 1031;
+    let mut ends = [0_u32; 2];
+    // SAFETY: the first call stores two descriptors, and the second takes no pointers.
+    unsafe {
+        call(kernel::PIPE2, [&raw mut ends as u64, 0, 0, 0, 0])?;
+        // A user who has many pipes is refused a larger one, which only makes the batch shorter.
+        let _ = call(kernel::FCNTL, [ends[1].into(), SET_PIPE_SIZE, pages as u64 * PAGE, 0, 0]);
+    }
+    Ok([Fd(ends[0].into()), Fd(ends[1].into())])
+}
+
+/// Puts references to the first of these pages in a pipe, and returns how many.
+fn splice(pages: &[u64], input: &Fd) -> Result<usize> {
+    const DO_NOT_BLOCK: u64 = 2;
+    // SAFETY: the call only reads the pages.
+    unsafe { call_on_runs(kernel::VMSPLICE, input.0, pages, DO_NOT_BLOCK) }
+}
+
+/// Gives advice on each run in turn, with one TLB flush for all. Returns for how many pages it did before any failure.
+fn advise_all(pages: &[u64], advice: u64) -> Result<usize> {
     const OWN_THREAD: u64 = -10_000_i64 as u64;
-    let arguments = [OWN_THREAD, ranges.as_ptr() as u64, ranges.len() as u64, advice, 0];
-    // SAFETY: the call only reads the ranges, and the pager holds back any thread that wants a page that has gone.
-    unsafe { call(kernel::PROCESS_MADVISE, arguments) }.map(|bytes| (bytes / PAGE) as usize)
+    // SAFETY: the pager holds back any thread that wants a page that has gone.
+    unsafe { call_on_runs(kernel::PROCESS_MADVISE, OWN_THREAD, pages, advice) }
+}
+
+/// Makes a call whose second and third arguments are a vector of these pages, and returns how many it dealt with.
+///
+/// # Safety
+/// The other arguments must be valid for the call, and the call for the pages.
+unsafe fn call_on_runs(number: u64, target: u64, pages: &[u64], flags: u64) -> Result<usize> {
+    let (mut ranges, mut count) = ([const { MaybeUninit::<Range>::uninit() }; BATCH_PAGES], 0);
+    for_each_run(pages, |address, length| {
+        if let Some(range) = ranges.get_mut(count) {
+            range.write([address, length as u64 * PAGE]);
+            count += 1;
+        }
+    });
+    // SAFETY: that many ranges have been written, and the caller vouches for the rest.
+    unsafe { call(number, [target, ranges.as_ptr() as u64, count as u64, flags, 0]) }
+        .map(|bytes| (bytes / PAGE) as usize)
 }
 
 /// Writes to a page without changing it, or fails at once if it is missing. This futex operation atomically adds zero,

@@ -184,6 +184,13 @@ impl Core {
         self.slots.len() - self.free.len()
     }
 
+    /// The token and the data of each of those that writes.
+    pub fn unanswered_writes(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.taken()
+            .filter(|(_, slot)| slot.request.op == page::Op::Write)
+            .map(|(_, slot)| (slot.token, &slot.body[..]))
+    }
+
     pub(crate) fn is_scattered(&self) -> bool {
         self.links.is_scattered(&self.options)
     }

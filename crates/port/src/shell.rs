@@ -55,6 +55,11 @@ impl Port {
         self.core.outstanding()
     }
 
+    /// See [`Core::unanswered_writes`].
+    pub fn unanswered_writes(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.core.unanswered_writes()
+    }
+
     /// See [`Core::room`].
     pub fn room(&self) -> usize {
         self.core.room()

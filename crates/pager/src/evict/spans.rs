@@ -3,7 +3,7 @@
 //! Each run of adjacent pages that is moved costs a TLB flush. Paging a span out costs three and one for each 31
 //! victims, and some time for each other local page in it.
 
-use crate::clock::Victim;
+use crate::clock::{UNWRITABLE, Victim};
 use crate::table::{CHUNK_PAGES, State, Table};
 
 /// Beginning another span costs about as much as passing over this many local pages.
@@ -18,7 +18,10 @@ pub fn divide(table: &Table, victims: &[Victim]) -> (Vec<Vec<u64>>, Vec<u64>) {
     // The evictor would wait for a page that is missing, and only moving shows whether a page is pinned.
     let is_suitable = |victim: &Victim| {
         let entry = table.get(victim.page);
-        victim.seen.is_present() && entry.state() == State::Resident && !entry.standing.has_survived()
+        victim.seen.is_present()
+            && entry.state() == State::Resident
+            && !entry.standing.has_survived()
+            && entry.standing.rank != UNWRITABLE
     };
     let (mut suitable, mut moved, mut spans) = (Vec::new(), Vec::new(), Vec::new());
     for victim in victims {

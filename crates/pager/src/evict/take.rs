@@ -1,6 +1,6 @@
 //! Taking victims out of an address space, and storing them.
 
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, MutexGuard, PoisonError};
@@ -9,19 +9,13 @@ use std::time::Instant;
 use zerocopy::IntoBytes;
 
 use super::{Reclaimer, spans};
+use crate::Failure;
 use crate::abi::{action, outcome};
-use crate::cache::Packed;
 use crate::clock::{self, Observation, Victim};
-use crate::crew::lock;
 use crate::evictor::Evictor;
 use crate::pager::Pager;
-use crate::slots::Stored;
 use crate::space::Space;
 use crate::table::{CHUNK_PAGES, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, growth};
-
-/// How many pages are recorded under one hold of the locks, for which faults wait.
-const PAGES_PER_LOCK: usize = 16;
 
 /// The pages that the evictor left in place.
 #[derive(Default)]
@@ -33,6 +27,7 @@ struct Left {
 /// Pages that have been made `Moving`, each with its former state.
 #[derive(Default)]
 struct Claim {
+    action: u32,
     pages: Vec<u64>,
     former: Vec<State>,
 }
@@ -95,8 +90,15 @@ impl Reclaimer<'_> {
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        let outcomes = evictor.free(&claim.pages, &mut self.data);
+        let answer = evictor.free(&claim.pages);
         drop(channel);
+        let outcomes = match answer {
+            Ok((outcomes, mut pipe)) => {
+                let read = |_, data: &mut [u8]| pipe.as_mut().ok_or(io::ErrorKind::NotFound)?.read_exact(data);
+                self.store(space, &claim.pages, &outcomes, caches, read)?.map(|()| outcomes)
+            }
+            Err(error) => Err(error),
+        };
         let outcomes = outcomes.and_then(|mut outcomes| {
             let spans: Vec<_> = spans.iter().map(|span| span[0]..span[span.len() - 1] + 1).collect();
             if outcomes.contains(&outcome::TAKEN) && !evictor.page_out_from_here(&spans) {
@@ -116,7 +118,7 @@ impl Reclaimer<'_> {
             space.must_move_pages.fetch_or(outcomes.contains(&outcome::UNSUPPORTED), SeqCst);
             Ok(outcomes)
         });
-        self.settle(space, &claim, outcomes, caches)
+        self.settle(space, &evictor, &claim, outcomes)
     }
 
     /// Has the evictor move those of the pages that are still local, and stores them.
@@ -138,63 +140,44 @@ impl Reclaimer<'_> {
         let outcomes = bay.ask(action, &claim.pages);
         space.table().overdraft.command = None;
         drop((steady, channel));
-        let outcomes = outcomes.and_then(|outcomes| bay.unload(&outcomes, &mut self.data).map(|()| outcomes));
-        self.settle(space, &claim, outcomes, caches)
+        let outcomes = match outcomes {
+            Ok(outcomes) => {
+                let stored = self.store(space, &claim.pages, &outcomes, caches, |index, data| bay.read(index, data))?;
+                stored.and_then(|()| bay.empty()).map(|()| outcomes)
+            }
+            Err(error) => Err(error),
+        };
+        self.settle(space, &evictor, &claim, outcomes)
     }
 
-    /// Records what became of each `Moving` page, and writes out those that have changed.
+    /// Records what became of each `Moving` page, and waits for the writes of those that were stored.
     fn settle(
         &mut self,
         space: &Space,
+        evictor: &Evictor,
         claim: &Claim,
         outcomes: io::Result<Vec<u8>>,
-        caches: bool,
     ) -> Result<Left, Failure> {
-        // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
-        let Ok(outcomes) = outcomes else {
-            space.under_clock.store(false, SeqCst);
-            return Ok(Left::default());
-        };
-        let pager = self.pager;
-        pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
-        let (now, mut left, mut writes) = (pager.budget.now(), Left::default(), Vec::new());
-        let (mut contents, mut cached) = (Vec::with_capacity(PAGES_PER_LOCK), Vec::new());
-        for first in (0..outcomes.len()).step_by(PAGES_PER_LOCK) {
-            contents.extend((first..outcomes.len().min(first + PAGES_PER_LOCK)).map(|index| {
-                let data = &self.data[index * PAGE_BYTES..][..PAGE_BYTES];
-                let has_content = outcomes[index] == outcome::TAKEN && data != &ZEROS[..PAGE_BYTES];
-                (index, has_content.then(|| (data, pager.key.digest(data), caches.then(|| Packed::new(data)))))
-            }));
-            let mut table = space.table();
-            let mut slots = lock(&pager.slots);
-            for (index, content) in contents.drain(..) {
-                let (page, outcome) = (claim.pages[index], outcomes[index]);
-                match (outcome, content) {
-                    _ if table.get(page).state() == State::Dropped => table.forget(page),
-                    (_, Some((data, digest, packed))) => {
-                        let Some(stored) = slots.store(table.set(page, State::Moving).slot.take(), digest) else {
-                            drop((slots, table));
-                            return Err(growth::out_of_room(pager));
-                        };
-                        let (Stored::Unchanged(slot) | Stored::Write(slot)) = stored;
-                        let entry = table.set(page, State::Absent);
-                        (entry.slot, entry.standing.evicted) = (Some(slot), now);
-                        writes.extend(matches!(stored, Stored::Write(_)).then_some((slot, data)));
-                        cached.extend(packed.map(|packed| (slot, packed)));
-                    }
-                    (outcome::TAKEN | outcome::ABSENT, _) => table.forget(page),
-                    _ => {
-                        table.set(page, claim.former[index]);
-                        if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
-                    }
+        let (pager, mut left) = (self.pager, Left::default());
+        if let Ok(outcomes) = outcomes {
+            pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
+            let (now, mut table) = (pager.budget.now(), space.table());
+            for ((&page, &former), outcome) in claim.pages.iter().zip(&claim.former).zip(outcomes) {
+                if outcome == outcome::ABSENT || table.get(page).state() == State::Dropped {
+                    table.forget(page);
+                } else if outcome == outcome::TAKEN {
+                    table.set(page, State::Absent).standing.leave(now, claim.action == action::REMAP);
+                } else {
+                    table.set(page, former);
+                    if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
                 }
             }
-            drop(slots);
-            drop(table);
-            cached.drain(..).for_each(|(slot, packed)| pager.cache.insert(slot, &packed, &pager.budget));
+        } else {
+            // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
+            space.under_clock.store(false, SeqCst);
+            evictor.hang_up();
         }
-
-        self.writer.write(pager, &writes)?;
+        self.writer.finish(pager)?;
         Ok(left)
     }
 }
@@ -247,7 +230,7 @@ fn unshare(space: &Space, pages: &[u64]) {
 fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
     let must_stay = pager.bar.is_set() || space.page_map.get().is_none();
-    let mut claim = Claim::default();
+    let mut claim = Claim { action, ..Claim::default() };
     if table.is_paused() || (action == action::FREE && must_move(space)) {
         return claim;
     }

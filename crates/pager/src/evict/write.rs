@@ -18,7 +18,7 @@ use crate::{Failure, growth};
 
 /// Answers are late once none has come for this long.
 const PATIENCE: Duration = Duration::from_millis(20);
-/// The most links that wait for late answers. Each takes one of the task's ports, and holds a batch of pages twice.
+/// The most links that wait for late answers. Each takes one of the task's ports, and holds its window of pages twice.
 const LATE_LINKS_MAX: usize = 24;
 
 /// A link, and the number of its requests that have no answer.
@@ -34,6 +34,11 @@ fn reserve_late_link(pager: &Pager) -> bool {
     has_room
 }
 
+/// The first page of a request with this token, and the number of pages that it discards.
+fn split(token: u64) -> (u32, u32) {
+    [token, token >> 32].map(|half| u32::try_from(half & u64::from(u32::MAX)).expect("it has been masked")).into()
+}
+
 impl Writer {
     pub fn open(pager: &Pager) -> Result<Self, Failure> {
         Ok(Self { link: pager.remote.link().map_err(Failure::Remote)?, unanswered: 0 })
@@ -41,17 +46,28 @@ impl Writer {
 
     /// Writes pages to their slots. When it returns, a fault can have each of them.
     pub fn write(&mut self, pager: &Arc<Pager>, pages: &[(Slot, &[u8])]) -> Result<(), Failure> {
+        self.send(pager, pages)?;
+        self.finish(pager)
+    }
+
+    /// Begins such writes, and waits only while too many are in flight. [`Writer::finish`] must follow.
+    pub fn send(&mut self, pager: &Arc<Pager>, pages: &[(Slot, &[u8])]) -> Result<(), Failure> {
         for (slot, data) in pages {
+            self.drain(pager, pager.budget.window() - 1)?;
             self.submit(slot.page(), 0, Request::Write(data))?;
         }
-        self.finish(pager, pages)
+        self.poll(pager, Duration::ZERO)
+    }
+
+    pub fn finish(&mut self, pager: &Arc<Pager>) -> Result<(), Failure> {
+        self.drain(pager, 0)
     }
 
     pub fn discard(&mut self, pager: &Arc<Pager>, ranges: &[Range<u32>]) -> Result<(), Failure> {
         for Range { start, end } in ranges {
             self.submit(*start, end - start, Request::Discard(end - start))?;
         }
-        self.finish(pager, &[])
+        self.finish(pager)
     }
 
     /// The token holds the first page and, above it, the number of pages that are discarded.
@@ -60,46 +76,42 @@ impl Writer {
         self.link.submit(u64::from(discarded) << 32 | u64::from(page), page, request).map_err(Failure::Remote)
     }
 
-    /// Records the answers that come, until all have or the rest are late. Returns whether all have.
-    fn collect(&mut self, pager: &Pager, mut answered: impl FnMut(u32)) -> Result<bool, Failure> {
-        let mut last_answer = Instant::now();
-        while self.unanswered > 0 {
-            let before = self.unanswered;
-            let mut record = |token: u64, _: &[u8]| {
-                let page = u32::try_from(token & u64::from(u32::MAX)).expect("it has been masked");
-                match u32::try_from(token >> 32).expect("it has been shifted") {
-                    0 => lock(&pager.slots).written(Slot::at(page)),
-                    discarded => lock(&pager.slots).discarded(page..page + discarded),
-                }
-                self.unanswered -= 1;
-                answered(page);
-            };
+    /// Sends what is queued, and records the answers that have come or that come first within `limit`.
+    fn poll(&mut self, pager: &Pager, limit: Duration) -> Result<(), Failure> {
+        let mut record = |token: u64, _: &[u8]| {
+            match split(token) {
+                (page, 0) => lock(&pager.slots).written(Slot::at(page)),
+                (page, discarded) => lock(&pager.slots).discarded(page..page + discarded),
+            }
+            self.unanswered -= 1;
+        };
+        self.link.poll(limit, &mut record).map_err(Failure::Remote)
+    }
+
+    /// Records answers until at most `most` are missing, or the rest are late. Returns false if they are late.
+    fn collect(&mut self, pager: &Pager, most: usize) -> Result<bool, Failure> {
+        let mut last_answer = None;
+        while self.unanswered > most {
             // The time is read first, so that this thread's own wait for a core is not taken for lateness.
-            let now = Instant::now();
-            self.link.poll(&mut record).map_err(Failure::Remote)?;
+            let (before, waited) = (self.unanswered, last_answer.get_or_insert_with(Instant::now).elapsed());
+            self.poll(pager, PATIENCE.saturating_sub(waited))?;
             if self.unanswered < before {
-                last_answer = Instant::now();
-            } else if now - last_answer >= PATIENCE {
+                last_answer = None;
+            } else if waited >= PATIENCE {
                 return Ok(false);
-            } else {
-                self.link.wait(None, PATIENCE - (now - last_answer));
             }
         }
         Ok(true)
     }
 
-    /// Waits for every answer, or leaves those that are late to another thread.
-    fn finish(&mut self, pager: &Arc<Pager>, pages: &[(Slot, &[u8])]) -> Result<(), Failure> {
-        // A slot whose write has been answered may be another reclaimer's by now.
-        let mut answered = Vec::with_capacity(pages.len());
-        if self.collect(pager, |page| answered.push(page))? {
+    /// Waits until at most `most` answers are missing, or leaves those that are late to another thread.
+    fn drain(&mut self, pager: &Arc<Pager>, most: usize) -> Result<(), Failure> {
+        if self.collect(pager, most)? {
             return Ok(());
         }
-        for (slot, data) in pages.iter().filter(|(slot, _)| !answered.contains(&slot.page())) {
-            lock(&pager.slots).keep_late(*slot, data);
-        }
+        self.link.visit_writes(&mut |token, data| lock(&pager.slots).keep_late(Slot::at(split(token).0), data));
         while !reserve_late_link(pager) {
-            if self.collect(pager, drop)? || pager.reclaimers.is_disbanded() {
+            if self.collect(pager, most)? || pager.reclaimers.is_disbanded() {
                 return Ok(());
             }
         }
@@ -116,7 +128,7 @@ impl Writer {
     fn outwait(mut self, pager: &Pager) -> Result<(), Failure> {
         while !pager.reclaimers.is_disbanded() {
             growth::grow_around_stall(pager);
-            if self.collect(pager, drop)? {
+            if self.collect(pager, 0)? {
                 break;
             }
         }

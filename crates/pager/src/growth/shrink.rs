@@ -183,11 +183,10 @@ impl Mover<'_> {
                 answered(usize::try_from(token).expect("a token is a place in a batch"), data);
                 answers -= 1;
             };
-            self.link.poll(&mut take).map_err(Failure::Remote)?;
+            self.link.poll(RETRY, &mut take).map_err(Failure::Remote)?;
             if answers == 0 {
                 return Ok(true);
             }
-            self.link.wait(None, RETRY);
         }
         Ok(false)
     }

@@ -12,7 +12,7 @@ use crate::fill::Run;
 use crate::pager::Pager;
 use crate::readahead::{self, Plan};
 use crate::space::{Fault, Space};
-use crate::table::{Entry, State, Table};
+use crate::table::{State, Table};
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
 /// What became of a fault.
@@ -25,8 +25,8 @@ pub enum Served {
     By(Vec<Run>),
 }
 
-/// Sets about a fault, if it is on shared memory. The server's link has room for `link_room` reads.
-pub fn serve(pager: &Pager, fault: &Fault, link_room: usize) -> Served {
+/// Sets about a fault, if it is on shared memory.
+pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     let (space, mapped_at) = (&fault.space, fault.address / PAGE);
     let must_not_wait = match space.table() {
         table if table.mapped.contains(&mapped_at) => return Served::Private,
@@ -60,9 +60,7 @@ pub fn serve(pager: &Pager, fault: &Fault, link_room: usize) -> Served {
     match entry.state() {
         _ if contents.removals > 0 => return Served::Later,
         State::Moving | State::Dropped | State::Filling => return Served::Later,
-        State::Absent if (free == 0 && !must_not_wait) || (entry.slot.is_some() && link_room == 0) => {
-            return Served::Later;
-        }
+        State::Absent if free == 0 && !must_not_wait => return Served::Later,
         State::Absent | State::Fetching => {}
         // The fault is an old one, or only for the page tables, or else the tenant has had the page removed.
         State::Resident | State::Pinned => {
@@ -74,8 +72,7 @@ pub fn serve(pager: &Pager, fault: &Fault, link_room: usize) -> Served {
     }
     contents.waiters.push(Waiter { page, space: Arc::clone(space), mapped_at });
     let table = &mut contents.table;
-    let (most, is_ready) = ((free / 2).min(link_room).max(1), |entry: Entry| entry.slot.is_none() || link_room > 0);
-    let plan = readahead::plan(table, offset, fault.write, most, pager.budget.now(), is_ready);
+    let plan = readahead::plan(table, offset, fault.write, (free / 2).max(1), pager.budget.now());
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
     Served::By(object.runs(space, table, &plan))
 }

@@ -75,8 +75,17 @@ pub const RECLAIM: &[Call] = &[
     ("pipe2", libc::SYS_pipe2, &[ADDRESS, 0]),
     ("fcntl", libc::SYS_fcntl, &[3, 1031, PAGE]),
     ("vmsplice", libc::SYS_vmsplice, &[3, ADDRESS, 1, 2]),
-    ("writev", libc::SYS_writev, &[0, ADDRESS, 1]),
+    ("sendmsg", libc::SYS_sendmsg, &[0, ADDRESS]),
     ("close", libc::SYS_close, &[2]),
+];
+
+/// Those that put a copy in the place of relocated pages.
+pub const COPY: &[Call] = &[
+    ("mmap", libc::SYS_mmap, &[0, PAGE, 3, 0x8822, NONE, 0]),
+    ("mprotect", libc::SYS_mprotect, &[ADDRESS, PAGE, 1]),
+    ("mremap", libc::SYS_mremap, &[ADDRESS, PAGE, PAGE, 3, ADDRESS]),
+    ("munmap", libc::SYS_munmap, &[ADDRESS, PAGE]),
+    TRAP,
 ];
 
 /// The call with which an evictor takes executable pages. It may fail, as it does under rules against writable code.

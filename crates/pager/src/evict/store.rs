@@ -1,0 +1,78 @@
+//! Giving each page that is being evicted a slot with its contents.
+//!
+//! Pages pass through a small buffer a few at a time. That keeps them in the core's cache, takes little of the cap, and
+//! spreads the writes out so that no fault's read waits behind many of them.
+
+use std::io;
+
+use super::Reclaimer;
+use crate::abi::outcome;
+use crate::cache::Packed;
+use crate::crew::lock;
+use crate::slots::Stored;
+use crate::space::Space;
+use crate::table::State;
+use crate::{Failure, PAGE_BYTES, ZEROS, growth};
+
+/// How many pages are read together, and recorded under one hold of the locks for which faults wait.
+pub const PIECE_PAGES: usize = 16;
+
+impl Reclaimer<'_> {
+    /// Stores those of these `Moving` pages that the evictor has taken. `read` gives the contents of adjacent ones, from
+    /// an index on, and its error is the inner one. A page that then turns out to have stayed keeps its new slot.
+    pub(super) fn store(
+        &mut self,
+        space: &Space,
+        pages: &[u64],
+        outcomes: &[u8],
+        caches: bool,
+        mut read: impl FnMut(usize, &mut [u8]) -> io::Result<()>,
+    ) -> Result<io::Result<()>, Failure> {
+        let mut index = 0;
+        for piece in outcomes.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(PIECE_PAGES)) {
+            if piece[0] == outcome::TAKEN {
+                if let Err(error) = read(index, &mut self.data[..piece.len() * PAGE_BYTES]) {
+                    return Ok(Err(error));
+                }
+                self.store_piece(space, &pages[index..][..piece.len()], caches)?;
+            }
+            index += piece.len();
+        }
+        Ok(Ok(()))
+    }
+
+    /// The pages' contents are in the buffer.
+    fn store_piece(&mut self, space: &Space, pages: &[u64], caches: bool) -> Result<(), Failure> {
+        let pager = self.pager;
+        let contents = self.data.chunks_exact(PAGE_BYTES).take(pages.len());
+        let digests: Vec<_> =
+            contents.map(|data| (data, (data != &ZEROS[..PAGE_BYTES]).then(|| pager.key.digest(data)))).collect();
+        let (mut writes, mut stored) = (Vec::with_capacity(pages.len()), Vec::new());
+        let mut table = space.table();
+        let mut slots = lock(&pager.slots);
+        for (&page, (data, digest)) in pages.iter().zip(digests) {
+            if table.get(page).state() == State::Dropped {
+                continue;
+            }
+            let former = table.set(page, State::Moving).slot.take();
+            let Some(digest) = digest else {
+                table.released.extend(former);
+                continue;
+            };
+            let Some(verdict) = slots.store(former, digest) else {
+                drop((slots, table));
+                return Err(growth::out_of_room(pager));
+            };
+            let (Stored::Unchanged(slot) | Stored::Write(slot)) = verdict;
+            table.set(page, State::Moving).slot = Some(slot);
+            writes.extend(matches!(verdict, Stored::Write(_)).then_some((slot, data)));
+            stored.extend(caches.then_some((slot, data)));
+        }
+        drop(slots);
+        drop(table);
+        for (slot, data) in stored {
+            pager.cache.insert(slot, &Packed::new(data), &pager.budget);
+        }
+        self.writer.send(pager, &writes)
+    }
+}
