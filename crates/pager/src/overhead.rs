@@ -59,6 +59,7 @@ impl Meter {
             let paged = || charged.load(Relaxed);
             let (before, status) = (paged(), proc::read(thread, "status").unwrap_or_default());
             let unpaged = (pages(&status, "RssAnon:") - before.max(paged())).max(0);
+            pager.space(place).inspect(|space| space.unpaged_pages.store(unpaged, Relaxed));
             self.spaces.insert(place, unpaged + kernel_pages(&status) + SPACE_PAGES);
             self.next = place + 1;
         }

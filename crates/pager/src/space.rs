@@ -57,7 +57,9 @@ pub struct Space {
     table: Mutex<Table>,
     /// A copy of the table's count, for those who only glance.
     pub local_pages: AtomicI64,
-    /// How many of those it shared with older relatives when that was last measured.
+    /// Its other anonymous pages, when they were last measured.
+    pub unpaged_pages: AtomicI64,
+    /// How many of its paged ones it shared with older relatives when that was last measured.
     pub inherited: AtomicI64,
     /// A copy of [`Table::is_paused`].
     pub is_paused: AtomicBool,
@@ -131,6 +133,7 @@ impl Space {
             overtaken: 0.into(),
             table: Mutex::new(table),
             local_pages: (census.charged + census.pinned).into(),
+            unpaged_pages: 0.into(),
             inherited: 0.into(),
             is_paused: false.into(),
             process: OnceLock::new(),

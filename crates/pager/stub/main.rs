@@ -38,9 +38,8 @@ extern "C" fn run(job: u64, base: u64, argument: u64, end: u64) -> ! {
         job::START_EVICTOR => evictor::start(base).map(|()| 0),
         job::ENABLE_RING => enable_ring(argument),
         job::MAP_SHARED => map_shared(),
+        job::COPY => copy(argument, end - argument).map(|()| 0),
         _ => Ok(0),
-        job::COPY => copy(argument, end - argument),
-        _ => Ok(()),
     };
     loop {
         kernel::trap(trap::DONE, result.err().unwrap_or(0), result.unwrap_or(0));

@@ -29,6 +29,8 @@ pub struct Confinement {
     evict: Option<&'static str>,
     /// Whether an evictor could only move pages, and not have the kernel reclaim them.
     pub forbids_reclaiming: bool,
+    /// Whether the stub could not put copies in the place of relocated pages.
+    pub forbids_copying: bool,
 }
 
 impl Confinement {
@@ -47,13 +49,26 @@ impl Confinement {
         let is_fatal = !allows(optional) && verdict(filter, optional) != libc::SECCOMP_RET_ERRNO;
         let evict = first_forbidden(stub_calls::EVICT).or(is_fatal.then_some(optional.0));
         let forbids_reclaiming = first_forbidden(stub_calls::RECLAIM).is_some();
-        Self { is_unknown: false, attach: first_forbidden(stub_calls::ATTACH), evict, forbids_reclaiming }
+        let forbids_copying = first_forbidden(stub_calls::COPY).is_some();
+        Self {
+            is_unknown: false,
+            attach: first_forbidden(stub_calls::ATTACH),
+            evict,
+            forbids_reclaiming,
+            forbids_copying,
+        }
     }
 
     fn and(self, other: Self) -> Self {
         let is_unknown = self.is_unknown || other.is_unknown;
         let forbids_reclaiming = self.forbids_reclaiming || other.forbids_reclaiming;
-        Self { is_unknown, attach: self.attach.or(other.attach), evict: self.evict.or(other.evict), forbids_reclaiming }
+        Self {
+            is_unknown,
+            attach: self.attach.or(other.attach),
+            evict: self.evict.or(other.evict),
+            forbids_reclaiming,
+            forbids_copying: self.forbids_copying || other.forbids_copying || is_unknown,
+        }
     }
 }
 

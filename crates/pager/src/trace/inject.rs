@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_
 
 use super::calls::open_page_map;
 use super::mappings::adopt_used;
+use super::relocations::adopt_copy;
 use super::rings::has_ring;
 use super::shrink::Detour;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
@@ -26,7 +28,7 @@ use crate::abi::{TRAP_CALL, area, job, trap};
 use crate::crew::lock;
 use crate::evictor::Evictor;
 use crate::proc::{self, Layout};
-use crate::space::{Origin, pages};
+use crate::space::{Origin, addresses, pages};
 use crate::table::Table;
 
 const STUB: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stub.bin"));
@@ -75,6 +77,8 @@ enum Step {
     StartEvictor,
     EnableRing,
     MapShared,
+    /// It is copying the last of these runs of relocated pages.
+    Copy(Vec<Range<u64>>),
 }
 
 impl Tracer {
@@ -248,6 +252,24 @@ impl Tracer {
         self.give_back(id, false)
     }
 
+    /// Has a thread copy these runs of relocated pages, and then go on with `registers`.
+    pub(super) fn copy_relocations(&mut self, id: Tracee, registers: Registers, runs: Vec<Range<u64>>) -> Handled {
+        self.borrow(id, registers, false, Step::Copy(runs))?;
+        self.copy_next(id)
+    }
+
+    fn copy_next(&mut self, id: Tracee) -> Handled {
+        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
+        if let Phase::Borrowed(loan) = &self.threads[&id].phase
+            && let Step::Copy(runs) = &loan.step
+            && let Some(Range { start, end }) = runs.last().cloned().map(addresses)
+        {
+            return self.redirect(id, Registers { rdx: start, rcx: end, ..entering(stub, job::COPY, loan.registers) });
+        }
+        self.pager.make_room();
+        self.give_back(id, false)
+    }
+
     fn borrow(&mut self, id: Tracee, registers: Registers, group_stopped: bool, step: Step) -> Handled {
         let (state, signal_mask) = (id.state()?, id.swap_signal_mask(u64::MAX)?);
         self.own(id);
@@ -345,6 +367,12 @@ impl Tracer {
             Step::Done => Ok(()),
             Step::MapShared => self.follow_mapping(id, now),
             Step::EnableRing => self.give_back(id, false),
+            Step::Copy(runs) => {
+                if let (Some(run), Ok(()), Some(image)) = (runs.pop(), succeeded(now.rsi), self.image(id)) {
+                    adopt_copy(&image.space, run);
+                }
+                self.copy_next(id)
+            }
             Step::StartEvictor => {
                 let has_evictor = self.image(id).is_some_and(|image| lock(&image.space.evictor).is_some());
                 let obstacle = match succeeded(now.rsi) {

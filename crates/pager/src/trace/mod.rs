@@ -22,6 +22,7 @@ mod kill;
 mod mappings;
 mod memory_file;
 mod reapers;
+mod relocations;
 mod remainder;
 mod rings;
 mod screen;
@@ -169,6 +170,8 @@ struct Image {
     has_had_evictor: bool,
     /// Its share of [`Tracer::unevictable`].
     unevictable: u64,
+    /// Its [`Space::unpaged_pages`] when its relocations were last looked for, or since then if fewer.
+    unpaged_when_copied: i64,
     /// Whether a fork may leave out some of its memory.
     hides_from_forks: bool,
     /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
@@ -442,6 +445,7 @@ impl Tracer {
             heap_end,
             has_had_evictor: false,
             unevictable: 0,
+            unpaged_when_copied: 0,
             hides_from_forks,
             locks_new_mappings,
             has_registered: Arc::default(),
