@@ -1,10 +1,15 @@
 //! Which pages to bring in along with the one that a thread waits for.
 //!
 //! There is no table of streams. Each page remembers when it was last brought in, and how far into a run of faults
-//! that was, so a fault learns its stream from its neighbours, however many streams there are.
+//! that was, so a fault learns its stream from its neighbours, however many streams there are. Each wrong guess costs
+//! an eviction, so a guess is made only while [`Trials`] find that its kind pays.
+
+mod trials;
 
 use std::ops::Range;
 
+pub use self::trials::Trials;
+use self::trials::{Guess, Rule};
 use crate::abi::PAGE;
 use crate::clock::{self, Moment};
 use crate::fill::RUN_PAGES_MAX;
@@ -21,7 +26,7 @@ const RESUMED_STREAK_MAX: i8 = 6;
 /// A page was brought in lately if that was within this many faults.
 const RECENT_FAULTS: u16 = 256;
 /// The largest block around a fault has two to this power pages.
-const BLOCK_POWER_MAX: u32 = 7;
+const BLOCK_POWER_MAX: u8 = 7;
 /// How much lower than the page that was wanted a guess ranks. A wrong one should not stay.
 const GUESS_PENALTY: u8 = 6;
 /// A smaller window is not worth a further fault.
@@ -37,30 +42,6 @@ pub struct Trail {
     fault: u16,
     /// How many faults of a stream came before. Negative if it runs downwards.
     streak: i8,
-}
-
-/// Learns from which parts of a page an access tends to run on into the next, as it does through a large object.
-#[derive(Default)]
-pub struct Spills {
-    /// For each sixteenth of a page, the outcomes of the last eight trials, a bit for each.
-    outcomes: [u8; 16],
-    /// The last fault, if it is a trial: the next page was remote too, and was left there.
-    trial: Option<u64>,
-}
-
-impl Spills {
-    /// Takes note of a remote fault, and says whether to fetch the next page with it.
-    fn predict(&mut self, address: u64, can_spill: bool, faults: u16) -> bool {
-        let part = |address: u64| usize::from(address.to_le_bytes()[1] & 15);
-        if let Some(trial) = self.trial.take() {
-            let outcomes = &mut self.outcomes[part(trial)];
-            *outcomes = *outcomes << 1 | u8::from(address / PAGE == trial / PAGE + 1);
-        }
-        // A page that is fetched early shows nothing, so an occasional one is not.
-        let spills = can_spill && self.outcomes[part(address)].count_ones() >= 4 && !faults.is_multiple_of(16);
-        self.trial = (can_spill && !spills).then_some(address);
-        spills
-    }
 }
 
 /// The pages that one fault brings in, the most urgent first.
@@ -80,14 +61,24 @@ pub fn plan(table: &mut Table, address: u64, write: bool, most: usize, now: Mome
     let (is_remote, is_coming) = (entry.slot.is_some(), entry.state() == State::Fetching);
     let streak = streak(table, page, entry);
     let is_long = streak.unsigned_abs() >= LONG_STREAK;
-    let stream = stream(table, address, entry, streak, most as u64);
-    let crowd =
-        if is_coming || (is_remote && streak == 0) { page..page } else { crowded_block(table, page, is_remote) };
-    let is_stream = stream.end - stream.start >= crowd.end - crowd.start;
+    let mut trials = std::mem::take(&mut table.trials);
+    trials.note_fault(page, now);
+    let mut judge = |guess: Guess, pages: Range<u64>| {
+        let is_absent = |other: u64| {
+            let entry = table.get(other);
+            other != page && entry.state() == State::Absent && entry.slot.is_some() == is_remote
+        };
+        trials.consider(guess, pages, now, |other| is_absent(other) && table.mapped.contains(&other));
+        trials.pays(guess)
+    };
+    let stream = stream(address, entry, streak, most as u64, &mut judge);
+    let has_block = !is_coming && (!is_remote || streak != 0);
+    let block = if has_block { crowded_block(table, page, is_remote, &mut judge) } else { page..page };
+    let is_stream = stream.end - stream.start >= block.end - block.start;
     let (wanted, tripwire) = match (is_stream, is_long) {
         (true, true) => get_ahead(table, page, stream),
         (true, false) => (stream, None),
-        (false, _) => (crowd, None),
+        (false, _) => (block, None),
     };
     let mapping = table.mapped.get(&page).cloned().unwrap_or(page..page + 1);
     let (above, below) = (page + 1..wanted.end.min(mapping.end), wanted.start.max(mapping.start)..page);
@@ -105,13 +96,14 @@ pub fn plan(table: &mut Table, address: u64, write: bool, most: usize, now: Mome
     for other in std::iter::once(page).chain(above).chain(below.rev()).filter(|other| Some(*other) != tripwire) {
         let entry = table.get(other);
         let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
-        if entry.state() == State::Absent && is_alike && pages.len() < most {
+        if entry.state() == State::Absent && is_alike && pages.len() < most && !trials.is_on_trial(other) {
             let entry = table.set(other, State::Fetching);
             entry.trail = trail;
             entry.standing.arrive(if other == page { rank } else { guess_rank });
             pages.push(other);
         }
     }
+    table.trials = trials;
     // Runs are filled upwards, and the nearest goes first.
     if let Some(first) = pages.iter().position(|other| *other < page) {
         pages[first..].chunks_mut(RUN_PAGES_MAX).for_each(<[u64]>::reverse);
@@ -133,18 +125,30 @@ fn streak(table: &Table, page: u64, entry: Entry) -> i8 {
     streak.clamp(-STREAK_MAX, STREAK_MAX)
 }
 
-/// The window of at most `most` pages that begins or ends with the one at `address`.
-fn stream(table: &mut Table, address: u64, entry: Entry, streak: i8, most: u64) -> Range<u64> {
+/// The window of at most `most` pages that begins or ends with the one at `address`. `judge` says whether a guess pays,
+/// given the pages that it adds.
+fn stream(address: u64, entry: Entry, streak: i8, most: u64, judge: &mut impl Judge) -> Range<u64> {
     let (page, length) = (address / PAGE, streak.unsigned_abs());
-    let mut power = if entry.slot.is_some() { length.saturating_sub(1) } else { (length * 2).min(ZERO_POWER_MAX) };
-    if entry.slot.is_some() && entry.state() == State::Absent {
-        let next = table.get(page + 1);
-        let can_spill = next.slot.is_some() && next.state() == State::Absent && power == 0 && streak >= 0;
-        power += u8::from(table.spills.predict(address, can_spill, table.faults));
+    let between = |near: u64, far: u64| {
+        if streak < 0 {
+            (page + 1).saturating_sub(far)..(page + 1).saturating_sub(near)
+        } else {
+            page + near..page + far
+        }
+    };
+    let (rule, power) = match entry.slot {
+        Some(_) => (Rule::RemoteStream, length.saturating_sub(1)),
+        None => (Rule::UntouchedStream, (length * 2).min(ZERO_POWER_MAX)),
+    };
+    let mut power = (1..=power).rev().find(|power| judge(Guess(rule, *power), between(1 << (power - 1), 1 << power)));
+    if power.is_none() && rule == Rule::RemoteStream && entry.state() == State::Absent && (0..=1).contains(&streak) {
+        power = judge(Guess(Rule::Spill, address.to_le_bytes()[1] & 15), between(1, 2)).then_some(1);
     }
-    let window = most.min(1 << power);
-    if streak < 0 { (page + 1).saturating_sub(window)..page + 1 } else { page..page + window }
+    between(0, most.min(1 << power.unwrap_or(0)))
 }
+
+trait Judge: FnMut(Guess, Range<u64>) -> bool {}
+impl<T: FnMut(Guess, Range<u64>) -> bool> Judge for T {}
 
 /// Moves a long stream's window past the pages that have come already, and picks one in it to leave out. The thread's
 /// fault on that page asks for the next window, while it still has this one to work through.
@@ -173,7 +177,7 @@ fn streak_of_neighbours(table: &Table, page: u64) -> i8 {
 
 /// The largest aligned block around a page of which half has been brought in lately or, for a page that has never
 /// been touched, a quarter is in use.
-fn crowded_block(table: &Table, page: u64, is_remote: bool) -> Range<u64> {
+fn crowded_block(table: &Table, page: u64, is_remote: bool, judge: &mut impl Judge) -> Range<u64> {
     let Some(chunk) = table.chunk(page / CHUNK_PAGES) else { return page..page };
     let is_crowded = |block: &Range<u64>| {
         let entries = &chunk.entries[index(block.start)..=index(block.end - 1)];
@@ -183,8 +187,12 @@ fn crowded_block(table: &Table, page: u64, is_remote: bool) -> Range<u64> {
             entries.iter().filter(|entry| !entry.is_blank()).count() >= (entries.len() / 4).max(2)
         }
     };
-    let blocks = (1..=BLOCK_POWER_MAX).rev().map(|power| page >> power << power..((page >> power) + 1) << power);
-    blocks.into_iter().find(is_crowded).unwrap_or(page..page)
+    let rule = if is_remote { Rule::RemoteBlock } else { Rule::UntouchedBlock };
+    let block = |power: u8| page >> power << power..((page >> power) + 1) << power;
+    let power = (1..=BLOCK_POWER_MAX)
+        .rev()
+        .find(|power| is_crowded(&block(*power)) && judge(Guess(rule, *power), block(*power)));
+    power.map_or(page..page, block)
 }
 
 #[cfg(test)]
@@ -241,6 +249,23 @@ mod tests {
             }
             assert!(leads.len() < 120 && leads[20..].iter().all(|lead| *lead > 100), "{leads:?}");
         }
+    }
+
+    #[test]
+    fn guesses_that_are_not_used_are_given_up() {
+        // Each burst of five pages looks like the start of a stream.
+        let (mut table, mut fetched) = (remote_table(), Vec::new());
+        for (time, start) in (1..).zip(scattered().take(1500)) {
+            for address in (0..5).map(|index| start / PAGE / 64 * 64 + index).map(|page| page * PAGE) {
+                if table.get(address / PAGE).state() == State::Absent {
+                    let pages = plan(&mut table, address, false, 256, time).pages;
+                    pages.iter().for_each(|page| _ = table.set(*page, State::Resident));
+                    fetched.extend(pages.into_iter().filter(|_| time > 500));
+                }
+            }
+        }
+        let wasted = fetched.iter().filter(|page| *page % 64 >= 5).count();
+        assert!(wasted * 4 < fetched.len(), "{wasted} of {} pages were not used", fetched.len());
     }
 
     #[test]

@@ -7,7 +7,7 @@ use rangemap::RangeSet;
 
 use crate::clock::Standing;
 use crate::overdraft::Overdraft;
-use crate::readahead::{Spills, Trail};
+use crate::readahead::{Trail, Trials};
 use crate::slots::Slot;
 use crate::stalls::Stalls;
 
@@ -119,7 +119,7 @@ pub struct Table {
     pub released: Vec<Slot>,
     /// Counts faults, as the time in [`Trail`]s.
     pub faults: u16,
-    pub spills: Spills,
+    pub trials: Trials,
     pub stalls: Stalls,
     pub overdraft: Overdraft,
 }
