@@ -440,9 +440,13 @@ static double reclaimers_micros(void) {
     sprintf(pattern, "/proc/%d/task/*/stat", getppid());
     MUST(!glob(pattern, 0, NULL, &files));
     for (size_t i = 0; i < files.gl_pathc; i++) {
+        /* The pager's other threads come and go, and may have spaces in their names. */
         FILE *file = fopen(files.gl_pathv[i], "r");
-        MUST(fscanf(file, "%*d %31s %*c %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %ld %ld", name, &user, &system) == 3);
-        if (!strcmp(name, "(reclaimer)")) ticks += user + system;
+        if (!file) continue;
+        if (fscanf(file, "%*d (%31[^)])", name) == 1 && !strcmp(name, "reclaimer")) {
+            MUST(fscanf(file, " %*c %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %ld %ld", &user, &system) == 2);
+            ticks += user + system;
+        }
         fclose(file);
     }
     return ticks * 1e6 / sysconf(_SC_CLK_TCK);
