@@ -70,7 +70,7 @@ fn attach() -> Result<()> {
 /// Returns the address of the mapping. It needs two descriptors, and leaves none behind.
 fn map_shared() -> Result {
     let channel = kernel::channel_to_pager(0)?;
-    let file = Fd(pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
+    let file = Fd(kernel::pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
     kernel::trap_to_map(file.0)
 }
 

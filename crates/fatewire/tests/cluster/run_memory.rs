@@ -20,6 +20,14 @@ fn every_scene_plays_as_it_would_natively() {
 }
 
 #[test]
+fn relocated_tables_are_evicted_and_stay_read_only() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "relocated", &["-fPIE", "-pie"]);
+    assert_eq!(cluster.run(&["run", "--local", "12MiB", "--", &program]).ok(), "right\n");
+    assert!(output(&mut cluster.program(&program)).stderr.contains("of the table are local"));
+}
+
+#[test]
 fn a_thread_that_discards_without_a_pause_does_not_starve_a_pager_on_its_core() {
     let cluster = Cluster::up_with(SMALL);
     let (scenes, core) = (build(&cluster, "scenes", &[]), fatewire_config::allowed_cores()[0].to_string());
