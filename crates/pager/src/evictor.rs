@@ -1,14 +1,15 @@
-//! The pager's end of the channel to an address space's evictor.
+//! The pager's end of the channels to an address space's evictor.
 
-use std::fs::File;
+use std::fs::{File, FileType};
 use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Tracee;
@@ -16,33 +17,66 @@ use rustix::io::retry_on_intr;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use zerocopy::IntoBytes;
 
-use crate::abi::{BATCH_PAGES, BAYS, Command, PAGE, action, area, outcome};
+use crate::abi::{BATCH_PAGES, BAYS, Command, PAGE, THREADS, action, area, outcome};
 use crate::crew::lock;
 use crate::space::addresses;
 use crate::{PAGE_BYTES, ZEROS, proc};
 
+/// An evictor gets another thread once this many commands have had to wait for those that it has.
+const WAITS_PER_THREAD: usize = 32;
+
 /// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
-/// It may be asked by one thread at a time.
 pub struct Evictor {
-    channel: UnixStream,
+    stub: u64,
+    /// One for each of its threads. The first is there from the start.
+    channels: [OnceLock<Channel>; THREADS],
+    /// How many commands have found every thread busy.
+    waits: AtomicUsize,
     /// Whether the space has ever registered buffers with an io_uring, which its count of pinned pages leaves out.
     has_registered: Arc<AtomicBool>,
     /// With its memory, which stays readable if the tenant later forbids inspection.
     process: OnceLock<(Tracee, File)>,
-    /// Their addresses. Each is locked from an order until its pages have been read.
+}
+
+struct Channel {
+    stream: UnixStream,
+    /// Held from a command until its answer.
+    in_use: Mutex<()>,
+    /// Their addresses. Each is locked from a command until its pages have been read. No other thread may use them,
+    /// since the command that empties one has no answer.
     bays: [Mutex<u64>; BAYS],
 }
 
-/// The use of one bay, for one order.
+/// The use of one of the evictor's threads.
+pub struct Turn<'a> {
+    evictor: &'a Evictor,
+    channel: &'a Channel,
+    _in_use: MutexGuard<'a, ()>,
+}
+
+/// The use of one bay, for one command.
 pub struct Bay<'a> {
     evictor: &'a Evictor,
+    channel: &'a Channel,
     address: MutexGuard<'a, u64>,
 }
 
 impl Evictor {
-    pub fn new(channel: UnixStream, has_registered: Arc<AtomicBool>, stub: u64) -> Self {
-        let bays = std::array::from_fn(|index| Mutex::new(stub + area::STAGING + index as u64 * area::BAY_BYTES));
-        Self { channel, has_registered, process: OnceLock::new(), bays }
+    pub fn new(stream: UnixStream, has_registered: Arc<AtomicBool>, stub: u64) -> Self {
+        let evictor =
+            Self { stub, channels: Default::default(), waits: 0.into(), has_registered, process: OnceLock::new() };
+        evictor.add_channel(0, stream);
+        evictor
+    }
+
+    fn add_channel(&self, thread: usize, stream: UnixStream) {
+        let address = |bay: usize| self.stub + area::STAGING + (thread * BAYS + bay) as u64 * area::BAY_BYTES;
+        let bays = std::array::from_fn(|bay| address(bay).into());
+        let _ = self.channels[thread].set(Channel { stream, in_use: Mutex::default(), bays });
+    }
+
+    fn channels(&self) -> impl Iterator<Item = &Channel> {
+        self.channels.iter().map_while(OnceLock::get)
     }
 
     pub fn set_process(&self, process: Tracee) {
@@ -55,97 +89,145 @@ impl Evictor {
         self.process.get().is_some()
     }
 
-    /// Takes a free bay, or waits for one.
-    pub fn bay(&self) -> Bay<'_> {
-        Bay {
-            evictor: self,
-            address: self.bays.iter().find_map(|bay| bay.try_lock().ok()).unwrap_or_else(|| lock(&self.bays[0])),
+    fn process(&self) -> io::Result<&(Tracee, File)> {
+        self.process.get().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    /// Sleeps until the first thread is free. It is for the actions of which only one may be under way.
+    pub fn first_turn(&self) -> Turn<'_> {
+        self.await_turn(0)
+    }
+
+    /// Takes any free thread, or waits for one. `may_grow` is asked before another is started.
+    pub fn any_turn(&self, may_grow: impl FnOnce() -> bool) -> Turn<'_> {
+        for channel in self.channels() {
+            if let Ok(in_use) = channel.in_use.try_lock() {
+                return Turn { evictor: self, channel, _in_use: in_use };
+            }
         }
+        let (waits, threads) = (self.waits.fetch_add(1, SeqCst) + 1, self.channels().count());
+        if waits == threads * WAITS_PER_THREAD && threads < THREADS && may_grow() {
+            // If the evictor has gone, the next command finds that out.
+            let _ = self.first_turn().add_thread();
+        }
+        self.await_turn(waits % self.channels().count())
+    }
+
+    /// A command takes far longer than is worth spinning for.
+    fn await_turn(&self, thread: usize) -> Turn<'_> {
+        let channel = self.channels[thread].get().expect("the thread has been started");
+        Turn { evictor: self, channel, _in_use: channel.in_use.lock().unwrap_or_else(PoisonError::into_inner) }
     }
 
     /// Whether a page is local and holds only zeros. This never waits for a fault.
     pub fn finds_zeros(&self, page: u64) -> bool {
         let mut data = [0; PAGE_BYTES];
-        let is_read =
-            self.process.get().is_some_and(|(_, memory)| memory.read_exact_at(&mut data, page * PAGE).is_ok());
+        let is_read = self.process().is_ok_and(|(_, memory)| memory.read_exact_at(&mut data, page * PAGE).is_ok());
         is_read && data == ZEROS[..PAGE_BYTES]
     }
 
-    /// Gives an order that needs no bay, and returns the outcome for each page.
-    pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
-        self.send(action, 0, pages.iter().map(|page| page * PAGE))?;
-        self.receive_outcomes(pages.len())
-    }
-
-    /// Lazily frees the pages. Those that it reports as taken come first, and can be read in order from the pipe.
-    pub fn free(&self, pages: &[u64]) -> io::Result<(Vec<u8>, Option<File>)> {
-        self.send(action::FREE, 0, pages.iter().map(|page| page * PAGE))?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        retry_on_intr(|| {
-            recvmsg(&self.channel, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
-        })?;
-        let file = control.drain().find_map(|message| match message {
-            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next().map(File::from),
-            _ => None,
-        });
-        // Any other kind of file would be read with the pager's privileges.
-        let pipe = file.filter(|file| file.metadata().is_ok_and(|found| found.file_type().is_fifo()));
-        Ok((self.receive_outcomes(pages.len())?, pipe))
-    }
-
-    /// Closes the channel, after pages that it has taken could not be read. It then exits, and the tracer ends the task.
+    /// Closes the channels, after pages that it has taken could not be read. It then exits, and the tracer ends the task.
     pub fn hang_up(&self) {
-        let _ = self.channel.shutdown(Shutdown::Both);
+        for channel in self.channels() {
+            let _ = channel.stream.shutdown(Shutdown::Both);
+        }
     }
 
     /// Pages out these spans from the calling thread, which leaves the evictor free for the next batch. It takes
     /// `CAP_SYS_NICE`, and says whether the kernel allowed it.
     pub fn page_out_from_here(&self, spans: &[Range<u64>]) -> bool {
         let spans = spans.iter().map(|span| addresses(span.clone()));
-        self.process.get().is_some_and(|(process, _)| page_map::page_out(process.0, spans).is_ok())
+        self.process().is_ok_and(|(process, _)| page_map::page_out(process.0, spans).is_ok())
     }
+}
 
+impl Channel {
     /// A command is so short that the kernel writes it whole, whoever else is writing.
-    fn send(&self, action: u32, bay: u64, addresses: impl ExactSizeIterator<Item = u64>) -> io::Result<()> {
+    fn send(&self, action: u32, bay: u64, pages: &[u64]) -> io::Result<()> {
         let mut command: Command = [0; _];
-        command[..2].copy_from_slice(&[(addresses.len() as u64) << 32 | u64::from(action), bay]);
-        for (place, address) in command[2..].iter_mut().zip(addresses) {
-            *place = address;
+        command[..2].copy_from_slice(&[(pages.len() as u64) << 32 | u64::from(action), bay]);
+        for (place, page) in command[2..].iter_mut().zip(pages) {
+            *place = page * PAGE;
         }
-        (&self.channel).write_all(command.as_bytes())
+        (&self.stream).write_all(command.as_bytes())
     }
 
     fn receive_outcomes(&self, count: usize) -> io::Result<Vec<u8>> {
         let mut outcomes = vec![0; BATCH_PAGES];
-        (&self.channel).read_exact(&mut outcomes)?;
+        (&self.stream).read_exact(&mut outcomes)?;
         outcomes.truncate(count);
         Ok(outcomes)
+    }
+
+    /// Takes one byte, and the file that comes with it if that is of the expected kind. Any other would be used with the
+    /// pager's privileges.
+    fn receive_file(&self, is_expected: fn(&FileType) -> bool) -> io::Result<Option<File>> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        retry_on_intr(|| {
+            recvmsg(&self.stream, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
+        })?;
+        let file = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next().map(File::from),
+            _ => None,
+        });
+        Ok(file.filter(|file| file.metadata().is_ok_and(|found| is_expected(&found.file_type()))))
+    }
+}
+
+impl<'a> Turn<'a> {
+    /// Gives a command that needs no bay, and returns the outcome for each page.
+    pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
+        self.channel.send(action, 0, pages)?;
+        self.channel.receive_outcomes(pages.len())
+    }
+
+    /// Lazily frees the pages. Those that it reports as taken come first, and can be read in order from the pipe.
+    pub fn free(&self, pages: &[u64]) -> io::Result<(Vec<u8>, Option<File>)> {
+        self.channel.send(action::FREE, 0, pages)?;
+        let pipe = self.channel.receive_file(FileType::is_fifo)?;
+        Ok((self.channel.receive_outcomes(pages.len())?, pipe))
+    }
+
+    /// Takes a free bay of this thread's, or waits for one.
+    pub fn bay(&self) -> Bay<'a> {
+        let Self { evictor, channel, .. } = *self;
+        let free = channel.bays.iter().find_map(|bay| bay.try_lock().ok());
+        Bay { evictor, channel, address: free.unwrap_or_else(|| lock(&channel.bays[0])) }
+    }
+
+    /// Has the evictor move pages into the bay, and returns the outcome for each.
+    pub fn fill(&self, bay: &Bay<'_>, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
+        // The kernel would remap a page that is pinned for good, as io_uring's and RDMA's registered buffers are.
+        if action == action::REMAP
+            && (self.evictor.has_registered.load(SeqCst) || proc::has_pins(self.evictor.process()?.0))
+        {
+            return Ok(vec![outcome::BUSY; pages.len()]);
+        }
+        self.channel.send(action, *bay.address, pages)?;
+        self.channel.receive_outcomes(pages.len())
+    }
+
+    /// Only the first thread's turn may do this.
+    fn add_thread(&self) -> io::Result<()> {
+        let thread = self.evictor.channels().count();
+        let stack = self.evictor.stub + area::EVICTOR_STACK + thread as u64 * area::STACK_BYTES;
+        self.channel.send(action::ADD_THREAD, stack, &[])?;
+        let socket = self.channel.receive_file(FileType::is_socket)?;
+        if let (Some(socket), [outcome::TAKEN]) = (socket, &self.channel.receive_outcomes(1)?[..]) {
+            self.evictor.add_channel(thread, OwnedFd::from(socket).into());
+        }
+        Ok(())
     }
 }
 
 impl Bay<'_> {
-    /// Returns the outcome for each page.
-    pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
-        let Evictor { has_registered, .. } = self.evictor;
-        // The kernel would remap a page that is pinned for good, as io_uring's and RDMA's registered buffers are.
-        if action == action::REMAP && (has_registered.load(SeqCst) || proc::has_pins(self.process()?.0)) {
-            return Ok(vec![outcome::BUSY; pages.len()]);
-        }
-        self.evictor.send(action, *self.address, pages.iter().map(|page| page * PAGE))?;
-        self.evictor.receive_outcomes(pages.len())
-    }
-
     /// Reads pages that were taken, from the one with this index on.
     pub fn read(&self, index: usize, data: &mut [u8]) -> io::Result<()> {
-        self.process()?.1.read_exact_at(data, *self.address + index as u64 * PAGE)
+        self.evictor.process()?.1.read_exact_at(data, *self.address + index as u64 * PAGE)
     }
 
     pub fn empty(self) -> io::Result<()> {
-        self.evictor.send(action::EMPTY, *self.address, std::iter::empty())
-    }
-
-    fn process(&self) -> io::Result<&(Tracee, File)> {
-        self.evictor.process.get().ok_or_else(|| io::ErrorKind::NotConnected.into())
+        self.channel.send(action::EMPTY, *self.address, &[])
     }
 }

@@ -35,7 +35,7 @@ const DESCRIPTORS_PER_SPACE: u64 = 5;
 const SERVERS_MAX: usize = 16;
 pub const RECLAIMERS_MAX: usize = 8;
 /// This many reclaimers keep one evictor busy. More would only take their buffers from the cap.
-const RECLAIMERS_PER_EVICTOR: usize = 3;
+const RECLAIMERS_PER_EVICTOR: usize = 5;
 /// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
@@ -276,7 +276,7 @@ impl Pager {
 /// The most servers and reclaimers under a cap. Each thread has buffers of its own, so a small task gets few.
 fn threads_afforded(cap: i64, cores: usize) -> (usize, usize) {
     let (afforded, most) = (1 + usize::try_from(cap / (8 << 10)).unwrap_or(0), cores.div_ceil(3));
-    ((1 + afforded).min(most).min(SERVERS_MAX), afforded.min(most).min(RECLAIMERS_MAX))
+    ((1 + afforded).min(most).min(SERVERS_MAX), (1 + afforded).min(most).min(RECLAIMERS_MAX))
 }
 
 pub fn ring(bell: &OwnedFd) {

@@ -78,8 +78,8 @@ pub struct Space {
     pub has_unregistered: AtomicBool,
     /// Whether its pages can be taken only by moving them, and not by having the kernel reclaim them.
     pub must_move_pages: AtomicBool,
-    /// Locked from the choice of its pages until it has answered.
-    pub evictor: Mutex<Option<Arc<Evictor>>>,
+    /// Read from the choice of its pages until it has answered.
+    pub evictor: RwLock<Option<Arc<Evictor>>>,
     /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
     pub under_clock: AtomicBool,
     /// The next page for the clock's hand.
@@ -145,7 +145,7 @@ impl Space {
             maps: OnceLock::new(),
             has_unregistered: false.into(),
             must_move_pages: false.into(),
-            evictor: Mutex::default(),
+            evictor: RwLock::default(),
             under_clock: false.into(),
             hand: Mutex::default(),
             clock: pager.clock().into(),
@@ -156,6 +156,10 @@ impl Space {
     pub fn table(&self) -> TableGuard<'_> {
         let table = lock(&self.table);
         TableGuard { space: self, before: table.census(), table }
+    }
+
+    pub fn evictor(&self) -> RwLockReadGuard<'_, Option<Arc<Evictor>>> {
+        crew::read(&self.evictor)
     }
 
     /// Holds back events, and so every change to the mappings that the table has not seen.
@@ -307,7 +311,7 @@ impl Space {
 
     /// Leaves the pages local from now on, as the evictor has given up. Returns false if it has yet to answer for some.
     pub fn dismiss_evictor(&self) -> bool {
-        *lock(&self.evictor) = None;
+        *crew::write(&self.evictor) = None;
         self.table().census().moving == 0
     }
 

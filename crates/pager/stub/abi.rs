@@ -4,12 +4,16 @@
 pub const PAGE: u64 = 4096;
 /// The most pages that one [`Command`] names.
 pub const BATCH_PAGES: usize = 256;
-/// The staging area has this many bays, each for a batch. The evictor fills one while the pager reads the others.
-pub const BAYS: usize = 4;
+/// The most threads that an evictor has. Each takes commands on a channel of its own.
+pub const THREADS: usize = 3;
+/// Each thread has this many bays in the staging area, each for a batch. It fills one while the pager reads another.
+pub const BAYS: usize = 2;
+/// How an evictor clones a thread: with its memory, descriptors and signals.
+pub const THREAD_FLAGS: u64 = 0x1_0D00;
 
 /// Offsets within the area that the pager maps into each address space.
 pub mod area {
-    use super::{BATCH_PAGES, BAYS, PAGE};
+    use super::{BATCH_PAGES, BAYS, PAGE, THREADS};
 
     /// The end of the code, which comes first.
     pub const CODE_END: u64 = 2 * PAGE;
@@ -19,16 +23,18 @@ pub mod area {
     pub const STARTER_STACK: u64 = CODE_END + PAGE / 4;
     /// The top of the stack of the short-lived process that starts the evictor.
     pub const LAUNCHER_STACK: u64 = CODE_END + PAGE;
-    /// The top of the evictor's stack.
-    pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + 3 * PAGE;
+    /// The size of the stack of each of the evictor's threads.
+    pub const STACK_BYTES: u64 = 3 * PAGE;
+    /// The top of the first thread's. The others follow it.
+    pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + STACK_BYTES;
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
-    pub const SENTINEL: u64 = EVICTOR_STACK;
+    pub const SENTINEL: u64 = LAUNCHER_STACK + THREADS as u64 * STACK_BYTES;
     /// The size of a bay, and of the siding.
     pub const BAY_BYTES: u64 = BATCH_PAGES as u64 * PAGE;
     /// Where evicted pages wait for the pager to read them.
     pub const STAGING: u64 = SENTINEL + PAGE;
     /// Where pages from unwritable mappings stop on their way to the staging area.
-    pub const SIDING: u64 = STAGING + BAYS as u64 * BAY_BYTES;
+    pub const SIDING: u64 = STAGING + (THREADS * BAYS) as u64 * BAY_BYTES;
     /// A page that is mapped as a stack. An `mremap` that fails may leave a hole in the siding, and the kernel puts
     /// nothing of the tenant's so close beneath a stack.
     pub const GUARD: u64 = SIDING + BAY_BYTES;
@@ -87,6 +93,9 @@ pub mod action {
     pub const PAGE_OUT: u32 = 6;
     /// Keep the kernel from reclaiming them any more. Those that it has reclaimed are reported as taken.
     pub const KEEP: u32 = 7;
+    /// Start a thread, whose stack is given in the bay's place, and send a byte with its channel. The first outcome is
+    /// "taken" if it runs.
+    pub const ADD_THREAD: u32 = 8;
 }
 
 /// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and leaves each page that it took at

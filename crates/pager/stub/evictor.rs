@@ -3,13 +3,13 @@
 use core::mem::MaybeUninit;
 
 use crate::abi::area::BAY_BYTES;
-use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, action, area, outcome};
-use crate::kernel::{self, EXECUTABLE, READABLE, Result, WRITABLE, call};
+use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, THREAD_FLAGS, action, area, outcome};
+use crate::kernel::{self, EXECUTABLE, Fd, READABLE, Result, WRITABLE, call};
 use crate::reclaim;
 
 const STAGING_BYTES: u64 = area::SIDING - area::STAGING;
 /// The launcher has closed everything else, so these numbers are certain.
-pub const CHANNEL: u64 = 0;
+const FIRST_CHANNEL: u64 = 0;
 const UFFD: u64 = 1;
 
 const UFFDIO_API: u64 = 0xC018_AA3F;
@@ -97,37 +97,53 @@ fn confine() -> Result<()> {
     const NO_NEW_PRIVILEGES: u64 = 38;
     const SET_FILTER: u64 = 1;
     const ALLOW_SPECULATION: u64 = 4;
-    const fn allow(number: u64, skip: u64) -> u64 {
-        number << 32 | skip << 16 | 0x15
-    }
-    static FILTER: [u64; 25] = [
-        // The calls of other architectures have other numbers.
-        4 << 32 | 0x20,
-        0xC000_003E << 32 | 21 << 24 | 0x15,
-        0x20,
-        allow(kernel::PROCESS_MADVISE, 20),
-        allow(kernel::FUTEX, 19),
-        allow(kernel::PIPE2, 18),
-        allow(kernel::FCNTL, 17),
-        allow(kernel::VMSPLICE, 16),
-        allow(kernel::SENDMSG, 15),
-        allow(kernel::CLOSE, 14),
-        allow(kernel::PKEY_MPROTECT, 13),
-        allow(kernel::READ, 12),
-        allow(kernel::WRITE, 11),
-        allow(kernel::IOCTL, 10),
-        allow(kernel::NANOSLEEP, 9),
-        allow(kernel::GETRLIMIT, 8),
-        allow(kernel::SETRLIMIT, 7),
-        allow(kernel::MADVISE, 6),
-        allow(kernel::MMAP, 5),
-        allow(kernel::MPROTECT, 4),
-        allow(kernel::MREMAP, 3),
-        allow(kernel::MUNLOCK, 2),
-        allow(kernel::EXIT, 1),
-        0x8000_0000 << 32 | 0x06,
-        0x7FFF_0000 << 32 | 0x06,
+    const CALLS: [u64; 21] = [
+        kernel::PROCESS_MADVISE,
+        kernel::FUTEX,
+        kernel::PIPE2,
+        kernel::FCNTL,
+        kernel::VMSPLICE,
+        kernel::SENDMSG,
+        kernel::CLOSE,
+        kernel::PKEY_MPROTECT,
+        kernel::READ,
+        kernel::WRITE,
+        kernel::IOCTL,
+        kernel::NANOSLEEP,
+        kernel::GETRLIMIT,
+        kernel::SETRLIMIT,
+        kernel::MADVISE,
+        kernel::MMAP,
+        kernel::MPROTECT,
+        kernel::MREMAP,
+        kernel::MUNLOCK,
+        kernel::SOCKETPAIR,
+        kernel::EXIT_GROUP,
     ];
+    const KILL: usize = 6 + CALLS.len();
+    const ALLOW: usize = KILL + 1;
+    const fn load(offset: u64) -> u64 {
+        offset << 32 | 0x20
+    }
+    /// The instruction at `index` that compares with `value`, and goes on at one of two others.
+    const fn branch(index: usize, value: u64, if_equal: usize, otherwise: usize) -> u64 {
+        value << 32 | ((otherwise - index - 1) as u64) << 24 | ((if_equal - index - 1) as u64) << 16 | 0x15
+    }
+    static FILTER: [u64; ALLOW + 1] = {
+        let mut filter = [0; _];
+        // The calls of other architectures have other numbers.
+        (filter[0], filter[1], filter[2]) = (load(4), branch(1, 0xC000_003E, 2, KILL), load(0));
+        let mut index = 3;
+        while index < 3 + CALLS.len() {
+            filter[index] = branch(index, CALLS[index - 3], ALLOW, index + 1);
+            index += 1;
+        }
+        // A thread dies with the evictor, where a process would not.
+        filter[index] = branch(index, kernel::CLONE, index + 1, KILL);
+        (filter[index + 1], filter[index + 2]) = (load(16), branch(index + 2, THREAD_FLAGS, ALLOW, KILL));
+        (filter[KILL], filter[ALLOW]) = (0x8000_0000 << 32 | 0x06, 0x7FFF_0000 << 32 | 0x06);
+        filter
+    };
     let program = [FILTER.len() as u64, &raw const FILTER as u64];
     // SAFETY: `program` is laid out as `sock_fprog`, and each word of `FILTER` as `sock_filter`.
     unsafe {
@@ -141,14 +157,34 @@ extern "C" fn serve(siding: u64) -> ! {
     // The tracer takes the id of an evictor's process group to be its own, and not its launcher's.
     // SAFETY: the call takes no arguments.
     if unsafe { call(kernel::SETSID, [0; 5]) }.and_then(|_| confine()).is_ok() {
-        while obey(siding).is_ok() {}
+        serve_channel(siding | FIRST_CHANNEL);
     }
     kernel::exit(0)
 }
 
-fn obey(siding: u64) -> Result<()> {
+/// The argument is the siding's address, with a channel's number in its low bits.
+extern "C" fn serve_channel(argument: u64) -> ! {
+    while obey(argument % PAGE, argument / PAGE * PAGE).is_ok() {}
+    kernel::exit(0)
+}
+
+/// Starts a thread, and sends one byte with the pager's end of its channel if it can.
+fn add_thread(channel: u64, siding: u64, stack: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+    let hand_over = |[own, pagers]: [Fd; 2]| kernel::pass_descriptor(kernel::SENDMSG, channel, pagers.0).map(|_| own);
+    let Ok(own) = kernel::socket_pair().and_then(hand_over) else {
+        return transfer(kernel::WRITE, channel, outcomes.as_ptr() as u64, 1);
+    };
+    // SAFETY: the pager gives each stack to one thread.
+    if unsafe { kernel::spawn(THREAD_FLAGS, stack, serve_channel, siding | own.0) }.is_ok() {
+        core::mem::forget(own);
+        set(&mut outcomes[0], outcome::TAKEN);
+    }
+    Ok(())
+}
+
+fn obey(channel: u64, siding: u64) -> Result<()> {
     let mut command = MaybeUninit::<Command>::uninit();
-    transfer(kernel::READ, command.as_mut_ptr() as u64, size_of::<Command>() as u64)?;
+    transfer(kernel::READ, channel, command.as_mut_ptr() as u64, size_of::<Command>() as u64)?;
     // SAFETY: the transfer filled it.
     let &[header, bay, ref pages @ ..] = unsafe { command.assume_init_ref() };
     let (action, pages) = (header as u32, pages.get(..(header >> 32) as usize).unwrap_or(&[]));
@@ -161,13 +197,14 @@ fn obey(siding: u64) -> Result<()> {
     };
 
     // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
-    if !matches!(action, action::FREE | action::PAGE_OUT | action::KEEP | action::UNSHARE) {
+    if !matches!(action, action::FREE | action::PAGE_OUT | action::KEEP | action::UNSHARE | action::ADD_THREAD) {
         empty_bay(bay)?;
     }
     match action {
         action::PAGE_OUT => reclaim::page_out(pages),
-        action::FREE => reclaim::free(pages, outcomes)?,
+        action::FREE => reclaim::free(channel, pages, outcomes)?,
         action::KEEP => reclaim::keep(pages, outcomes),
+        action::ADD_THREAD => add_thread(channel, siding, bay, outcomes)?,
         action::MOVE => take(pages, bay, outcomes),
         action::MOVE_EXECUTABLE => {
             if protect_bay(bay, READABLE | WRITABLE | EXECUTABLE).is_ok() {
@@ -184,7 +221,7 @@ fn obey(siding: u64) -> Result<()> {
         _ => return Ok(()),
     }
 
-    transfer(kernel::WRITE, outcomes.as_ptr() as u64, BATCH_PAGES as u64)
+    transfer(kernel::WRITE, channel, outcomes.as_ptr() as u64, BATCH_PAGES as u64)
 }
 
 pub fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
@@ -334,11 +371,11 @@ pub fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {
     unsafe { call(kernel::MADVISE, [address, bytes, advice, 0, 0]) }.map(drop)
 }
 
-/// Reads or writes all of a buffer on the channel.
-pub fn transfer(direction: u64, mut address: u64, mut bytes: u64) -> Result<()> {
+/// Reads or writes all of a buffer on a channel.
+pub fn transfer(direction: u64, channel: u64, mut address: u64, mut bytes: u64) -> Result<()> {
     while bytes > 0 {
         // SAFETY: every caller passes a buffer of its own.
-        match unsafe { call(direction, [CHANNEL, address, bytes, 0, 0]) }? {
+        match unsafe { call(direction, [channel, address, bytes, 0, 0]) }? {
             0 => return Err(kernel::ENOENT),
             done => (address, bytes) = (address + done, bytes - done),
         }

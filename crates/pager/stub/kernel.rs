@@ -20,7 +20,6 @@ pub const SENDMSG: u64 = 46;
 pub const RECVMSG: u64 = 47;
 pub const SOCKETPAIR: u64 = 53;
 pub const CLONE: u64 = 56;
-pub const EXIT: u64 = 60;
 pub const WAIT4: u64 = 61;
 pub const FCNTL: u64 = 72;
 pub const CHDIR: u64 = 80;
@@ -30,6 +29,7 @@ pub const MUNLOCK: u64 = 150;
 pub const PRCTL: u64 = 157;
 pub const SETRLIMIT: u64 = 160;
 pub const FUTEX: u64 = 202;
+pub const EXIT_GROUP: u64 = 231;
 pub const VMSPLICE: u64 = 278;
 pub const PIPE2: u64 = 293;
 pub const SECCOMP: u64 = 317;
@@ -112,7 +112,7 @@ pub fn trap_to_map(fd: u64) -> Result {
     decode(result)
 }
 
-/// Starts a process in this address space, which runs `entry(argument)`.
+/// Starts a process or a thread in this address space, which runs `entry(argument)`.
 ///
 /// # Safety
 /// `stack` must be the top of a stack that nothing else uses.
@@ -142,20 +142,24 @@ impl Drop for Fd {
 pub fn exit(code: u64) -> ! {
     loop {
         // SAFETY: the call takes no pointers.
-        let _ = unsafe { call(EXIT, [code, 0, 0, 0, 0]) };
+        let _ = unsafe { call(EXIT_GROUP, [code, 0, 0, 0, 0]) };
     }
 }
 
 /// Makes a stream whose other end the pager takes, along with the descriptor `also` if it expects one.
 pub fn channel_to_pager(also: u64) -> Result<Fd> {
+    let [own, pagers] = socket_pair()?;
+    trap(crate::abi::trap::CHANNEL, pagers.0, also);
+    Ok(own)
+}
+
+pub fn socket_pair() -> Result<[Fd; 2]> {
     const UNIX: u64 = 1;
     const STREAM: u64 = 1;
     let mut ends = [0_u32; 2];
     // SAFETY: the call stores two descriptors.
     unsafe { call(SOCKETPAIR, [UNIX, STREAM, 0, &raw mut ends as u64, 0]) }?;
-    trap(crate::abi::trap::CHANNEL, ends[1].into(), also);
-    drop(Fd(ends[1].into()));
-    Ok(Fd(ends[0].into()))
+    Ok([Fd(ends[0].into()), Fd(ends[1].into())])
 }
 
 /// Sends or receives one byte with one descriptor attached, and returns that descriptor.

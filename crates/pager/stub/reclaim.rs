@@ -6,7 +6,7 @@
 use core::mem::MaybeUninit;
 
 use crate::abi::{BATCH_PAGES, PAGE, UNTRACED, outcome};
-use crate::evictor::{ADVISE_POPULATE_WRITE, CHANNEL, advise, for_each_run, set, transfer};
+use crate::evictor::{ADVISE_POPULATE_WRITE, advise, for_each_run, set, transfer};
 use crate::kernel::{self, Fd, Result, call};
 
 const ADVISE_FREE: u64 = 8;
@@ -16,26 +16,26 @@ const ADVISE_PAGEOUT: u64 = 21;
 type Range = [u64; 2];
 
 /// Lazily frees the first of these pages, and sends one byte with a pipe from which those can be read.
-pub fn free(pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
-    match hold(pages).and_then(|(held, _holder)| lend(first(pages, held))) {
+pub fn free(channel: u64, pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+    match hold(pages).and_then(|(held, _holder)| lend(channel, first(pages, held))) {
         Ok(lent) => outcomes.iter_mut().take(lent).for_each(|place| set(place, outcome::TAKEN)),
         Err(error) => {
             if matches!(error, kernel::EPERM | kernel::EBADF | kernel::EACCES | kernel::ENOSYS) {
                 outcomes.iter_mut().for_each(|place| set(place, outcome::UNSUPPORTED));
             }
-            transfer(kernel::WRITE, outcomes.as_ptr() as u64, 1)?;
+            transfer(kernel::WRITE, channel, outcomes.as_ptr() as u64, 1)?;
         }
     }
     Ok(())
 }
 
 /// Lazily frees pages that are being held, and sends the pipe. Returns how many are in it. No others stay freed.
-fn lend(pages: &[u64]) -> Result<usize> {
+fn lend(channel: u64, pages: &[u64]) -> Result<usize> {
     let [output, input] = pipe(pages.len())?;
     let freed = advise_all(pages, ADVISE_FREE);
     // The references are taken after the advice, so a page that replaces one of these is never a freed one.
     let lent = freed.and_then(|freed| splice(first(pages, freed), &input));
-    let lent = lent.and_then(|lent| kernel::pass_descriptor(kernel::SENDMSG, CHANNEL, output.0).map(|_| lent));
+    let lent = lent.and_then(|lent| kernel::pass_descriptor(kernel::SENDMSG, channel, output.0).map(|_| lent));
     // The tenant may have just unmapped or locked part of a run. The other pages must not be dropped without a copy.
     pages.iter().skip(lent.unwrap_or(0)).for_each(|page| _ = dirty(*page));
     lent

@@ -64,7 +64,7 @@ pub fn choose(pager: &Pager) -> Option<Choice> {
 
 /// The pages of these runs, which were filled with zeros, that still hold nothing else.
 fn unused_zeros(space: &Space, runs: Vec<Range<u64>>) -> Vec<u64> {
-    let Some(evictor) = lock(&space.evictor).clone() else { return Vec::new() };
+    let Some(evictor) = space.evictor().clone() else { return Vec::new() };
     let is_unused = |page: &u64| {
         let entry = space.table().get(*page);
         entry.state() == State::Resident && entry.slot.is_none() && evictor.finds_zeros(*page)

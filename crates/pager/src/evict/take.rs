@@ -3,7 +3,6 @@
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use zerocopy::IntoBytes;
@@ -12,7 +11,7 @@ use super::{Reclaimer, spans};
 use crate::Failure;
 use crate::abi::{action, outcome};
 use crate::clock::{self, Observation, Victim};
-use crate::evictor::Evictor;
+use crate::evictor::{Evictor, Turn};
 use crate::pager::Pager;
 use crate::space::Space;
 use crate::table::{CHUNK_PAGES, State};
@@ -84,14 +83,16 @@ impl Reclaimer<'_> {
         if spans.is_empty() {
             return Ok(Left::default());
         }
-        let channel = await_evictor(space);
-        let Some(evictor) = channel.clone() else { return Ok(Left { busy: Vec::new(), refused: spans.concat() }) };
+        let present = space.evictor();
+        let Some(evictor) = present.clone() else { return Ok(Left { busy: Vec::new(), refused: spans.concat() }) };
+        let pager = self.pager;
+        let turn = any_turn(pager, space, &evictor);
         let claim = claim(self.pager, space, &spans.concat(), action::FREE);
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        let answer = evictor.free(&claim.pages);
-        drop(channel);
+        let answer = turn.free(&claim.pages);
+        drop((turn, present));
         let outcomes = match answer {
             Ok((outcomes, mut pipe)) => {
                 let read = |_, data: &mut [u8]| pipe.as_mut().ok_or(io::ErrorKind::NotFound)?.read_exact(data);
@@ -102,16 +103,15 @@ impl Reclaimer<'_> {
         let outcomes = outcomes.and_then(|mut outcomes| {
             let spans: Vec<_> = spans.iter().map(|span| span[0]..span[span.len() - 1] + 1).collect();
             if outcomes.contains(&outcome::TAKEN) && !evictor.page_out_from_here(&spans) {
-                let _channel = await_evictor(space);
-                evictor
-                    .ask(action::PAGE_OUT, &spans.iter().flat_map(|span| [span.start, span.end]).collect::<Vec<_>>())?;
+                let bounds: Vec<u64> = spans.iter().flat_map(|span| [span.start, span.end]).collect();
+                any_turn(pager, space, &evictor).ask(action::PAGE_OUT, &bounds)?;
             }
             // The kernel could drop a survivor later, when its copy is out of date.
             let survivors = survivors(space, &claim.pages, &outcomes);
             if !survivors.is_empty() {
                 let pages: Vec<u64> = survivors.iter().map(|index| claim.pages[*index]).collect();
-                let _channel = await_evictor(space);
-                for (index, outcome) in survivors.into_iter().zip(evictor.ask(action::KEEP, &pages)?) {
+                let kept = any_turn(pager, space, &evictor).ask(action::KEEP, &pages)?;
+                for (index, outcome) in survivors.into_iter().zip(kept) {
                     outcomes[index] = outcome;
                 }
             }
@@ -126,9 +126,10 @@ impl Reclaimer<'_> {
         if pages.is_empty() {
             return Ok(Left::default());
         }
-        let channel = await_evictor(space);
-        let Some(evictor) = channel.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
-        let bay = evictor.bay();
+        let present = space.evictor();
+        let Some(evictor) = present.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
+        let turn = if action == action::MOVE { any_turn(self.pager, space, &evictor) } else { evictor.first_turn() };
+        let bay = turn.bay();
         // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
         // The evictor would take that one. A `REMAP` has events of its own, and takes no writable page.
         let steady = (action != action::REMAP && space.has_unregistered.load(SeqCst)).then(|| space.steady());
@@ -136,10 +137,9 @@ impl Reclaimer<'_> {
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        space.table().overdraft.command = (action == action::REMAP).then(|| (Instant::now(), Vec::new()));
-        let outcomes = bay.ask(action, &claim.pages);
-        space.table().overdraft.command = None;
-        drop((steady, channel));
+        let fill = || turn.fill(&bay, action, &claim.pages);
+        let outcomes = if action == action::REMAP { with_overdraft(space, &[], fill) } else { fill() };
+        drop((steady, turn, present));
         let outcomes = match outcomes {
             Ok(outcomes) => {
                 let stored = self.store(space, &claim.pages, &outcomes, caches, |index, data| bay.read(index, data))?;
@@ -182,9 +182,17 @@ impl Reclaimer<'_> {
     }
 }
 
-/// Sleeps until no other thread is using the evictor. A command takes far longer than is worth spinning for.
-fn await_evictor(space: &Space) -> MutexGuard<'_, Option<Arc<Evictor>>> {
-    space.evictor.lock().unwrap_or_else(PoisonError::into_inner)
+/// A filter that forbids reclaiming may forbid threads too.
+fn any_turn<'a>(pager: &Pager, space: &Space, evictor: &'a Evictor) -> Turn<'a> {
+    evictor.any_turn(|| !space.must_move_pages.load(SeqCst) && pager.spare_descriptors() > 0)
+}
+
+/// Gives a command that may wait for a fault, and that touches these pages. It needs the evictor's first thread.
+fn with_overdraft<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T) -> T {
+    space.table().overdraft.command = Some((Instant::now(), pages.into()));
+    let answer = command();
+    space.table().overdraft.command = None;
+    answer
 }
 
 /// Whether the kernel may be asked to reclaim this space's pages. With swap it would write out their neighbours.
@@ -217,12 +225,11 @@ fn survivors(space: &Space, pages: &[u64], outcomes: &[u8]) -> Vec<usize> {
 
 fn unshare(space: &Space, pages: &[u64]) {
     if !pages.is_empty()
-        && let Some(evictor) = &*await_evictor(space)
+        && let Some(evictor) = &*space.evictor()
     {
-        space.table().overdraft.command = Some((Instant::now(), pages.into()));
+        let turn = evictor.first_turn();
         // If the evictor has gone, the next command finds that out.
-        let _ = evictor.ask(action::UNSHARE, pages);
-        space.table().overdraft.command = None;
+        let _ = with_overdraft(space, pages, || turn.ask(action::UNSHARE, pages));
     }
 }
 

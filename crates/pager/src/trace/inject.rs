@@ -25,7 +25,7 @@ use super::shrink::Detour;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
 use super::{Handled, Hitch, Phase, Thread, Tracer, to};
 use crate::abi::{TRAP_CALL, area, job, trap};
-use crate::crew::lock;
+use crate::crew;
 use crate::evictor::Evictor;
 use crate::proc::{self, Layout};
 use crate::space::{Origin, addresses, pages};
@@ -374,7 +374,7 @@ impl Tracer {
                 self.copy_next(id)
             }
             Step::StartEvictor => {
-                let has_evictor = self.image(id).is_some_and(|image| lock(&image.space.evictor).is_some());
+                let has_evictor = self.image(id).is_some_and(|image| image.space.evictor().is_some());
                 let obstacle = match succeeded(now.rsi) {
                     Ok(()) => (!has_evictor).then_some(Obstacle::Uninspectable),
                     Err(error) => Some(match error.raw_os_error() {
@@ -396,7 +396,7 @@ impl Tracer {
         }
         if let Some(image) = self.image(id) {
             // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
-            lock(&image.space.evictor).take_if(|evictor| !evictor.has_process());
+            crew::write(&image.space.evictor).take_if(|evictor| !evictor.has_process());
             // Without an evictor, the clock counts the space's cold pages as pinned.
             image.space.under_clock.store(true, SeqCst);
             self.pager.make_room();
@@ -450,7 +450,7 @@ impl Tracer {
                 if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
                     let evictor =
                         Evictor::new(channel.into(), Arc::clone(&image.has_registered), image.space.origin.stub);
-                    *lock(&image.space.evictor) = Some(evictor.into());
+                    *crew::write(&image.space.evictor) = Some(evictor.into());
                 }
             }
             Stop::Spawned => {
@@ -458,7 +458,7 @@ impl Tracer {
                 if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
                     self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
                     self.helpers.add_evictor(evictor, id);
-                    lock(&self.images[&place].space.evictor).iter().for_each(|end| end.set_process(evictor));
+                    self.images[&place].space.evictor().iter().for_each(|end| end.set_process(evictor));
                 }
             }
             _ => {}

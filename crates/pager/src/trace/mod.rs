@@ -140,7 +140,7 @@ enum Phase {
     },
     /// It is the stub's launcher of an evictor.
     Launcher,
-    /// It is the evictor of the space in this place. It is traced only so that it dies with the pager.
+    /// It is a thread of the evictor of the space in this place. It is traced only so that it dies with the pager.
     Evictor(u32),
     Running,
     /// It is inside a call whose result matters.
@@ -401,6 +401,11 @@ impl Tracer {
             (Phase::Running, Stop::Paused) if is_held_back => Err(Hitch::Wait),
             (Phase::Finishing(_), _) if is_from_helper => self.follow_rest(id, Stop::Paused),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
+            (&Phase::Evictor(place), Stop::Spawned) => {
+                let thread = id.other()?;
+                self.threads.extend(thread.exists().then(|| (thread, Thread::new(thread, Phase::Evictor(place)))));
+                Ok(id.resume(Resume::Run(0))?)
+            }
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Substituting(_), _) => self.follow_substitute(id, stop),
             (Phase::Confining, _) => self.follow_seccomp(id, stop),

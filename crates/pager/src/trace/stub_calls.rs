@@ -59,14 +59,14 @@ pub const EVICT: &[Call] = &[
     ("nanosleep", libc::SYS_nanosleep, &[ADDRESS]),
     ("read", libc::SYS_read, &[0, ADDRESS, 1]),
     ("write", libc::SYS_write, &[0, ADDRESS, 1]),
-    ("exit", libc::SYS_exit, &[]),
+    ("exit_group", libc::SYS_exit_group, &[]),
     MAKE_WRITABLE,
     SOCKETPAIR,
     CLOSE,
     TRAP,
 ];
 
-/// Those with which an evictor has the kernel reclaim pages. It can do without them.
+/// Those with which an evictor has the kernel reclaim pages, and starts threads. It can do without them.
 pub const RECLAIM: &[Call] = &[
     ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 8, 0]),
     ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 23, 0]),
@@ -77,6 +77,7 @@ pub const RECLAIM: &[Call] = &[
     ("vmsplice", libc::SYS_vmsplice, &[3, ADDRESS, 1, 2]),
     ("sendmsg", libc::SYS_sendmsg, &[0, ADDRESS]),
     ("close", libc::SYS_close, &[2]),
+    ("clone", libc::SYS_clone, &[crate::abi::THREAD_FLAGS, ADDRESS]),
 ];
 
 /// Those that put a copy in the place of relocated pages.
