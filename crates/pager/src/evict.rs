@@ -16,13 +16,14 @@ use crate::crew::lock;
 use crate::pager::Pager;
 use crate::{Failure, PAGE_BYTES, growth};
 
-/// How long to pause when nothing can be evicted.
-const PAUSE: Duration = Duration::from_micros(200);
+/// How long to pause when nothing can be evicted. It doubles for as long as that lasts.
+const PAUSE_MIN: Duration = Duration::from_micros(200);
+const PAUSE_MAX: Duration = Duration::from_millis(3);
 const DISCARDS_AT_ONCE: usize = 8;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     let writer = write::Writer::open(pager)?;
-    let mut reclaimer = Reclaimer { pager, writer, data: vec![0; store::PIECE_PAGES * PAGE_BYTES] };
+    let mut reclaimer = Reclaimer { pager, writer, data: vec![0; store::PIECE_PAGES * PAGE_BYTES], pause: PAUSE_MIN };
     while !pager.reclaimers.is_disbanded() {
         reclaimer.step()?;
     }
@@ -34,6 +35,7 @@ struct Reclaimer<'a> {
     writer: write::Writer,
     /// The contents of the pages that are being stored.
     data: Vec<u8>,
+    pause: Duration,
 }
 
 impl Reclaimer<'_> {
@@ -51,9 +53,11 @@ impl Reclaimer<'_> {
             return Ok(());
         }
         let Some(Choice { space, relatives, victims, is_worth_caching }) = hand::choose(pager) else {
-            std::thread::sleep(PAUSE);
+            std::thread::sleep(self.pause);
+            self.pause = (2 * self.pause).min(PAUSE_MAX);
             return Ok(());
         };
+        self.pause = PAUSE_MIN;
         // The size of a batch follows the cap.
         for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
             growth::grow_ahead(pager);
