@@ -80,7 +80,34 @@ work oversubscribed five times. With no fault the same script gave 10 to 101.
   After an isolation it now gives every part as long again, up to 2 s, and then a whole silence timeout.
 - A refused promotion was retried for 3 s, so it could succeed after the reason had passed. The standby now withdraws it.
 
+## A rebuild that fills a link
+
+An audit saw one needless takeover during a rebuild. We brought it about on five 8-core machines: two with a switch, two with blades, and one with
+eight clients at 2,000 requests a second. One blade host's memory blades were killed and started again and again, so that 512 MiB moved back to it each time.
+With no limit on its link there was no takeover in three rounds. Then we capped that link at 300 Mbit/s.
+
+| Build | Seconds | Takeovers | Healthy blades declared dead | A rebuild took, s | Requests' median and longest, ms |
+| --- | --- | --- | --- | --- | --- |
+| 124d560 | 70 | 23 | 0 | None ended | Longest 3,657 |
+| A switch stays while it hears the host | 130 | 5 | **2** | 42 and 51 | 1,233 and 7,684 |
+| Rebuilds also pause, and pages count as signs of life | 130 | 0 | 0 | 17.5, four times | 4 and 535 |
+
+The link could carry a rebuild in 14.3 s. Each row is one run, with a kill every 20 s in the first and every 30 s in the others.
+
+**Wrong guess:** that heartbeats queued behind the pages. They were lost: their sockets had sent 3 to 27% of their bytes again, and TCP waits 200 ms, then 400, then 800.
+Only the active switch's links carry pages, so the standby looked better whichever switch it was, and each takeover began the rebuild afresh.
+The first change alone was worse in one way, since takeovers had at least emptied the link before anybody died.
+
+| Option | Why, or why not |
+| --- | --- |
+| Always wait a whole silence timeout before giving way | A real cut would cost a second, where it costs half of one. Not built. |
+| Pace a rebuild by its chunks' delays | A slow disk or a busy host would slow it too, and a short queue drops packets without delaying any. Not built. |
+| **Pause all rebuilds while a heartbeat is missing** | The link is empty by the time that TCP sends it again. A part that is really silent costs them at most its timeout. |
+
+We did not measure the pause without the other two rules. Tenants' own pages can fill a link too, and nothing pauses those, so all three stay.
+
 ## What is left
 
+- A rebuild still fills a slow link between pauses, and tenants' p99 was 260 ms meanwhile.
 - A slow link between the active switch and one host, with leases on time, causes no takeover. That host's requests are slow.
 - A link that is reset or refused counts as a crash, and gets no second opinion.

@@ -55,3 +55,6 @@ That and checks every 10 ms in place of 15 took the cache's longest request from
 A fixed limit on latency would move every copy of a rack whose disks are all slow. So a copy is compared only with its mirror, which
 gets the same writes. Dropping the slow copy at once would end the stalls sooner, but would leave one copy for as long as the rebuild
 takes. It stays until the new one is whole, and flushes are slow until then.
+
+A slow link looks the same as a slow disk, and copies moved to the other disk of the same host. Leaving that host does help, so the link still counts.
+But no copy now moves to a blade whose heartbeats take over 20 ms, since those wait for no disk. Only the simulator has shown this.

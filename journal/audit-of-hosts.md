@@ -78,7 +78,8 @@ from 6ad22e0. `chaos` ran with seeds 27 and 29, for 3.0 M operations each. All p
 
 ## Findings
 
-None breaks a numbered promise, and none is fixed.
+None breaks a numbered promise, and the table gives each as it was found. The needless takeover [has been mended](a-second-opinion.md#a-rebuild-that-fills-a-link), and so has
+[the move behind a slow link](a-silent-blade.md#slow-disks).
 
 | Finding | Cause |
 | --- | --- |

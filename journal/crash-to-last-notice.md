@@ -123,3 +123,25 @@ pairs of runs gave 70, 74 and 89 ms.
 profile, freezing filled every core for about 25 ms, the ruling took one thread about 30, much of it in page faults, and the
 signals filled the cores for 20 more. A held pager that slept until its verdict, and so did not wake for its threads' stops
 (`9fc1139`), gave 83, 95 and 215 ms against those 82, 92 and 108, and was removed.
+
+## Two small changes that work only together
+
+A profile of 750 programs on 8 cores, which is as many to a core as 3,000 on 32, showed two things. Each pager woke a second time to handle its threads' stops, ahead of
+pagers that had yet to freeze. And both the freezing and the signals ended in a tail of 15 to 20 ms, in which a few pagers queued on some cores while pipelines polled on the
+others. The kernel moves no work to a core that looks busy.
+
+These are medians over ten machines, each of three runs, in random order.
+
+| Build | Kill to last notice, ms |
+| --- | --- |
+| Neither | 75 |
+| Pipelines do not poll | 69 |
+| A held pager sleeps until its verdict | 70 |
+| **Both** | 60 |
+| Both, without the short slices | 59 |
+
+The sleep is what `9fc1139` had tried alone. Library tasks gained nothing: 23 ms either way. The short slices stay for busy machines.
+
+**50 ms is still out of reach for 3,000.** With 1,500 programs, under the profiler, the steps that one thread does came to 33 ms: 10 for the switch's domain, 12 to send and commit the
+proposal, 7 for the ruling and 4 to deliver it. They grow with the tasks and not with the cores, and over a third of the replicas' time was page faults. Freezing and signalling then add about
+30 ms at 94 programs to a core. Two ideas were not built: confirming through the gate, which would spare the processor a wake-up for each task, and a reserve of touched heap in each replica.

@@ -1,7 +1,7 @@
 # Failures on an overloaded host
 
-The false deaths came from priority inversion, which a watchdog now ends. The stalls were queues on far too few cores, and
-[they remain](#what-is-left).
+The false deaths came from priority inversion, which a watchdog now ends. The stalls are queues on far too few cores. Timers made
+them [longer than they had to be](#what-a-starved-rack-spent-its-share-on).
 
 ## What happened at 0eb7bde
 
@@ -78,11 +78,57 @@ filled the host's tunnel, but we did not measure the loss. Beside such a neighbo
 
 **Wrong guess:** that the new build was three times slower here on one host. The two figures came from different machines.
 
+## What a starved rack spent its share on
+
+`scripts/bench-starved.py --seconds 15` is the small scene. The rack's session gets 0.4 of 8 cores, and used all of that: 0.26 in its tasks and 0.15 in its lanes.
+Real-time threads took 0.13 besides. So its rate is its share over the cost of a request, and a request cost about 95 µs, mostly in the kernel's waking of cold threads.
+A task was scheduled nearly three times for each request. One of those was a timer: a port woke every 100 ms while it waited, and here every answer took longer.
+
+Single runs differ by a third, so each comparison ran once on each of 16 machines, in random order. Cells are medians. All but the released builds lack link-time optimisation.
+
+| Comparison | Build | Requests a second, of 7,500 | Longest stall, s |
+| --- | --- | --- | --- |
+| 1 | With the port's timer | 4,300 | 10.6 |
+| 1 | **A port sleeps until a request is a second old** | 5,400 | 10.0 |
+| 1 | That, and pipelines never poll | 5,300 | 11.1 |
+| 1 | That, and no limit for a tenant on a shared pipeline | 5,700 | 8.5 |
+| 1 | That, and no checks for late answers | 6,100 | 7.7 |
+| 2 | The port sleeps | 5,300 | 9.4 |
+| 2 | That, and all groups check at the same moments | 5,600 | 9.0 |
+| 2 | That, and no writes are held for a silent copy | 5,700 | 8.6 |
+| 2 | That, and no second fetches | 5,900 | 7.9 |
+| 2 | **That, and a check that comes late puts off the next** | 5,800 | 7.5 |
+| 3 | 6ad22e0 | 5,300 | 8.0 |
+| 3 | 124d560 | 4,900 | 9.5 |
+| 3 | **Both changes** | 6,000 | 7.9 |
+
+The limit for a tenant stays, because it keeps a quiet neighbour's requests short. Ports that never poll halved the rate, in two runs with the timer.
+
+**Our first runs measured the benchmark.** The spinners began while it was still starting its 2,500 threads, so the last threads began after the spell, and both
+builds' longest stall was the whole of it. The earlier figures of 21 to 31 s against 7 to 13 had no script, and may have had the same fault. We never saw so wide a gap.
+
+## The whole scene, once more
+
+Four 8-core machines each ran a quarter for 200 s, as above: the audit with seed 801 or 802, and two of `chaos`'s seeds 9401 to 9406, with the simulator, the 2,500 tasks and two
+racks of `gaps` beside them. The test suite was left out. We ran it with both changes, and again at 83d3950. No checker failed in either, and nobody died needlessly.
+
+| What | First | At 83d3950 |
+| --- | --- | --- |
+| Load average, at most | 724 to 860 | 230 to 1,143 |
+| Cores in real time, on average | 2.6 to 2.7 | 1.8 to 2.7 |
+| `chaos`'s longest notice, ms | 45 | 36 |
+| The spinners' rack's longest stall, s | 7 to 21 | 0.5 to 10 |
+| The same for the 2,500 tasks | 50 to 75 | 3 to 95 |
+
+Those stalls count from when a request was due, so they are backlogs. No request reached its deadline.
+
+**The notices that took over a second** on small hosts are their tasks' own waits. `bench fate` offers 40,000 writes a second, and a host that cannot do so many has all 3,000 tasks
+runnable. On two cores, which did 11,000 to 18,000, the rack delivered the last notice after 25 and 26 ms, and the last task read it after 1.6 s. 6ad22e0 took 1.2 and 1.5 s. On four
+cores, at the edge, this build took 76 and 454 ms, with delivery after 12, and 6ad22e0 78 and 480. They count as misses.
+
 ## What is left
 
-- **A starved rack falls further behind than 6ad22e0 did.** Alternated in the small scene, its longest stall was 21 to 31 s against 7 to 13. In runs of 15 s, development builds
-  took 13 to 14 s. That fell to 11 to 13 without [late reads' checks](a-silent-blade.md), to 10 to 12 with tenants' accounts 16 times as large, and to 8 to 10 with both, in two runs each.
-  6ad22e0 took 3 to 7. Both mechanisms hold requests back from a blade that answers late, and a starved blade needs large batches. Neither has been changed.
+- A rack that is offered more than its share of the cores can do still falls behind for as long as that lasts.
 - The watchdog follows each part's control thread. A replica's Raft threads have none.
 - A part that was declared dead waits for all its threads to get a core before it can start afresh. That took up to 1.8 s.
 - The pager that was killed for not answering did not recur.
