@@ -49,6 +49,7 @@ seals and System V segments cannot live on it, and an ordinary user cannot mount
 | `process_vm_readv` | It waits. |
 | Pins: `O_DIRECT`, io_uring, `process_vm_writev`, `--map` | A hole ignores pins. The call that makes one possible stops all eviction first, for good. |
 | Pins: devices, FUSE and other file systems that may read directly, registered memory | Checked at the mapping, at each `open` with `O_RDWR` and without `O_CREAT`, and twice a second. |
+| Pins: an outsider's `process_vm_writev` | Its first fault stops all eviction. Without that, 6 of 1,233 writes of 16 pages were lost, and 32 of 112 of 512 pages. With it, none of 290,000 was. |
 | Core dumps | Every page comes back first. |
 | A memfd's `read`, `write`, `splice`, `sendfile`, `fallocate`, `ftruncate`, `lseek` and seals; its descriptor in a socket, in a ring or outside the task; a private, read-only, small or foreign mapping of it | All of them need the tenant's open file. The pager puts a `flock` on that, and maps another. Paging begins only when the lock has gone, and if nobody has opened the file again. |
 | `/proc/PID/map_files`, and the pager's `/proc/PID/fd` | The pager has a lease, so `open` waits while every page comes back. If the task ends first, the file is cut to nothing. |
@@ -74,7 +75,7 @@ A futex call that is not private took 39 µs on a busy host, against 0.4.
 
 ## What is left
 
-- **Pins that the pager does not see can lose a write.** Those are an outsider's `process_vm_writev`, and a direct read through a
+- **Pins that the pager does not see can lose a write.** Those are an outsider's writes before its first fault, and a direct read through a
   descriptor that the survey has yet to find. We found no call that refuses a pinned shared page as `UFFDIO_MOVE` refuses a private
   one. Migration does, but new pins would have to be kept off until the hole is made, by write protection in every process. That was not built.
 - A memfd whose descriptor stays open, as in QEMU, stays local. A filter cannot tell its `read` from others.

@@ -11,6 +11,7 @@ mod evict;
 mod hold;
 mod object;
 mod serve;
+mod writers;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -40,6 +41,7 @@ pub struct Objects {
     /// Their pages that are local, and those of them that may be evicted.
     local: AtomicI64,
     evictable: AtomicI64,
+    writers: writers::Writers,
 }
 
 /// The part of an object that one mapping shows.

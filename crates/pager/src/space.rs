@@ -282,6 +282,9 @@ impl Space {
                         lock(&self.faulters).insert(thread);
                     }
                     self.pager.parallelism.record_fault(thread);
+                    if write {
+                        self.pager.objects.note_writer(self, thread);
+                    }
                 }
                 Message::Unmap(addresses) => self.follow_unmapping(pages(addresses)),
                 // The evictor takes unwritable pages this way, and answers for them itself.

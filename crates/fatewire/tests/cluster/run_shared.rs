@@ -144,6 +144,17 @@ fn a_core_dump_has_the_shared_pages_that_were_remote() {
 }
 
 #[test]
+fn shared_memory_stays_local_once_an_outsider_writes_to_it() {
+    let cluster = Cluster::up_with(SMALL);
+    let mut run = start_scene(&cluster, "4MiB", "is_written_from_outside");
+    wait_until("its address", || run.stderr().ends_with('\n'));
+    output(cluster.program(cluster.scratch("shared")).args(["writes_from_outside", &run.stderr()])).ok();
+    wait_until("the reason", || run.stderr().contains("outside the task has written"));
+    go_on(&mut run);
+    assert!(run.finish().ok().ends_with("right\n"));
+}
+
+#[test]
 fn unmapped_shared_memory_frees_its_remote_pages() {
     let cluster = Cluster::up_with(SMALL);
     let mut run = start_scene(&cluster, "4MiB", "unmaps");

@@ -381,6 +381,19 @@ static void crashes(void) {
     abort();
 }
 
+static void is_written_from_outside(void) {
+    char *memory = chill(memset(share(BYTES), 1, BYTES), PAGES);
+    dprintf(2, "%d %zu\n", getpid(), (size_t)memory);
+    wait_for_input();
+    must_stay_local(memory);
+}
+
+/* This one runs outside the task, and is given what that one printed. */
+static void writes_from_outside(void) {
+    struct iovec here = {fill(map(BYTES, 0), PAGES), BYTES}, there = {(char *)atol(strchr(file_name, ' ')), BYTES};
+    MUST(process_vm_writev(atoi(file_name), &here, 1, &there, 1, 0) == BYTES);
+}
+
 static void unmaps(void) {
     char *memory = chill(fill(share(LARGE), LARGE / PAGE), LARGE / PAGE);
     wait_for_input();
@@ -404,7 +417,7 @@ static void fills_a_segment_and_a_memfd(void) {
 
 #define SCENE(name) {#name, name}
 static const struct { const char *name; void (*play)(void); } scenes[] = {
-    SCENE(forks_past_the_limit), SCENE(forks_after_forbidding_inspection), SCENE(attaches), SCENE(crashes),
+    SCENE(forks_past_the_limit), SCENE(forks_after_forbidding_inspection), SCENE(is_written_from_outside), SCENE(writes_from_outside), SCENE(attaches), SCENE(crashes),
     SCENE(unmaps), SCENE(fills_a_segment_and_a_memfd),
     SCENE(every_kind_of_anonymous_mapping_is_paged), SCENE(a_child_keeps_what_its_parent_has_unmapped),
     SCENE(children_that_exec_or_are_killed_leave_it_whole), SCENE(a_removal_is_followed_as_far_as_it_gets),
@@ -418,7 +431,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_device_that_is_opened_for_a_moment_keeps_it_local), SCENE(a_request_for_huge_pages_keeps_it_local),
     SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
 };
-enum { UNLISTED = 6 };
+enum { UNLISTED = 8 };
 
 int main(int count, char **arguments) {
     program = arguments[0], file_name = arguments[count - 1];

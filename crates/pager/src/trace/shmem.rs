@@ -48,6 +48,8 @@ pub enum Reason {
     UnpagedProcess,
     #[error("a process has opened its file in /proc, or holds on to the memory of one that has ended")]
     Outsider,
+    #[error("a process outside the task has written to the task's memory")]
+    OutsideWriter,
     #[error("paging it needs Linux 6.11")]
     OldKernel,
     #[error("the pager could not follow it: {0}")]

@@ -81,6 +81,10 @@ impl Tracer {
     }
 
     fn notice_outsiders(&mut self) {
+        if self.pager.objects.has_outside_writer() {
+            // No thread waits for the evictions that are under way.
+            let _ = self.bar_shared(Reason::OutsideWriter);
+        }
         for object in self.pager.objects.all() {
             if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && !object.memory.is_leased() {
                 self.bring_back(object);
