@@ -161,6 +161,35 @@ def go(inputs: Path, scale: float) -> Job:
     return Job(["env", "GOMAXPROCS=4", str(inputs / "records"), str(int(200_000 * scale))])
 
 
+def clang(inputs: Path, _: float) -> Job:
+    """GoogleTest's own sources, which differ much in size, four at a time."""
+    source = Path("/usr/src/googletest")
+    units = [unit for unit in sorted(source.glob("*/src/*.cc")) if not unit.stem.endswith(("-all", "_main"))]
+    folders = " ".join(f"-I{source}/{name}{sub}" for name in ("googletest", "googlemock") for sub in ("", "/include"))
+    rules = [f"all: {' '.join(f'{unit.stem}.o' for unit in units)}\n\tcksum $^"]
+    rules += [f"{unit.stem}.o:\n\tclang++ -O1 {folders} -c {unit} -o $@" for unit in units]
+    (inputs / "Makefile").write_text("\n".join(rules))
+    return Job(["make", "-sj4", "-f", str(inputs / "Makefile")])
+
+
+def polars(_: Path, scale: float) -> Job:
+    """A log of visits in which few users make most of them: groups, joins and sorts."""
+    script = f"""
+import polars as pl
+def draw(salt): return (pl.col("id").hash(salt) % 1_000_000).cast(pl.Int64)
+visits = pl.select(id=pl.int_range({int(12_000_000 * scale)})).with_columns(
+    user=draw(1) * draw(2) // 1_000_000 * draw(3) // 1_000_000, day=draw(4) % 90, ms=draw(5) % 5000)
+users = pl.select(id=pl.int_range(1_000_000)).select(user="id", country=draw(6) * draw(7) // 10**10)
+for week in range(8):
+    recent = visits.lazy().filter(pl.col("day") >= 90 - 7 * (week + 1))
+    by_country = recent.join(users.lazy(), on="user").group_by("country").agg(pl.len(), pl.col("ms").sum())
+    print(by_country.sort("country").collect().rows())
+    by_user = recent.group_by("user").agg(pl.col("ms").sum(), pl.col("day").n_unique())
+    print(by_user.sort("ms", "user").tail(5).collect().rows())
+"""
+    return Job(["env", "POLARS_MAX_THREADS=4", sys.executable, "-c", script])
+
+
 def sqlite(_: Path, scale: float) -> Job:
     script = f"""
 CREATE TABLE t(id INTEGER PRIMARY KEY, k, v);
@@ -215,7 +244,8 @@ JOBS: dict[str, Callable[[Path, float], Job]] = {
     "redis": lambda inputs, scale: Cache("redis", inputs, scale).job(),
     "redis-bgsave": redis_saving,
     "memcached": lambda inputs, scale: Cache("memcached", inputs, scale).job(),
-    **{job.__name__: job for job in (gcc, rustc, sandbox, duckdb, java, go, sqlite, python, sort, configure, large)},
+    **{job.__name__: job for job in (gcc, clang, rustc, sandbox, duckdb, polars)},
+    **{job.__name__: job for job in (java, go, sqlite, python, sort, configure, large)},
 }
 
 

@@ -29,33 +29,36 @@ def tarantool(inputs: Path, scale: float) -> Job:
     return Job(["tarantool", str(PROGRAMS / "cache.lua")], client)
 
 
-def clang(inputs: Path, _: float) -> Job:
-    """GoogleTest's own sources, which differ much in size, four at a time."""
-    source = Path("/usr/src/googletest")
-    units = [unit for unit in sorted(source.glob("*/src/*.cc")) if not unit.stem.endswith(("-all", "_main"))]
-    folders = " ".join(f"-I{source}/{name}{sub}" for name in ("googletest", "googlemock") for sub in ("", "/include"))
-    rules = [f"all: {' '.join(f'{unit.stem}.o' for unit in units)}\n\tcksum $^"]
-    rules += [f"{unit.stem}.o:\n\tclang++ -O1 {folders} -c {unit} -o $@" for unit in units]
-    (inputs / "Makefile").write_text("\n".join(rules))
-    return Job(["make", "-sj4", "-f", str(inputs / "Makefile")])
+def gobuild(inputs: Path, _: float) -> Job:
+    """Go's toolchain rebuilds a part of its library, with four compilers that each have threads and a collector."""
+    imports = "".join(f'import _ "{name}"\n' for name in ("encoding/json", "go/types", "regexp", "text/template"))
+    (inputs / "main.go").write_text(f"package main\n{imports}func main() {{}}\n")
+    build = f'GOCACHE="$PWD/cache" GOMAXPROCS=4 CGO_ENABLED=0 go build -a -trimpath -o built {inputs}/main.go'
+    return Job(["sh", "-c", f"{build} && cksum built"])
 
 
-def polars(_: Path, scale: float) -> Job:
-    """A log of visits in which few users make most of them: groups, joins and sorts."""
+def datafusion(_: Path, scale: float) -> Job:
+    """Orders in which few customers place most of them: joins, groups, a window and distinct counts."""
     script = f"""
-import polars as pl
-def draw(salt): return (pl.col("id").hash(salt) % 1_000_000).cast(pl.Int64)
-visits = pl.select(id=pl.int_range({int(12_000_000 * scale)})).with_columns(
-    user=draw(1) * draw(2) // 1_000_000 * draw(3) // 1_000_000, day=draw(4) % 90, ms=draw(5) % 5000)
-users = pl.select(id=pl.int_range(1_000_000)).select(user="id", country=draw(6) * draw(7) // 10**10)
-for week in range(8):
-    recent = visits.lazy().filter(pl.col("day") >= 90 - 7 * (week + 1))
-    by_country = recent.join(users.lazy(), on="user").group_by("country").agg(pl.len(), pl.col("ms").sum())
-    print(by_country.sort("country").collect().rows())
-    by_user = recent.group_by("user").agg(pl.col("ms").sum(), pl.col("day").n_unique())
-    print(by_user.sort("ms", "user").tail(5).collect().rows())
+import datafusion
+db = datafusion.SessionContext(datafusion.SessionConfig().with_target_partitions(4))
+def show(query): print(db.sql(query).to_pydict())
+show('''CREATE TABLE orders AS SELECT value AS id,
+        (value * 7919 % 1009) * (value * 104729 % 1013) * (value * 31 % 997) / 2000 AS customer,
+        value * 613 % 365 AS day, value * 2654435761 % 90001 AS cents, md5(value::TEXT) AS note
+        FROM range({int(8_000_000 * scale)})''')
+show("CREATE TABLE customers AS SELECT value AS customer, value * 7907 % 199 AS town FROM range(500000)")
+for month in range(8):
+    show(f'''SELECT town % 5 AS area, sum(cents), max(note) FROM orders JOIN customers USING (customer)
+             WHERE day / 30 <> {{month}} GROUP BY area ORDER BY area''')
+    show(f'''SELECT customer, sum(cents) AS spent, count(DISTINCT day) FROM orders WHERE day / 90 = {{month % 4}}
+             GROUP BY customer ORDER BY spent DESC, customer LIMIT 5''')
+    show(f'''SELECT sum(id) FROM (SELECT id, rank() OVER (PARTITION BY day ORDER BY cents, id) AS place
+             FROM orders WHERE day / 30 = {{month}}) WHERE place < 10''')
 """
-    return Job(["env", "POLARS_MAX_THREADS=4", sys.executable, "-c", script])
+    return Job(["env", "TOKIO_WORKER_THREADS=4", sys.executable, "-c", script])
 
 
-OTHERS: dict[str, Callable[[Path, float], Job]] = {job.__name__: job for job in (varnish, tarantool, clang, polars)}
+OTHERS: dict[str, Callable[[Path, float], Job]] = {
+    job.__name__: job for job in (varnish, tarantool, gobuild, datafusion)
+}

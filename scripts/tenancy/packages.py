@@ -16,6 +16,7 @@ DEBIAN = {
     "gcc": {"bin/g++": "g++"},
     "java": {"bin/javac": "default-jdk-headless"},
     "go": {"bin/go": "golang-go"},
+    "gobuild": {"bin/go": "golang-go"},
     "sqlite": {"bin/sqlite3": "sqlite3"},
     "varnish": {"sbin/varnishd": "varnish"},
     "tarantool": {"bin/tarantool": "tarantool"},
@@ -24,7 +25,7 @@ DEBIAN = {
     "tls": {"bin/ip": "iproute2"},
 }
 ALWAYS = {"bin/cc": "gcc", "bin/make": "make", "bin/pip": "python3-pip"}
-PYPI = ["duckdb", "polars"]
+PYPI = ["datafusion", "duckdb", "polars"]
 
 
 def install(names: list[str]) -> None:
