@@ -128,9 +128,22 @@ impl Background {
     }
 }
 
+thread_local! {
+    /// Whether this thread's test has killed a program by dropping it.
+    static HAS_KILLED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Whether `down` succeeded, or failed only for tasks that the test may have killed just before it.
+fn is_clean_down(down: &std::process::Output) -> bool {
+    let stderr = String::from_utf8_lossy(&down.stderr);
+    let was_killed = |line: &str| line.ends_with("died while it was stopping (its connection ended without a close)");
+    down.status.success() || (HAS_KILLED.get() && !stderr.is_empty() && stderr.lines().all(was_killed))
+}
+
 impl Drop for Background {
     fn drop(&mut self) {
         if self.is_running() {
+            HAS_KILLED.set(true);
             let _ = rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL);
             let _ = self.child.wait();
             if std::thread::panicking() {
@@ -392,6 +405,6 @@ impl Drop for Cluster {
             self.print_logs();
         }
         let down = self.command(&["down"]).output();
-        assert!(std::thread::panicking() || down.as_ref().is_ok_and(|down| down.status.success()), "down: {down:?}");
+        assert!(std::thread::panicking() || down.as_ref().is_ok_and(is_clean_down), "down: {down:?}");
     }
 }
