@@ -12,7 +12,7 @@ that each miss every 25 µs, eviction would have 6 µs for a page.
 | --- | --- | --- |
 | Splice the victims into a pipe, and discard them with one call | 2 µs a page in a prototype, which lost 112 of 48,328 direct reads | No. No list of descriptors covers every pin. |
 | Free them lazily, copy them, and have the kernel reclaim them | 4.7 µs a page in a prototype, when half of a chunk goes | Chosen. The kernel drops only a page that is clean and has no other reference. |
-| Take the copy from the pipe | Not built | A write may replace a shared page after it has been spliced. The pipe only holds the pages, and the copy comes from the mapping. |
+| Take the copy from the pipe | Built [later](#a-second-pass) | A write may replace a shared page after it has been spliced. The pipe only holds the pages, and the copy comes from the mapping. |
 | Leave survivors lazily freed, and fetch one that has vanished from its slot | Not built | A pinned page can change without becoming dirty. It would also give "local but missing" two meanings. |
 | Make each survivor dirty with a futex operation that adds zero | | Chosen. It is atomic, and fails at once if the page has gone. |
 | Keep the userfaultfd's event for discards | Not built | The evictor would wait for an event for each page. Discards are traced instead, with two stops. |
@@ -62,9 +62,33 @@ the pager's own memory, which counts against the cap: each reclaimer has a port,
 | Up to six reclaimers with batches of 256: overhead in pages · slowdown | 11,000 · 2.2 | 9,400 · 1.6 | 15,100 · 2.4 | 9,100 · 1.35 |
 | Two with batches of 128 | 3,200 · 1.8 | 2,600 · 1.2 | 7,800 · 2.1 | 2,000 · 0.9 |
 
+## A second pass
+
+Counters in the pager showed that Go's threads spent 22% of their stalled time waiting for room, and 27% on reads that took over 30 µs,
+most of them behind a batch of writes. The pager's own memory was a fifth of the cap, at 2 MiB for each thread. These are single runs at 25% local
+on 14 cores of a busy machine, each against the run just before it.
+
+| Change | Before | After | Verdict |
+| --- | --- | --- | --- |
+| The evictor lends freed pages through a pipe, and they are stored 16 at a time | Go 6.9 s | 5.95 s | Kept. It saves a copy, and the batch's buffer. |
+| At most 32 writes or early reads in flight for each thread | 5.95 s | 5.53 s | Kept. Own memory fell from 3,500 pages to 2,600. |
+| Batches of 256, which no longer cost memory | 5.53 s | 5.44 s | Kept |
+| A waiting fault is retried every 10 µs, not at once, and runs go to the kernel as one range | Polars 12.1 s | 10.9 s | Kept. A fifth of the servers' time had gone into trying locks. |
+| An evictor gets up to three threads once commands queue | Java 7.1 s | 6.2 s | Kept. Waits for room fell from 8.6 to 3.3 s. |
+| A reserve of a twelfth of the cap, not a 32nd | Polars 10.2 s | 14.8 s | No. It made a quarter more faults. |
+| Spans that cover their whole chunk, and reclaiming all but long runs | Java 6.2 s | 6.4 s | No |
+| Letting a thread sleep when it waits for a long stream | Polars 7.9 s | 7.3 s | No. Java went from 8.2 to 8.6 s, and a server limit changed too. |
+
+We had rejected taking the copy from a pipe, because a write may replace a page after it has been spliced. It is safe if the pages are spliced twice: once to hold
+them, and again after they have been freed. A page that replaces one of those is dirty, and survives.
+
+Each thread of an evictor has bays of its own. The command that empties a bay has no answer, so another thread could otherwise fill the bay first, and lose the pages.
+
+**A wrong guess:** that flushes were slow because held threads have their interrupts off. With no holds at all, a flush still took about 50 µs here, and
+freeing a batch took 830 µs against 800. The largest gain was not in eviction at all, but in [evicting less](paying-for-guesses.md).
+
 ## What is left
 
-- Java is still bound by eviction. It evicts 1.8 to 2 million pages for 800,000 faults, and its overhead takes a quarter of its cap.
 - Direct reads on CIFS pin their pages and never mark them dirty, so such a descriptor stops eviction, as on NFS. Moving would be safe.
 - A ring that was made outside the task could discard memory with no call that the tracer sees. Its remote pages would keep their contents.
 - A discard of one page took 89 and 119 µs, against 15 and 17 with the event. One stop would do for a range with no remote page, if the

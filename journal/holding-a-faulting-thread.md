@@ -69,13 +69,12 @@ Single runs at 25% local on 16 cores, beside other work, in seconds and processo
 - **We turned the compressed cache off for a near rack without timing a compiler.** The evidence was a crowd, and caches whose values do not
   compress. A clang build that nobody had tuned to then took 6.0 M faults and [10.8 times native, against 4.9](the-fault-path-measured.md).
   We blamed the cache, but forcing it on did not help. In one run of each, side by side on 16 cores each, the build took 9.95 times native with
-  the cache off, and with it on had not finished when both were cut off. The lost write marks and the denser victims are the next suspects, and are untested.
+  the cache off, and with it on had not finished when both were cut off. The cause was [memory that could not be paged](relocated-tables.md).
 
 ## What is left
 
-- **Threaded programs are bound by eviction.** Go's threads miss 65,000 times a second, and its one evictor is busy for 70 to 80% of
-  the time. A quarter of that is spent waiting for held cores to take a TLB flush. The spin could move to an `fentry` program on
-  `handle_userfault`, where interrupts are on, with the perf event only posting the address. That is untried. It hooks the whole
-  host, and the kernel allows 38 programs on one function.
+- **A held thread still delays TLB flushes.** We wrote a second program for the entry of `handle_userfault`, where interrupts are on, with the perf event only
+  posting the address. This kernel refuses to load a tracing program, even for root, so it never ran and we left it there. A run with no holds at all
+  showed that it could have saved at most a seventh of the time of an eviction.
 - **A crowd gains little.** Eight tenants on eight cores took 10.4 times native, and 11.6 with polling off, when the cores were half idle and each
   miss was a chain of six wake-ups. Only a tenant, its server and its lane on one core would avoid those. These were single runs.

@@ -1,0 +1,35 @@
+# Paging the loader's relocated tables
+
+## The problem
+
+Once the cap covered all that a task costs its host, a clang build at 25% local went from 4.9 to 10.8 times its native time. We blamed the
+compressed cache, then the lost write marks, then the classing of writes as scans. Counters showed the cause in one run: under a cap of
+12,544 pages, four compilers had 11,500 that were not paged. Paged memory was down to its floor, a quarter of the cap.
+
+They were the tables that the dynamic loader relocates and then makes read-only: 7.4 MiB in `libLLVM` and 2.5 in `libclang-cpp`, for each process.
+They are written pages of a private file mapping, and a userfaultfd cannot be asked for missing pages there.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Leave them out of the cap, as before | No. The cap would be untrue. |
+| Turn every writable private file mapping into anonymous memory as it is made | No. It reads whole files, charges clean pages, and changes what a discard restores. |
+| Copy them at the loader's `mprotect` | Not built. Each start of clang would pay for 2,500 pages, also where everything fits. |
+| Have the tracer store them, and map an empty range in their place | Not built. The tracer must not wait for the rack, and a failed registration would leave zeros. |
+| **Have the stub copy them once the task has had to evict, and page the copy** | Chosen. If any step fails, nothing has changed. |
+
+Only a process with one thread is treated, since another thread could unmap the library between the look and the copy. Only a read-only mapping that follows
+code from the same file is, since a program may write a mapping of its own and later discard it to get the file's contents back.
+
+Unwritable pages are evicted by `mremap`, at 450 to 800 µs for each run. So one that comes back now lives as long as the clock allows, and is kept out of the
+batches that are reclaimed, where it had sent all the pages after it down the slow path.
+
+## What it gained
+
+Four clang processes at 25% local, single runs: 33.2 s and 1,445,000 faults before, and 9.7 s and 566,000 after. Natively they take 1.6 s. The first run also lacked the
+[smaller buffers](evicting-in-batches.md#a-second-pass), which gave back 400 pages. The copies gave back 10,300.
+
+## What is left
+
+Java has 10 MiB of such pages in its class archive, which stays writable while many threads run. Polars has 2.8 MiB and several threads. Both still pay for them.
