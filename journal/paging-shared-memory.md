@@ -60,16 +60,22 @@ seals and System V segments cannot live on it, and an ordinary user cannot mount
 
 If a page is ever found in a hole that stands for a remote one, the task is ended with that cause.
 
+The tests were run with each of nine mechanisms taken out in turn, and failed each time: reading after the hole is made, following
+removals, following `mremap`, the lease, bringing a whole object back, holding single pages, keeping an object local, the memfd's lock,
+and waiting for a segment's id. The rules for huge pages on the host, for a dead process's reader and for kernels before 6.11 have no test.
+
 ## What it costs
 
 `scripts/bench-postgres.py --scale 20`, with four clients and runs of 2 s, on 14 cores with the rack. The native server takes 337 MiB.
 Local memory is the kernel's count for the server's processes and the pager.
 
-| Local | MiB, of the cap | Reads: rate · slowdown | TPC-B: rate · slowdown |
-| --- | --- | --- | --- |
-| Native | 337 | 40,813 | 5,834 |
-| 50% | 165 of 168 | 16,071 · 2.5 | 4,329 · 1.35 |
-| 25% | 82 of 84 | 9,934 · 4.1 | 2,643 · 2.2 |
+| Local | MiB, of the cap | Reads a second | Slowdown | TPC-B a second | Slowdown |
+| --- | --- | --- | --- | --- | --- |
+| Native | 337 | 33,600 to 36,600 | | 4,890 to 5,060 | |
+| 50% | 152 to 165, of 168 | 15,800 to 17,200 | 2.0 to 2.3 | 3,510 to 3,760 | 1.3 to 1.4 |
+| 25% | 82, of 84 | 8,580 to 8,990 | 3.9 to 4.1 | 2,860 to 2,940 | 1.7 to 1.8 |
+
+Those are three runs at commit 45912ed, with `fsync` off. One run at an earlier commit gave 2.5 and 4.1 for reads, and 1.35 and 2.2 for TPC-B.
 
 A futex call that is not private took 39 µs on a busy host, against 0.4.
 
