@@ -50,6 +50,17 @@ fault, since it has to share its cores with threads that poll.
 **Wrong guess:** that each group could find out for itself. A cache has several stripes, so a pipeline's groups now share what they find.
 That and checks every 10 ms in place of 15 took the cache's longest request from 155 in one run to the figures above.
 
+**The cache's stall beside a load is mostly a backlog.** These are its longest requests at 83d3950, as the range of four 8-core machines' medians of three runs.
+
+| Other load, operations a second | No fault, ms | A silent blade, ms |
+| --- | --- | --- |
+| 1,000 | 7 to 14 | 25 to 58, and 87 at worst |
+| 100,000 | 28 to 312 | 45 to 342 |
+| 500,000 | 27 to 340 | 147 to 508 |
+
+An earlier build, on two slower machines, took 1.3 and 1.4 s in the last cell. There the lanes and the load's clients used about six cores, and the cache and its pager wanted nearly two. The cache's workers waited for a
+core up to four times as long as they ran, with or without the fault, and they kept running through the silence. Nothing was changed for this: it takes cheaper faults, or more cores.
+
 ## Slow disks
 
 A fixed limit on latency would move every copy of a rack whose disks are all slow. So a copy is compared only with its mirror, which

@@ -145,3 +145,5 @@ The sleep is what `9fc1139` had tried alone. Library tasks gained nothing: 23 ms
 **50 ms is still out of reach for 3,000.** With 1,500 programs, under the profiler, the steps that one thread does came to 33 ms: 10 for the switch's domain, 12 to send and commit the
 proposal, 7 for the ruling and 4 to deliver it. They grow with the tasks and not with the cores, and over a third of the replicas' time was page faults. Freezing and signalling then add about
 30 ms at 94 programs to a core. Two ideas were not built: confirming through the gate, which would spare the processor a wake-up for each task, and a reserve of touched heap in each replica.
+
+Alternated three times on each of four machines, the same 750 programs took 50 ms at 124d560 and 41 at 83d3950, in medians. The worst runs took 69 and 66. We have no such pair for 3,000 on 32 cores.
