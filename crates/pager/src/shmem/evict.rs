@@ -22,7 +22,7 @@ const CHUNKS_PER_BATCH_MAX: usize = 16;
 pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {
     // Each kind of memory gives up batches in proportion to its size, so that all hands turn at about the same rate.
     let evictable = pager.objects.evictable.load(Relaxed);
-    if evictable <= 0 || rand::random_range(0..pager.budget.charged().max(1)) >= evictable {
+    if evictable <= 0 || rand::random_range(0..pager.budget.charged().max(1)) >= evictable || pager.bar.is_set() {
         return Ok(false);
     }
     let size = |object: &Arc<Object>| {
