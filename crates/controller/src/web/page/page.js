@@ -100,7 +100,7 @@ function partButton(part, picked, share) {
 }
 
 function problems(rack) {
-  const down = (rack.services_down ?? []).map((it) => `detached task ${it.name} of ${it.tenant} is not running: ${it.cause}`);
+  const down = rack.services_down.map((it) => `detached task ${it.name} of ${it.tenant} is not running: ${it.cause}`);
   const lines = [...down, ...rack.problems].map((line) => html("p", {}, line));
   const rest = lines.splice(PROBLEMS_MAX);
   return [lines, rest.length > 0 && html("details", { id: "more-problems" }, html("summary", {}, `${rest.length} more`), rest)];

@@ -156,3 +156,19 @@ fn a_click_and_an_open_list_outlast_a_redraw() {
     let count = add_task(&mut browser);
     browser.wait_text("#forecast details[open] .names", &format!("job-{}", count - 1));
 }
+
+#[test]
+fn a_service_that_should_run_and_does_not_makes_the_rack_unhealthy() {
+    let cluster = Cluster::up_with(&["--processors", "1", "--memory", "2", "--storage", "0"]);
+    std::fs::write(cluster.scratch("fate.toml"), "version = 1\n[class.service]\nrestart = true\n").unwrap();
+    cluster.ok(&["fate", "apply", "fate.toml"]);
+    cluster.ok(&["run", "--detach", "--name", "cache", "--fate", "service", "--local", "8MiB", "--", "sleep", "1000"]);
+    let (mut browser, _) = look_at(&cluster);
+    await_health(&cluster, &mut browser, "healthy", "good");
+
+    cluster.kill("r0-proc0");
+    browser.wait_text("#rack-state .bad", "detached tasks not running: 1");
+    browser.wait_text("#problems", "detached task cache of default is not running: it waits for a processor blade");
+    cluster.start("r0-proc0");
+    await_health(&cluster, &mut browser, "healthy", "good");
+}
