@@ -178,6 +178,15 @@ impl Agent {
     /// The outcome of the last order.
     pub fn wait(&self) -> anyhow::Result<()> {
         let outcome = self.outcomes.recv().unwrap_or_else(|_| Err("its fault agent has ended".to_owned()));
+        self.with_host(outcome)
+    }
+
+    /// Fails if the link has ended since the last order. It does not wait.
+    pub fn check(&self) -> anyhow::Result<()> {
+        self.with_host(self.outcomes.try_recv().unwrap_or(Ok(())))
+    }
+
+    fn with_host(&self, outcome: Outcome) -> anyhow::Result<()> {
         outcome.map_err(|why| anyhow!("on host {}: {why}", self.host))
     }
 }

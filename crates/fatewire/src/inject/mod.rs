@@ -124,6 +124,7 @@ impl Player<'_> {
         let (start, mut struck) = (Instant::now(), BTreeMap::new());
         for (at, number, ends) in moments {
             while start.elapsed() < at && !interrupted.load(Relaxed) {
+                self.agents.iter().try_for_each(Agent::check)?;
                 std::thread::sleep(at.saturating_sub(start.elapsed()).min(LOOK_INTERVAL));
             }
             if interrupted.load(Relaxed) {

@@ -125,6 +125,18 @@ fn what_is_temporary_is_undone_however_inject_ends() {
 }
 
 #[test]
+fn a_cut_ends_with_its_agent_and_inject_says_so() {
+    let cluster = Cluster::up_with(SMALL);
+    let run = begin(&cluster, "0s cut r0-mem0 for 1h", 1);
+    cluster.wait_part("r0-mem0", PartHealth::Dead);
+    let threads = std::fs::read_dir(format!("/proc/{}/task", run.pid())).unwrap().flatten();
+    let children: String = threads.flat_map(|it| std::fs::read_to_string(it.path().join("children"))).collect();
+    signal(children.trim().parse().expect("the agent is its only child"), Signal::KILL);
+    run.finish().refused("lost its fault agent");
+    cluster.wait_part("r0-mem0", PartHealth::Live);
+}
+
+#[test]
 fn a_plan_reaches_the_parts_of_other_hosts_while_a_program_checks_its_memory() {
     let hosts = [(); 3].map(|()| Cluster::unstarted("cluster"));
     let network = format!("127.{}.{}", rand::random_range(1..=254), rand::random::<u8>());
