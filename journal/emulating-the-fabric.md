@@ -53,6 +53,10 @@ From `scripts/bench-fabric.py accuracy`, once, on 14 cores of a virtual machine.
 
 The cause of the last shortfall was not measured; it may be all that one client gets from sockets.
 
+With no setting, a frame costs an atomic load and a few branches. Three alternating one-second runs of `bench pages` could not resolve that.
+With the wrapper on the data lanes they gave 2.06, 2.84 and 2.58 M operations a second, and without it 2.89, 2.98 and 2.30 M. One request at a
+time took 4.5, 5.6 and 5.6 µs against 5.6, 4.2 and 5.3. With a latency of 2 µs, one run gave 1.85 M.
+
 DuckDB was to be the plot's third program, but its runs at five latencies took too long, so SQLite stands in its place.
 
 ## What `chaos` asks while links are slow or cut
