@@ -276,7 +276,7 @@ impl Pager {
 /// The most servers and reclaimers under a cap. Each thread has buffers of its own, so a small task gets few.
 fn threads_afforded(cap: i64, cores: usize) -> (usize, usize) {
     let afforded = |pages_each: i64| (1 + usize::try_from(cap / pages_each).unwrap_or(0)).min(cores.div_ceil(3));
-    ((1 + afforded(8 << 10)).min(cores.div_ceil(3)).min(SERVERS_MAX), afforded(6 << 10).min(RECLAIMERS_MAX))
+    ((1 + afforded(16 << 10)).min(cores.div_ceil(3)).min(SERVERS_MAX), afforded(6 << 10).min(RECLAIMERS_MAX))
 }
 
 pub fn ring(bell: &OwnedFd) {
