@@ -122,6 +122,8 @@ def cap_mib(native: Result, percent: int) -> int:
 
 def typical(natives: list[Result]) -> Result:
     """The median of each figure. The slowest run is left out, since the first reads the program from the disk."""
+    if len({run.answer for run in natives}) > 1:
+        raise Failed("the job's native answers differ")
     runs = sorted(natives, key=lambda run: run.seconds)[:-1]
     return replace(
         natives[0],

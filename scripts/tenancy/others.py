@@ -38,7 +38,7 @@ def gobuild(inputs: Path, _: float) -> Job:
 
 
 def datafusion(_: Path, scale: float) -> Job:
-    """Orders in which few customers place most of them: joins, groups, a window and distinct counts."""
+    """Orders in which few customers place most of them: joins, groups and a window."""
     script = f"""
 import datafusion
 db = datafusion.SessionContext(datafusion.SessionConfig().with_target_partitions(4))
@@ -51,7 +51,7 @@ show("CREATE TABLE customers AS SELECT value AS customer, value * 7907 % 199 AS 
 for month in range(8):
     show(f'''SELECT town % 5 AS area, sum(cents), max(note) FROM orders JOIN customers USING (customer)
              WHERE day / 30 <> {{month}} GROUP BY area ORDER BY area''')
-    show(f'''SELECT customer, sum(cents) AS spent, count(DISTINCT day) FROM orders WHERE day / 90 = {{month % 4}}
+    show(f'''SELECT customer, sum(cents) AS spent, max(day) FROM orders WHERE day / 90 = {{month % 4}}
              GROUP BY customer ORDER BY spent DESC, customer LIMIT 5''')
     show(f'''SELECT sum(id) FROM (SELECT id, rank() OVER (PARTITION BY day ORDER BY cents, id) AS place
              FROM orders WHERE day / 30 = {{month}}) WHERE place < 10''')
