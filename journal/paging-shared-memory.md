@@ -79,6 +79,18 @@ Those are three runs at commit 45912ed, with `fsync` off. One run at an earlier 
 
 A futex call that is not private took 39 µs on a busy host, against 0.4.
 
+## Why it is off by default
+
+It was on at first, with the two ways of losing a write that are listed below. A default may not lose data, so it now takes `--page-shared`.
+That also spares every other task the stops at futex calls and opens. We looked at two ways to close the gap for descriptors, and built neither:
+
+- A second filter, installed when a process maps paged memory, could stop every `open` and `recvmsg`. A process that has dropped root without
+  `no_new_privs`, as PostgreSQL has, cannot install one.
+- No new pin can begin once the hole is made, so the pipe could be read only after every thread with a doubtful descriptor has been stopped once.
+  That needs a look at every running thread for each batch. It is the next thing to try.
+
+Neither covers a writer outside the task.
+
 ## What is left
 
 - **Pins that the pager does not see can lose a write.** Those are an outsider's writes before its first fault, and a direct read through a

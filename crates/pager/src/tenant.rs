@@ -94,6 +94,7 @@ impl Tenant {
         command: &[OsString],
         local_bytes: u64,
         mapped_devices: &[u64],
+        pages_shared: bool,
         remote: Arc<dyn Remote>,
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
@@ -101,7 +102,7 @@ impl Tenant {
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoAnchor)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let watches_arrivals = arrivals::must_watch();
-        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty());
+        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty(), pages_shared);
         let first = Child::spawn(command, &filter, &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
         // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
@@ -115,6 +116,9 @@ impl Tenant {
         pager.report();
         let mut tracer =
             Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped_devices.to_vec());
+        if !pages_shared {
+            tracer.keep_all_shared_local();
+        }
         tracer.freeze();
         Ok(Self {
             pager,

@@ -30,6 +30,8 @@ const EVERYTHING: Range<u64> = 0..u64::MAX;
 /// Why shared memory stays local.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Reason {
+    #[error("the task was started without --page-shared")]
+    NotAsked,
     #[error("it is in mappings of under 256 KiB")]
     Small,
     #[error("it is in System V segments, which stay local while a process outside the task could attach them")]
@@ -78,6 +80,11 @@ pub struct Shared {
 }
 
 impl Tracer {
+    /// Pages none of the shared memory of a task that has yet to run. It is still counted.
+    pub fn keep_all_shared_local(&mut self) {
+        self.shared.bar = Some(Reason::NotAsked);
+    }
+
     /// Deals with the entry of a call if it concerns only shared memory.
     pub(super) fn enter_shared_call(&mut self, id: Tracee, number: i64) -> Option<Handled> {
         let is_candidate = [libc::SYS_mmap, libc::SYS_madvise, libc::SYS_process_madvise].contains(&number);
