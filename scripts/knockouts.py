@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Takes each protocol rule out of a copy of the tree, and expects the simulator to notice.
 
-The rules are in crates/sim/knockouts.toml. The checkout itself is never changed.
+The rules are in testing/sim/knockouts.toml. The checkout itself is never changed.
 """
 
 import argparse
@@ -27,7 +27,7 @@ def patched(tree: Path, edits: list[Edit]) -> dict[Path, str]:
     """The files that the edits change, as they would be afterwards."""
     files: dict[Path, str] = {}
     for name, old, new in edits:
-        path = tree / "crates" / name
+        path = tree / name
         text = files.get(path) or path.read_text()
         found = list(re.finditer(r"\s*".join(map(re.escape, old.split())), text))
         if len(found) != 1:
@@ -56,7 +56,7 @@ def simulate(tree: Path, seeds: int, jobs: int) -> tuple[str | None, list[str]]:
 
 def knock_out(tree: Path, edits: list[Edit], seeds: int, jobs: int) -> tuple[bool, str]:
     """Whether the simulator noticed, and how."""
-    originals = {tree / "crates" / name: (tree / "crates" / name).read_text() for name, _, _ in edits}
+    originals = {tree / name: (tree / name).read_text() for name, _, _ in edits}
     try:
         for path, text in patched(tree, edits).items():
             path.write_text(text)
@@ -91,9 +91,9 @@ def main() -> int:
     parser.add_argument("--keep", type=Path, help="a folder that keeps the builds between runs")
     parser.add_argument("--fit", action="store_true", help="only check that every edit still fits the code")
     args = parser.parse_args()
-    rules = tomllib.loads((ROOT / "crates/sim/knockouts.toml").read_text())
+    rules = tomllib.loads((ROOT / "testing/sim/knockouts.toml").read_text())
     if unknown := set(args.rules) - set(rules):
-        parser.error(f"there is no rule {min(unknown)}; see crates/sim/knockouts.toml")
+        parser.error(f"there is no rule {min(unknown)}; see testing/sim/knockouts.toml")
     names = args.rules or list(rules)
     misfits = 0
     for name in names:
@@ -101,7 +101,7 @@ def main() -> int:
             patched(ROOT, rules[name]["edits"])
         except UnusableError as error:
             misfits += 1
-            print(f"{name} no longer fits: {error}; update crates/sim/knockouts.toml")
+            print(f"{name} no longer fits: {error}; update testing/sim/knockouts.toml")
     if args.fit or misfits:
         return int(misfits > 0)
 

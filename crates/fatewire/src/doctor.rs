@@ -5,7 +5,7 @@ use crate::launch::ready;
 use crate::units::show_size;
 use fatewire_config::Config;
 use fatewire_pager::{Failure, OwnPrivilege};
-use fatewire_rack::status::PartHealth;
+use fatewire_control_state::status::PartHealth;
 use fatewire_sys::kernel::{IO_URING_CALLS, LINK_CALLS, MAP_CALLS, PAGER_CALLS, PART_CALLS, require};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::uffd;

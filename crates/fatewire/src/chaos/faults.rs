@@ -9,7 +9,7 @@ use fatewire_check::Promise;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Nanos, Outage, Span};
 use fatewire_client::{Error, Refusal, Task};
-use fatewire_rack::status::{PartStatus, Role, Status};
+use fatewire_control_state::status::{PartStatus, Role, Status};
 use fatewire_wire::view::PartKind;
 use rand::prelude::*;
 use rustix::process::Signal;

@@ -5,7 +5,7 @@
 use super::stage::{fatewire, output};
 use anyhow::Context;
 use fatewire_config::Config;
-use fatewire_rack::status::{RegionStatus, Status};
+use fatewire_control_state::status::{RegionStatus, Status};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 

@@ -1,7 +1,7 @@
 //! Slow links and partial partitions, and what promise 10 asks of the rack while they last.
 
 use crate::faults::{Fault, Parts};
-use fatewire_rack::status::{PartStatus, Role, Status};
+use fatewire_control_state::status::{PartStatus, Role, Status};
 use fatewire_wire::view::PartKind;
 use rand::prelude::*;
 use std::time::Duration;

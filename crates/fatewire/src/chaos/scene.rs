@@ -10,7 +10,7 @@ use fatewire_check::record::{Clock, NEVER, Op, Region, RegionIndex, Span};
 use fatewire_check::{Promise, Record};
 use fatewire_config::{Config, Folder};
 use fatewire_controller::Client;
-use fatewire_rack::status::{PartHealth, RegionHealth, Status, TaskHealth};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Status, TaskHealth};
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};

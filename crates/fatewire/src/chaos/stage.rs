@@ -6,7 +6,7 @@ use crate::cli::{Global, complain};
 use crate::launch::{down, ready};
 use anyhow::{Context, ensure};
 use fatewire_config::{Config, Folder};
-use fatewire_rack::status::TaskHealth;
+use fatewire_control_state::status::TaskHealth;
 use fatewire_wire::RackId;
 use std::path::Path;
 use std::process::{Command, Stdio};

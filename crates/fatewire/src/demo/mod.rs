@@ -7,7 +7,7 @@ use crate::launch::{down, ready, up};
 use actor::{Actor, Library, Sort};
 use anyhow::{Context, bail, ensure};
 use fatewire_config::Config;
-use fatewire_rack::status::{PartHealth, RegionHealth, Status, TaskStatus};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Status, TaskStatus};
 use rustix::process::Signal;
 use std::io::Write;
 use std::process::{Command, Stdio};

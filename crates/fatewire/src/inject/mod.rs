@@ -8,7 +8,7 @@ use crate::faults::agent::{Agent, Order};
 use crate::faults::{Fault, Parts};
 use crate::operate::Session;
 use anyhow::{Context, bail, ensure};
-use fatewire_rack::status::{PartHealth, Role};
+use fatewire_control_state::status::{PartHealth, Role};
 use plan::{Action, Step};
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -4,7 +4,7 @@ use super::plan::quote;
 use crate::faults::Parts;
 use anyhow::{Context, ensure};
 use fatewire_config::Part;
-use fatewire_rack::status::Role;
+use fatewire_control_state::status::Role;
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 

@@ -5,7 +5,7 @@ use crate::part::lock;
 use anyhow::bail;
 use fatewire_config::{Config, Part};
 use fatewire_controller::Client;
-use fatewire_rack::status::{PartHealth, Status};
+use fatewire_control_state::status::{PartHealth, Status};
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};

@@ -9,7 +9,7 @@ use crate::part::lock;
 use crate::tasks::stop::Timeout;
 use anyhow::{bail, ensure};
 use fatewire_config::{Config, Part};
-use fatewire_rack::status::{PartHealth, Status};
+use fatewire_control_state::status::{PartHealth, Status};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::view::PartKind;
 use signal_hook::consts::SIGINT;

@@ -3,7 +3,7 @@
 use super::Session;
 use super::table::{some_of, word};
 use crate::cli::Global;
-use fatewire_rack::query::{Answer, Event, Query};
+use fatewire_control_state::query::{Answer, Event, Query};
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -55,7 +55,7 @@ fn interleave(events: Vec<Event>) -> Vec<Event> {
 fn line(event: &Event) -> String {
     let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_nanos(event.unix_ns));
     let mut line = format!("{time}  rack {}  {:10}  {}", event.rack, word(&event.event), event.cause);
-    if event.event == fatewire_rack::query::EventKind::Declared {
+    if event.event == fatewire_control_state::query::EventKind::Declared {
         for (what, names) in [("tasks failed", &event.tasks), ("regions broken", &event.regions)] {
             if !names.is_empty() {
                 line += &format!("; {what}: {}", some_of(names, NAMES_MAX));

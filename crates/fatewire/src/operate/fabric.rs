@@ -3,7 +3,7 @@
 use super::Session;
 use crate::cli::Global;
 use crate::units;
-use fatewire_rack::status::RackStatus;
+use fatewire_control_state::status::RackStatus;
 use fatewire_wire::command::Command;
 use fatewire_wire::fabric::FabricChange;
 use std::time::Duration;

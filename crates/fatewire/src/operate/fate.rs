@@ -4,7 +4,7 @@ use super::Session;
 use super::table::{sections, some_of, table};
 use crate::cli::Global;
 use anyhow::{Context, bail};
-use fatewire_rack::query::{Answer, Query, Rules};
+use fatewire_control_state::query::{Answer, Query, Rules};
 use fatewire_spec::{Problem, Spec, compile};
 use fatewire_wire::class::{Class, FailsOn};
 use fatewire_wire::command::Command;

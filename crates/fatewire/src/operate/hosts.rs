@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use fatewire_config::Config;
-use fatewire_rack::status::{PartHealth, PartStatus, Status};
+use fatewire_control_state::status::{PartHealth, PartStatus, Status};
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};

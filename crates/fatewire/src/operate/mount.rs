@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use fatewire_client::pipelined::Gauge;
 use fatewire_client::{Cause, Event, Options, Task, TaskKind};
 use fatewire_files::{Mounted, Remote};
-use fatewire_rack::query::{Answer, Query};
+use fatewire_control_state::query::{Answer, Query};
 use guard::Guard;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::path::PathBuf;

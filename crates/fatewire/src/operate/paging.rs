@@ -2,7 +2,7 @@
 
 use super::table::{cell, table};
 use crate::units::show_size;
-use fatewire_rack::status::TaskStatus;
+use fatewire_control_state::status::TaskStatus;
 use fatewire_wire::usage::LocalMemory;
 
 /// A share from 0 to 1, such as `4.2%`.

@@ -6,7 +6,7 @@ use crate::cli::Global;
 use crate::launch::{self, ready};
 use crate::units::show_size;
 use anyhow::bail;
-use fatewire_rack::status::{PartHealth, Role, Status};
+use fatewire_control_state::status::{PartHealth, Role, Status};
 use fatewire_wire::RackId;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;

@@ -5,7 +5,7 @@ use super::table::{cell, some_of, table, word};
 use crate::cli::{FateArgs, Global, complain};
 use crate::units::{self, show_size};
 use anyhow::{Context, bail};
-use fatewire_rack::status::{RegionStatus, Status};
+use fatewire_control_state::status::{RegionStatus, Status};
 use fatewire_wire::command::{Command, Destination, NewRegion, RegionName};
 use fatewire_wire::{PipelineId, RackId};
 use serde_json::json;

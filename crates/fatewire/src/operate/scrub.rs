@@ -5,7 +5,7 @@ use super::table::{sections, table};
 use crate::cli::{Global, complain};
 use anyhow::bail;
 use fatewire_net::{Connection, LinkError};
-use fatewire_rack::status::Status;
+use fatewire_control_state::status::Status;
 use fatewire_wire::switch::{Answer, Question, Scrubbed};
 use fatewire_wire::{GroupId, RackId};
 use serde::Serialize;

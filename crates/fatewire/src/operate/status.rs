@@ -7,7 +7,7 @@ use super::table::{cell, sections, some_of, table, word};
 use crate::cli::Global;
 use crate::units::show_size;
 use fatewire_net::now;
-use fatewire_rack::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus};
+use fatewire_control_state::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus};
 use std::time::Duration;
 
 /// How long the controller and the switches have to answer. With the processor blades' share, it stays under a second.
@@ -66,7 +66,7 @@ fn show(status: &Status, all: bool) -> String {
     let older = if all { 0 } else { ended.split_off(ended.len().min(ENDED_MAX)).len() };
     let older = if older > 0 { format!("and {older} more; --all lists them") } else { String::new() };
     let regions = |noun, regions| {
-        let healthy = |region: &fatewire_rack::status::RegionStatus| region.state == RegionHealth::Healthy;
+        let healthy = |region: &fatewire_control_state::status::RegionStatus| region.state == RegionHealth::Healthy;
         brief(regions, all, healthy, |rows| region_table(noun, rows))
     };
     let down = status.racks.iter().flat_map(|rack| &rack.services_down);

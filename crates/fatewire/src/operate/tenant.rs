@@ -4,7 +4,7 @@ use super::Session;
 use super::table::{cell, table};
 use crate::cli::Global;
 use crate::units::{self, show_size};
-use fatewire_rack::query::{Answer, Query, Tenant};
+use fatewire_control_state::query::{Answer, Query, Tenant};
 use fatewire_wire::command::{Command, Quota};
 
 /// Show what tenants hold, and set their quotas

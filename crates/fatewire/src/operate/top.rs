@@ -4,7 +4,7 @@ use super::table::{cell, table};
 use super::{Session, paging, status};
 use crate::cli::Global;
 use crate::units::{self, show_size};
-use fatewire_rack::status::{Status, TaskStatus};
+use fatewire_control_state::status::{Status, TaskStatus};
 use fatewire_wire::{RackId, TaskId};
 use serde::Serialize;
 use std::collections::BTreeMap;

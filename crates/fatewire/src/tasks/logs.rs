@@ -3,7 +3,7 @@
 use super::{Processor, Survey};
 use crate::cli::{self, Global};
 use anyhow::{bail, ensure};
-use fatewire_rack::status::{PartHealth, PartStatus};
+use fatewire_control_state::status::{PartHealth, PartStatus};
 use fatewire_wire::ServiceId;
 use fatewire_wire::processor::{Answer, LogRange, Question};
 use fatewire_wire::view::PartKind;

@@ -13,7 +13,7 @@ use anyhow::{Context, bail};
 use fatewire_config::Config;
 use fatewire_controller::Client;
 use fatewire_net::{Connection, Credentials};
-use fatewire_rack::status::{PartStatus, Status, TaskHealth, TaskStatus};
+use fatewire_control_state::status::{PartStatus, Status, TaskHealth, TaskStatus};
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};
 use std::time::Duration;

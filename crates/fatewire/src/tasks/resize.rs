@@ -6,7 +6,7 @@ use crate::cli::Global;
 use crate::operate::paging::percent;
 use crate::units::show_size;
 use anyhow::bail;
-use fatewire_rack::status::TaskHealth;
+use fatewire_control_state::status::TaskHealth;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::processor::Question;
 

@@ -3,7 +3,7 @@
 use super::Survey;
 use crate::cli::Global;
 use anyhow::bail;
-use fatewire_rack::status::{TaskHealth, TaskStatus};
+use fatewire_control_state::status::{TaskHealth, TaskStatus};
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::stop::{END_WAIT, TIMEOUT_MAX};

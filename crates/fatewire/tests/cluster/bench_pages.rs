@@ -1,7 +1,7 @@
 //! `fatewire bench pages`, which also makes a checked load for the ports' recovery.
 
 use crate::harness::{Background, Cluster, wait_until};
-use fatewire_rack::status::{PartHealth, Role};
+use fatewire_control_state::status::{PartHealth, Role};
 use serde_json::Value;
 
 const SMALL: [&str; 5] = ["bench", "pages", "--json", "--size", "16MiB"];

@@ -4,7 +4,7 @@ use crate::harness::{Cluster, PATIENCE, wait_for, wait_until};
 use fatewire_client::{Event, Options, Task};
 use fatewire_config::Config;
 use fatewire_controller::{Client, LOG_FILE, RackReport};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use fatewire_wire::command::{Command, NewRegion, Quota};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};

@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, PATIENCE, output, process_state, signal, wait_until};
 use crate::tenant::{self, SMALL};
-use fatewire_rack::status::{PartHealth, Role};
+use fatewire_control_state::status::{PartHealth, Role};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, signal, wait_until};
 use fatewire_client::{Error, Options, Refusal, Task};
-use fatewire_rack::status::{RegionHealth, Role, TaskHealth};
+use fatewire_control_state::status::{RegionHealth, Role, TaskHealth};
 use rustix::process::Signal;
 use std::process::Stdio;
 

@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, FATEWIRE, Output, output, signal, wait_until};
 use crate::launch::{NOBODY, as_nobody};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth, TaskStatus};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Role, TaskHealth, TaskStatus};
 use rustix::process::Signal;
 use std::fs::{self, File};
 use std::io::Write;

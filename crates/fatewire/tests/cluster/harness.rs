@@ -1,6 +1,6 @@
 //! A cluster of real processes in a temporary folder, driven through the `fatewire` command as a user would.
 
-use fatewire_rack::status::{PartHealth, PartStatus, RegionHealth, RegionStatus, Role, Status, TaskStatus};
+use fatewire_control_state::status::{PartHealth, PartStatus, RegionHealth, RegionStatus, Role, Status, TaskStatus};
 use fatewire_wire::view::PartKind;
 use rustix::process::{Pid, Signal};
 use std::ffi::OsStr;

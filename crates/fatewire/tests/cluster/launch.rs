@@ -5,7 +5,7 @@ mod refused_calls;
 use crate::harness::{Background, Cluster, FATEWIRE, output, process_state, signal, wait_for, wait_until};
 use fatewire_client::{Options, Task};
 use fatewire_config::Config;
-use fatewire_rack::status::{PartHealth, RegionHealth, TaskHealth};
+use fatewire_control_state::status::{PartHealth, RegionHealth, TaskHealth};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::net::TcpListener;

@@ -3,7 +3,7 @@
 mod endings;
 
 use crate::harness::{Background, Cluster, Output, output, signal, wait_until};
-use fatewire_rack::status::{PartHealth, Role, TaskHealth};
+use fatewire_control_state::status::{PartHealth, Role, TaskHealth};
 use rand::prelude::*;
 use rustix::process::Signal;
 use std::os::unix::fs::{FileExt, PermissionsExt};

@@ -5,7 +5,7 @@ use crate::tenant::SMALL;
 use fatewire_client::{Options, Task, TaskKind};
 use fatewire_config::Config;
 use fatewire_net::{Driver, now};
-use fatewire_rack::status::{PartHealth, Role};
+use fatewire_control_state::status::{PartHealth, Role};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::NewTask;
 use fatewire_wire::local::{Call, FromTask};

@@ -4,7 +4,7 @@ mod what_if;
 
 use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Error, Options, PAGE_SIZE, Task};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use serde_json::{Value, json};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 

@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, FATEWIRE, output, process_state, signal, wait_until};
 use crate::tenant::{SMALL, await_pass, build, start_churn};
-use fatewire_rack::status::TaskHealth;
+use fatewire_control_state::status::TaskHealth;
 use rustix::process::Signal;
 use std::io::Write;
 use std::os::unix::process::{CommandExt, ExitStatusExt};

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, process_state, signal, wait_for, wait_until};
 use crate::tenant::{SMALL, assert_fate, await_pass, build, passes, processes_of, start_churn};
-use fatewire_rack::status::{PartHealth, Role, TaskHealth};
+use fatewire_control_state::status::{PartHealth, Role, TaskHealth};
 use rustix::process::Signal;
 use std::time::Duration;
 

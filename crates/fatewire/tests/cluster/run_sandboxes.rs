@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, FATEWIRE, Output, output, signal, wait_until};
 use crate::tenant::{SMALL, assert_fate, await_pass, build, passes, processes_of};
-use fatewire_rack::status::{Role, TaskStatus};
+use fatewire_control_state::status::{Role, TaskStatus};
 use rustix::process::Signal;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;

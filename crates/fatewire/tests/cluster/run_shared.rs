@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, FATEWIRE, output, signal, wait_until};
 use crate::tenant::{SMALL, assert_fate, await_pass, build, processes_of};
-use fatewire_rack::status::Role;
+use fatewire_control_state::status::Role;
 use rustix::process::Signal;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;

@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, output, process_state, wait_until};
 use crate::tenant::{SMALL, await_pass, build};
-use fatewire_rack::status::Role;
+use fatewire_control_state::status::Role;
 use std::time::Duration;
 
 #[test]

@@ -4,7 +4,7 @@ mod comebacks;
 
 use crate::harness::{Cluster, output, process_state, signal, wait_for, wait_until};
 use crate::launch::{NOBODY, as_nobody};
-use fatewire_rack::status::{TaskHealth, TaskStatus};
+use fatewire_control_state::status::{TaskHealth, TaskStatus};
 use rustix::process::Signal;
 
 const RESTARTING: &str = "version = 1\n[class.service]\nrestart = true\n";

@@ -2,7 +2,7 @@
 
 use crate::harness::{Background, Cluster, output, process_state, signal, wait_for, wait_until};
 use crate::tenant::SMALL;
-use fatewire_rack::status::TaskHealth;
+use fatewire_control_state::status::TaskHealth;
 use rustix::process::Signal;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};

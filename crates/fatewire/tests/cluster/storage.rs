@@ -5,7 +5,7 @@ mod bad_disks;
 use crate::drive::Drive;
 use crate::harness::{Cluster, output, signal, wait_until};
 use fatewire_client::{Attachment, Error, Options, PAGE_SIZE, Port, Task};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, Status};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Role, Status};
 use fatewire_wire::Page;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

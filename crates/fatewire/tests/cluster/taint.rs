@@ -2,8 +2,8 @@
 
 use crate::harness::{Background, Cluster, signal, wait_until};
 use fatewire_client::{Error, Options, Task};
-use fatewire_rack::status::RegionHealth::{self, Healthy, Tainted};
-use fatewire_rack::status::{RegionStatus, Role, TaskHealth};
+use fatewire_control_state::status::RegionHealth::{self, Healthy, Tainted};
+use fatewire_control_state::status::{RegionStatus, Role, TaskHealth};
 use fatewire_wire::view::PartKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};

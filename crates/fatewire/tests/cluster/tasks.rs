@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, PATIENCE, process_state, signal, wait_for, wait_until};
 use fatewire_client::{Error, Event, Options, Refusal, Task, TaskKind};
-use fatewire_rack::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use fatewire_control_state::status::{PartHealth, RegionHealth, Role, TaskHealth};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::NewTask;
 use fatewire_wire::local::{Call, FromTask};

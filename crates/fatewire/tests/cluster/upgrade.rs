@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, output, wait_for, wait_until};
 use fatewire_client::{Options, Task};
-use fatewire_rack::status::{RegionHealth, TaskHealth};
+use fatewire_control_state::status::{RegionHealth, TaskHealth};
 use serde_json::Value;
 use std::process::Command;
 

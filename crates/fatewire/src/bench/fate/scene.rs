@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use fatewire_client::{Options, PAGE_SIZE, Task};
 use fatewire_config::Config;
 use fatewire_controller::Client;
-use fatewire_rack::status::{PartHealth, PartStatus, RegionHealth, Status, TaskHealth};
+use fatewire_control_state::status::{PartHealth, PartStatus, RegionHealth, Status, TaskHealth};
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
 use fatewire_wire::view::PartKind;

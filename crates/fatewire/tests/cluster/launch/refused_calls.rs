@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, FATEWIRE, Output, output};
 use crate::tenant::{SMALL, build};
-use fatewire_rack::status::PartHealth;
+use fatewire_control_state::status::PartHealth;
 
 /// Runs `fatewire` commands under a filter.
 struct Filter<'a> {

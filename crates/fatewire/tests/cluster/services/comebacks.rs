@@ -2,7 +2,7 @@
 
 use super::{apply_restarting_class, detach, nth_life};
 use crate::harness::{Cluster, FATEWIRE, output, process_state, signal, wait_until};
-use fatewire_rack::status::{PartHealth, TaskHealth, TaskStatus};
+use fatewire_control_state::status::{PartHealth, TaskHealth, TaskStatus};
 use rustix::process::Signal;
 use std::fs;
 use std::path::PathBuf;

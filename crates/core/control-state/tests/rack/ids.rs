@@ -1,0 +1,53 @@
+//! Where a log's ids start.
+
+use crate::rig::*;
+use fatewire_control_state::RULES;
+use fatewire_wire::command::NewTask;
+use fatewire_wire::view::{OwnIds, Update, View};
+
+/// A new log, whose first entry drew this number.
+fn log(random: u64) -> Rig {
+    let mut rig = old_log();
+    rig.rack.raise_rules(RULES, random);
+    rig
+}
+
+/// A log that counts from zero.
+fn old_log() -> Rig {
+    Rig::of_old_log(Shape::default(), &[1])
+}
+
+fn nameless() -> NewTask {
+    NewTask { name: None, ..task("", "mirrored", &[]) }
+}
+
+#[test]
+fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
+    let mut logs = [old_log(), log(1 << 10), log(1 << 20), old_log(), log(1025)];
+    // A forced recovery from blank disks begins its log with a leap.
+    let leap = logs[3].rack.leap();
+    logs[3].follower.apply(&leap);
+    logs[3].rack.raise_rules(RULES, u64::MAX);
+    let ids = logs.each_mut().map(|rig| rig.add(nameless()).task.0);
+    for (rig, own) in logs.iter_mut().zip(ids) {
+        assert_eq!(rig.add(nameless()).name, "task-0-2");
+        let mut own_ids = OwnIds::default();
+        own_ids.note(&Update::default());
+        for _ in 0..2 {
+            own_ids.note(&View::default().diff(rig.rack.view()));
+            assert_eq!(ids.iter().filter(|id| own_ids.contains(**id)).collect::<Vec<_>>(), [&own]);
+            rig.rack.leap();
+        }
+        assert!(own < 1 << 53);
+        let stored = fatewire_wire::encode(&rig.rack);
+        assert_eq!(fatewire_wire::decode(&stored).ok().as_ref(), Some(&rig.rack));
+    }
+}
+
+#[test]
+fn a_log_that_has_counted_from_zero_goes_on_doing_so() {
+    let mut rig = old_log();
+    assert_eq!(rig.add(nameless()).task.0, 1);
+    rig.rack.raise_rules(RULES, 5);
+    assert_eq!(rig.add(nameless()).task.0, 2);
+}

@@ -1,0 +1,149 @@
+//! Joining, promotion, removal, and requests that come twice.
+
+use crate::rig::*;
+use fatewire_control_state::query::EventKind;
+use fatewire_control_state::status::{PartHealth, RegionHealth};
+use fatewire_wire::command::{Command, Refusal, Reply};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::Verdict;
+use fatewire_wire::switch::Health;
+use fatewire_wire::view::PartState;
+use fatewire_wire::*;
+
+fn promote(rig: &Rig, name: &str) -> Command {
+    Command::Promote { switch: rig.life(name), replacing: rig.reign(), urgent: true }
+}
+
+#[test]
+fn a_blade_rejoins_only_after_its_last_life_is_declared_and_no_old_process_comes_back() {
+    let mut rig = Rig::new();
+    let old = rig.joining("m9");
+    let Reply::Joined(first) = rig.ok(Command::Join(old.clone())) else { panic!() };
+    assert_eq!(rig.ok(Command::Join(old.clone())), Reply::Joined(first));
+    let new = rig.joining("m9");
+    for _ in 0..2 {
+        assert!(matches!(rig.send(Command::Join(new.clone())), Err(Refusal::Busy(_))));
+    }
+    assert!(rig.status().parts.iter().any(|part| part.name == "m9" && part.state == PartHealth::Joining));
+    rig.kill(&["m9"]);
+    assert!(matches!(rig.refused(Command::Join(old.clone()), "afresh"), Refusal::Fenced(_)));
+    assert_eq!(rig.ok(Command::Join(new)), Reply::Joined(Incarnation { epoch: Epoch(2), ..first }));
+    rig.refused(Command::Join(old), "afresh");
+    assert_eq!(rig.events(EventKind::Rejoined).len(), 1);
+}
+
+#[test]
+fn the_last_request_of_a_dead_process_does_not_condemn_its_successor() {
+    let mut rig = Rig::new();
+    rig.join("c0").unwrap();
+    let state = |rig: &Rig| rig.rack.view().part_named("m9").unwrap().1.state.clone();
+    let delayed = rig.joining("m9");
+    rig.join("m8").unwrap();
+    rig.join("m9").unwrap();
+    assert!(matches!(rig.send(Command::Join(delayed)), Err(Refusal::Busy(_))));
+    assert_eq!(state(&rig), PartState::Live);
+
+    let restarted = rig.joining("m9");
+    rig.refused(Command::Join(restarted.clone()), "earlier life");
+    rig.rack = decode(&encode(&rig.rack)).unwrap();
+    assert!(matches!(rig.send(Command::Join(restarted)), Err(Refusal::Busy(_))));
+    assert_eq!(state(&rig), PartState::Condemned(Verdict::Restarted));
+}
+
+#[test]
+fn a_promotion_ends_the_old_reign() {
+    let mut rig = Rig::new();
+    let late = rig.declaring(rig.seeds(&["m0"]));
+    rig.ok(promote(&rig, "s1"));
+    assert!(matches!(rig.refused(late, "reign 1"), Refusal::Fenced(_)));
+    rig.refused(promote(&rig, "s0"), "declared dead");
+    rig.join("s0").unwrap();
+    rig.refused(Command::Promote { switch: rig.life("s0"), replacing: SwitchEpoch(1), urgent: true }, "changed");
+    rig.refused(Command::Join(rig.joining("s2")), "2 switches");
+}
+
+#[test]
+fn a_drained_switch_serves_only_when_no_other_can() {
+    let mut rig = Rig::new();
+    rig.ok(Command::Drain("s1".into()));
+    rig.refused(Command::Drain("s0".into()), "other switch");
+    rig.ok(Command::DeclareDead { part: "s0".into(), epoch: Epoch(1) });
+    assert!(rig.rack.view().reigning().is_none());
+    rig.join("s0").unwrap();
+    rig.refused(promote(&rig, "s1"), "drained");
+    rig.ok(promote(&rig, "s0"));
+    rig.ok(promote(&rig, "s1"));
+}
+
+#[test]
+fn a_verdict_on_one_life_spares_the_next() {
+    let mut rig = Rig::new();
+    rig.kill(&["m0"]);
+    rig.join("m0").unwrap();
+    rig.ok(Command::DeclareDead { part: "m0".into(), epoch: Epoch(1) });
+    assert!(rig.status().parts.iter().all(|part| part.state == PartHealth::Live));
+}
+
+#[test]
+fn a_part_is_removed_only_once_it_holds_nothing() {
+    let mut rig = Rig::new();
+    rig.create(region("r", "mirrored", &["m0", "m1"]));
+    rig.refused(Command::Remove("m0".into()), "drain m0");
+    rig.ok(Command::Drain("m0".into()));
+    rig.refused(Command::Remove("m0".into()), "a copy of region r");
+    rig.finish_rebuilds();
+    rig.ok(Command::Remove("m0".into()));
+    rig.refused(Command::Join(rig.joining("m0")), "was removed");
+    rig.ok(Command::Undrain("m0".into()));
+    rig.join("m0").unwrap();
+
+    rig.add(task("t", "mirrored", &[]));
+    rig.ok(Command::Drain("p0".into()));
+    rig.refused(rig.adding(task("u", "mirrored", &[])), "drained");
+    rig.refused(Command::Remove("p0".into()), "still runs 1 task");
+}
+
+#[test]
+fn a_request_that_comes_again_takes_effect_once() {
+    let mut rig = Rig::new();
+    let command = rig.adding(command::NewTask { name: None, ..task("", "mirrored", &[]) });
+    let mut send = || rig.rack.apply(0, RequestId { client: 7, serial: 1 }, &Identity::Operator, command.clone());
+    let (first, second) = (send(), send());
+    assert!(first.0.is_ok() && first.0 == second.0 && second.1.changes.is_empty());
+    assert_eq!(rig.rack.view().tasks.len(), 1);
+}
+
+#[test]
+fn after_a_leap_nothing_is_granted_that_a_lost_log_could_have_granted() {
+    let mut rig = Rig::new();
+    rig.kill(&["m0"]);
+    let update = rig.rack.leap();
+    rig.follower.apply(&update);
+    rig.join("m0").unwrap();
+    rig.join("s1").unwrap();
+    rig.ok(promote(&rig, "s1"));
+    assert!(rig.life("m0").epoch.0 > 1_000_000 && rig.reign().0 > 1_000_000);
+    assert!(rig.add(task("t", "mirrored", &[])).task.0 > 1_000_000_000);
+}
+
+#[test]
+fn status_is_not_healthy_while_the_switch_doubts_a_copy() {
+    let mut rig = Rig::new();
+    rig.create(region("r", "mirrored", &["m0", "m1"]));
+    let state = |health: Option<Health>| {
+        let mut status = rig.status();
+        status.merge_health(health.as_ref());
+        status.regions[0].state
+    };
+    let doubting = |names: &[&str]| {
+        Some(Health {
+            serving: true,
+            suspects: names.iter().map(|name| rig.life(name).part).collect(),
+            ..Health::default()
+        })
+    };
+    assert_eq!(state(doubting(&["m2"])), RegionHealth::Healthy);
+    assert_eq!(state(doubting(&["m0"])), RegionHealth::Degraded);
+    assert_eq!(state(doubting(&["m0", "m1"])), RegionHealth::Unavailable);
+    assert_eq!(state(None), RegionHealth::Unavailable);
+}

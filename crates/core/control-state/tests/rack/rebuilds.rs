@@ -1,0 +1,143 @@
+//! Getting copies back, and moving them.
+
+use crate::rig::*;
+use fatewire_control_state::REBUILDS_PER_PIPELINE_MAX;
+use fatewire_control_state::query::EventKind;
+use fatewire_control_state::status::RegionHealth;
+use fatewire_wire::command::{Command, Destination, NewRegion};
+use fatewire_wire::view::GroupRow;
+use fatewire_wire::*;
+
+fn with_volume() -> (Rig, GroupId) {
+    let mut rig = Rig::new();
+    rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
+    let group = rig.shown("v").extents[0].group;
+    (rig, group)
+}
+
+fn row(rig: &Rig, group: GroupId) -> GroupRow {
+    rig.rack.view().groups[&group].clone()
+}
+
+fn settling(rig: &Rig, group: GroupId, on: &[&str], lost_writes: Vec<TaskId>) -> Command {
+    let (members, floor) = (on.iter().map(|name| rig.life(name)).collect(), Position { term: 2, seq: 5 });
+    Command::Settle { switch: rig.reign(), group, epoch: row(rig, group).epoch, members, floor, lost_writes }
+}
+
+#[test]
+fn rebuilds_are_bounded_and_the_neediest_go_first() {
+    let mut rig = Rig::shaped(Shape { memory: 5, pipelines: 1, ..Shape::default() });
+    let spec = fatewire_spec::parse("[class.triple]\nreplicas = 3").unwrap();
+    rig.ok(Command::ApplySpec { spec, dry_run: false });
+    (0..10).for_each(|n| rig.create(region(&format!("triple{n}"), "triple", &["m0", "m1", "m2"])));
+    (0..10).for_each(|n| rig.create(region(&format!("pair{n}"), "mirrored", &["m0", "m1"])));
+    rig.kill(&["m0"]);
+    let first = rig.rebuilding();
+    assert_eq!(first.len() as u64, REBUILDS_PER_PIPELINE_MAX);
+    assert!(first.iter().all(|(_, row)| row.members.len() == 1));
+    rig.finish_rebuilds();
+    assert!(rig.status().regions.iter().all(|region| region.state == RegionHealth::Healthy));
+    assert!(rig.events(EventKind::Rebuilt)[0].cause.starts_with("20 mirror groups"));
+}
+
+#[test]
+fn a_newcomer_that_dies_is_replaced_and_its_late_report_refused() {
+    let mut rig = Rig::new();
+    rig.create(region("r", "mirrored", &["m0", "m1"]));
+    rig.kill(&["m0"]);
+    let (group, before) = rig.rebuilding().remove(0);
+    let victim = rig.shown("r").extents[0].rebuilding_on.clone().unwrap();
+    rig.kill(&[&victim]);
+    rig.refused(
+        Command::Whole { switch: rig.reign(), group, epoch: before.epoch, floor: Position::default(), copied: 0 },
+        "changed",
+    );
+    rig.finish_rebuilds();
+    assert_eq!(rig.shown("r").state, RegionHealth::Healthy);
+}
+
+#[test]
+fn a_rebuild_that_lacks_room_starts_when_some_is_freed() {
+    let mut rig = Rig::shaped(Shape { memory: 3, blade_bytes: 4 * MIB, ..Shape::default() });
+    rig.create(region("r", "mirrored", &["m0", "m1"]));
+    rig.create(NewRegion { bytes: 4 * MIB, ..region("filler", "unmirrored", &["m2"]) });
+    rig.kill(&["m0"]);
+    assert!(rig.rebuilding().is_empty() && !rig.rack.wants_tick());
+    rig.ok(Command::Delete { name: named("filler"), durable: false });
+    rig.pass_time();
+    assert_eq!(rig.rebuilding().len(), 1);
+}
+
+#[test]
+fn a_volume_waits_for_its_holder_and_takes_it_back() {
+    for settled in [false, true] {
+        let (mut rig, group) = with_volume();
+        rig.kill(&["d0"]);
+        if settled {
+            rig.ok(settling(&rig, group, &["d1"], Vec::new()));
+            assert_eq!(row(&rig, group).former, [rig.life("d0").part]);
+        }
+        rig.ok(Command::Tick);
+        assert_eq!((rig.rebuilding().len(), rig.shown("v").state), (0, RegionHealth::Degraded));
+        rig.join("d0").unwrap();
+        assert_eq!((row(&rig, group).newcomer, rig.shown("v").state), (Some(rig.life("d0")), RegionHealth::Degraded));
+        rig.finish_rebuilds();
+        assert_eq!((row(&rig, group).members, row(&rig, group).former), (vec![rig.life("d1"), rig.life("d0")], vec![]));
+    }
+}
+
+#[test]
+fn a_volume_turns_to_a_third_blade_and_keeps_the_old_copy_until_it_is_whole() {
+    let (mut rig, group) = with_volume();
+    rig.kill(&["d0"]);
+    rig.pass_time();
+    assert_eq!((row(&rig, group).newcomer, row(&rig, group).members.len()), (Some(rig.life("d2")), 2));
+    rig.refused(Command::Remove("d0".into()), "volume v");
+    rig.finish_rebuilds();
+    assert_eq!((rig.shown("v").state, rig.shown("v").blades.join(",")), (RegionHealth::Healthy, "d1,d2".into()));
+    assert_eq!(row(&rig, group).floor, Some(Position::default()));
+    rig.ok(Command::Remove("d0".into()));
+}
+
+#[test]
+fn a_volume_with_no_copy_in_reach_waits_and_loses_nothing() {
+    let (mut rig, group) = with_volume();
+    let user = rig.add(task("user", "mirrored", &["v"])).task;
+    rig.kill(&["d0", "d1"]);
+    rig.pass_time();
+    ["d0", "d1"].into_iter().for_each(|name| drop(rig.join(name).unwrap()));
+    assert_eq!((rig.shown("v").state, rig.rebuilding().len()), (RegionHealth::Unavailable, 0));
+    rig.refused(settling(&rig, group, &["d2"], Vec::new()), "blades that hold it");
+    rig.ok(settling(&rig, group, &["d0", "d1"], vec![user, TaskId(999)]));
+    assert_eq!((rig.shown("v").state, row(&rig, group).floor.unwrap().seq), (RegionHealth::Healthy, 5));
+    assert!(matches!(rig.rack.view().tasks[&user].state, view::TaskState::Condemned(domain::Cause::LostWrites(_))));
+}
+
+#[test]
+fn a_drain_never_leaves_a_group_short() {
+    let mut rig = Rig::shaped(Shape { memory: 3, ..Shape::default() });
+    rig.create(region("pair", "mirrored", &["m0", "m1"]));
+    rig.create(region("single", "unmirrored", &["m0"]));
+    rig.ok(Command::Drain("m0".into()));
+    assert_eq!((rig.rebuilding().len(), rig.status().racks[0].degraded_groups), (2, 0));
+    rig.finish_rebuilds();
+    assert_eq!(rig.shown("pair").blades, ["m1", "m2"]);
+    assert_ne!(rig.shown("single").blades, ["m0"]);
+    rig.refused(Command::Drain("m1".into()), "needs 2 other memory blades, and the rack has 1");
+}
+
+#[test]
+fn a_group_moves_to_another_blade_or_pipeline() {
+    let mut rig = Rig::new();
+    rig.create(region("r", "mirrored", &["m0", "m1"]));
+    let group = rig.shown("r").extents[0].group;
+    let blade =
+        |from: &str, to: &str| Command::Move { group, to: Destination::Blade { from: from.into(), to: to.into() } };
+    rig.refused(blade("m2", "m3"), "m2 must hold a copy");
+    rig.ok(blade("m1", "m3"));
+    rig.finish_rebuilds();
+    assert_eq!(rig.shown("r").blades, ["m0", "m3"]);
+    rig.refused(Command::Move { group, to: Destination::Pipeline(PipelineId(4)) }, "0 to 3");
+    rig.ok(Command::Move { group, to: Destination::Pipeline(PipelineId(3)) });
+    assert_eq!((rig.shown("r").extents[0].pipeline, row(&rig, group).pipeline), (PipelineId(3), PipelineId(3)));
+}

@@ -1,0 +1,270 @@
+//! The blocking client that commands use.
+//!
+//! It asks every replica at once and takes the first good answer, so a dead or paused replica costs no time.
+
+mod status;
+
+use crate::calls::{self, Call, Clocks};
+use crate::roster::Reports;
+use fatewire_config::Config;
+use fatewire_net::{Credentials, Driver, LinkError, now};
+use fatewire_control_state::query::{Answer, Description, Event as RackEvent, Query};
+use fatewire_wire::command::{Command, Outcome, Refusal};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::domain::Seeds;
+use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+const RETRY_DELAY: Duration = Duration::from_millis(15);
+/// How long a replica may take to answer what needs no majority.
+const REPLICA_PATIENCE: Duration = Duration::from_millis(1500);
+const DOUBTFUL_PATIENCE: Duration = Duration::from_millis(100);
+/// The longest single wait. Time by which this process oversleeps it is not held against a replica.
+const WAIT_STEP: Duration = Duration::from_millis(25);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Why a replica gave no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreached {
+    /// Nothing listens at its address.
+    #[error("{0} is not running; `fatewire up` or `fatewire start {0}` starts it")]
+    Down(String),
+    /// It may be paused or cut off.
+    #[error("{0} does not answer")]
+    Silent(String),
+    /// It, or its link, said why. A follower that knows the leader says nothing.
+    #[error("{0}")]
+    Said(String),
+}
+
+/// An answer, and how far it can be trusted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// What the rack said.
+    pub answer: Answer,
+    /// Why no majority confirmed it, if none did.
+    pub stale: Option<String>,
+}
+
+type Heard<T> = Vec<Result<T, Unreached>>;
+
+/// What a replica's link has brought.
+enum News<'a> {
+    /// The body of the answer to the call with this serial.
+    Answer(u64, &'a [u8]),
+    /// An earlier life of the replica may have accepted the link, so the call is worth sending again.
+    LinkEnded,
+    Unreached(Unreached),
+}
+
+/// Links to every controller replica.
+pub struct Client {
+    config: Config,
+    credentials: Credentials,
+    driver: Driver,
+    replicas: Vec<(Endpoint, Option<LinkId>)>,
+    last: RequestId,
+    /// A majority was missing a moment ago, so until then the next rack need not wait as long to find the same.
+    doubt_until: Time,
+}
+
+impl Client {
+    /// A client that dials when it first needs to.
+    pub fn new(config: &Config, credentials: &Credentials) -> io::Result<Self> {
+        let replicas = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
+        let last = RequestId { client: rand::random(), serial: 0 };
+        let (config, driver) = (config.clone(), Driver::new(credentials)?);
+        Ok(Self { config, credentials: credentials.clone(), driver, replicas, last, doubt_until: Time(0) })
+    }
+
+    /// Commits a command, at most once. [`Refusal::Busy`] has already been retried until the deadline.
+    pub fn propose(&mut self, rack: RackId, command: Command) -> Outcome {
+        self.last.serial += 1;
+        let call = Call::Propose(rack, self.last, command);
+        let settled = |outcome: &Outcome| !matches!(outcome, Err(Refusal::Busy(_)));
+        let deadline = self.config.timing.command_deadline();
+        let heard = self.gather(&call, deadline, true, |heard| heard.iter().flatten().any(settled));
+        let why = why_not(&heard);
+        heard.into_iter().flatten().max_by_key(settled).unwrap_or(Err(Refusal::NoMajority(why)))
+    }
+
+    /// Asks the leader, or without a majority any replica that has caught up since it started.
+    pub fn query(&mut self, rack: RackId, query: Query) -> Result<Reading, Refusal> {
+        let decided = |heard: &Heard<Answer>| {
+            let down = heard.iter().filter(|it| matches!(it, Err(Unreached::Down(_)))).count();
+            heard.iter().any(Result::is_ok) || heard.len() - down <= heard.len() / 2
+        };
+        let (deadline, doubtful) = (self.config.timing.command_deadline(), now() < self.doubt_until);
+        let patience = if doubtful { DOUBTFUL_PATIENCE } else { deadline };
+        let heard = self.gather(&Call::Read { rack, query: query.clone(), fresh: true }, patience, true, decided);
+        let mut why = why_not(&heard);
+        if let Some(answer) = heard.into_iter().flatten().next() {
+            self.doubt_until = Time(0);
+            return Ok(Reading { answer, stale: None });
+        }
+        if !doubtful {
+            self.doubt_until = now() + deadline;
+        }
+        let call = Call::Read { rack, query, fresh: false };
+        let heard = self.gather::<Answer>(&call, deadline, false, |heard| heard.iter().any(Result::is_ok));
+        if !heard.iter().any(Result::is_ok) {
+            why = why_not(&heard);
+        }
+        let refusal = Refusal::NoMajority(why);
+        let stale = Some(refusal.to_string());
+        heard.into_iter().flatten().next().map(|answer| Reading { answer, stale }).ok_or(refusal)
+    }
+
+    /// The caller's share of the domain that these deaths would have now.
+    pub fn what_if(&mut self, rack: RackId, seeds: Seeds) -> Result<Description, Unreached> {
+        let deadline = self.config.timing.command_deadline();
+        let heard = self.gather(&Call::WhatIf(rack, seeds), deadline, true, |heard| heard.iter().any(Result::is_ok));
+        let why = why_not(&heard);
+        heard.into_iter().flatten().next().ok_or(Unreached::Said(why))
+    }
+
+    /// Waits for events that are later than `seen`, which has the last `seq` of each wanted rack, and advances it.
+    pub fn next_events(&mut self, seen: &mut BTreeMap<RackId, u64>) -> Vec<RackEvent> {
+        loop {
+            let mut fresh = Vec::new();
+            for (rack, after) in seen.iter_mut() {
+                // Following outlasts an outage, since the racks keep their recent events.
+                let reading = self.query(*rack, Query::Events { after: *after });
+                if let Ok(Reading { answer: Answer::Events(events), .. }) = reading {
+                    *after = events.last().map_or(*after, |event| event.seq);
+                    fresh.extend(events);
+                }
+            }
+            if !fresh.is_empty() {
+                return fresh;
+            }
+            std::thread::sleep(FOLLOW_INTERVAL);
+        }
+    }
+
+    /// Each replica's account of itself, by name. A replica that is slow to give it is waited for.
+    pub fn reports(&mut self) -> Reports {
+        let heard = self.gather(&Call::Report, self.patience(), false, |_| false);
+        self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
+    }
+
+    /// The clocks of the replica called `name`, as they stood at some moment during this call.
+    pub fn clocks(&mut self, name: &str) -> Option<Clocks> {
+        let index = self.replicas.iter().position(|(endpoint, _)| endpoint.name == name)?;
+        self.gather(&Call::Clocks, self.patience(), false, |heard| heard[index].is_ok()).swap_remove(index).ok()
+    }
+
+    /// Tells the replicas that are recovering to stop waiting for the log of the one called `name`.
+    pub fn excuse(&mut self, name: &str) -> Result<(), Refusal> {
+        let heard = self.gather::<()>(&Call::Excuse(name.to_owned()), self.patience(), false, |_| false);
+        if heard.iter().any(Result::is_ok) { Ok(()) } else { Err(Refusal::NoMajority(why_not(&heard))) }
+    }
+
+    fn patience(&self) -> Duration {
+        REPLICA_PATIENCE + self.config.timing.slack() * 2
+    }
+
+    /// Each replica's latest answer to a call, once they are `enough` or time is up.
+    fn gather<T: DeserializeOwned>(
+        &mut self,
+        call: &Call,
+        patience: Duration,
+        retry: bool,
+        enough: impl Fn(&Heard<T>) -> bool,
+    ) -> Heard<T> {
+        self.gather_while(call, retry, |heard| if enough(heard) { Duration::ZERO } else { patience })
+    }
+
+    /// The same, where after each answer `patience` may shorten the time that is left.
+    fn gather_while<T: DeserializeOwned>(
+        &mut self,
+        call: &Call,
+        retry: bool,
+        patience: impl Fn(&Heard<T>) -> Duration,
+    ) -> Heard<T> {
+        let serial = self.next_serial();
+        let frame = calls::frame(serial, call);
+        let mut heard: Heard<T> = self.replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
+        let (mut answered, mut ask_at) = (vec![false; heard.len()], vec![Time(0); heard.len()]);
+        let mut left = patience(&heard);
+        while !left.is_zero() && (retry || answered.contains(&false)) {
+            let (start, step) = (now(), left.min(WAIT_STEP));
+            for (index, at) in ask_at.iter_mut().enumerate().filter(|(_, at)| **at <= now()) {
+                self.send(index, &frame);
+                *at = Time::NEVER;
+            }
+            self.listen(ask_at.iter().copied().fold(start + step, Time::min), |index, news| {
+                heard[index] = match news {
+                    News::Answer(to, body) if to == serial => calls::answer(body).map_err(Unreached::Said),
+                    News::Answer(..) => return,
+                    News::LinkEnded => return ask_at[index] = now() + RETRY_DELAY,
+                    News::Unreached(why) => Err(why),
+                };
+                answered[index] = true;
+                ask_at[index] = if retry { now() + RETRY_DELAY } else { Time::NEVER };
+            });
+            left = left.saturating_sub(now().since(start).min(step)).min(patience(&heard));
+        }
+        heard
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.last.serial += 1;
+        self.last.serial
+    }
+
+    /// Sends a frame to the replica with this index, and dials it if need be.
+    fn send(&mut self, index: usize, frame: &[u8]) {
+        let (endpoint, link) = &mut self.replicas[index];
+        let link = *link.get_or_insert_with(|| self.driver.dial(endpoint));
+        self.driver.send(link, frame, &[]);
+    }
+
+    /// Waits until some replica has news or the time has come, and passes each piece on with the replica's index.
+    fn listen(&mut self, until: Time, mut hear: impl FnMut(usize, News<'_>)) {
+        let Self { driver, replicas, .. } = self;
+        driver.poll(until, |_, event, driver| {
+            let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
+            let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
+            if let Event::Frame(_, frame) = event {
+                return calls::split(frame)
+                    .into_iter()
+                    .for_each(|(serial, body)| hear(index, News::Answer(serial, body)));
+            }
+            let (Endpoint { name, .. }, open) = &mut replicas[index];
+            *open = None;
+            let why = match driver.take_failure() {
+                Some(error) if error.refused() => Unreached::Down(name.clone()),
+                Some(LinkError::Ended) | None => return hear(index, News::LinkEnded),
+                Some(LinkError::Io(_) | LinkError::TimedOut) => Unreached::Silent(name.clone()),
+                Some(error) => Unreached::Said(format!("{name}: {error}")),
+            };
+            hear(index, News::Unreached(why));
+        });
+    }
+}
+
+/// The most telling reason: a replica's own, and else what its link showed.
+fn why_not<T>(heard: &Heard<T>) -> String {
+    let rank = |reason: &&Unreached| match reason {
+        Unreached::Said(text) if text.is_empty() => (3, 0),
+        // The longest is the one that names an override.
+        Unreached::Said(text) => (0, usize::MAX - text.len()),
+        Unreached::Silent(_) => (1, 0),
+        Unreached::Down(_) => (2, 0),
+    };
+    let reasons = || heard.iter().filter_map(|it| it.as_ref().err());
+    match reasons().min_by_key(rank) {
+        Some(Unreached::Silent(_)) => {
+            let silent =
+                reasons().filter_map(|it| if let Unreached::Silent(name) = it { Some(&name[..]) } else { None });
+            let silent = silent.collect::<Vec<_>>().join(" or ");
+            format!("this host gets no answer from {silent}; whether a host or the network is at fault is not known")
+        }
+        reason => reason.map(Unreached::to_string).unwrap_or_default(),
+    }
+}

@@ -1,0 +1,176 @@
+//! A status in two steps: every replica says how it stands, and then the best placed one speaks for each rack.
+//!
+//! The second step goes only to a replica that has just answered, so a silent one is waited for once, and briefly.
+//! That replica may still fall silent in mid-call, so it has only a head start on the others.
+
+use super::{Client, Heard, News, RETRY_DELAY, Reading, Unreached, WAIT_STEP, why_not};
+use crate::calls::{self, Call, Report};
+use crate::roster::{self, Reports};
+use fatewire_net::now;
+use fatewire_control_state::query::Answer;
+use fatewire_control_state::status::Status;
+use fatewire_wire::command::Refusal;
+use fatewire_wire::{RackId, Time};
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// How much later than the first replica another may answer, as a share of the time for the whole status.
+const LATECOMER_SHARE: u32 = 3;
+/// However much time there is, a replica that is this much later than another counts as silent.
+const LATECOMER_MAX: Duration = Duration::from_millis(700);
+
+impl Client {
+    /// These racks' status, with their switches' health and each controller replica's own word on itself.
+    ///
+    /// A rack that no replica can speak for is listed empty and stale. It is an error only if no replica answers.
+    pub fn status(&mut self, racks: &[RackId], tasks: bool) -> Result<Status, Refusal> {
+        self.status_within(racks, tasks, self.config.timing.command_deadline())
+    }
+
+    /// The same, but it waits no longer than `within` in all for replicas and switches that are silent.
+    pub fn status_within(&mut self, racks: &[RackId], tasks: bool, within: Duration) -> Result<Status, Refusal> {
+        let start = now();
+        let (mut heard, latecomer) = self.gather_reports(within);
+        if heard.iter().all(Result::is_err) {
+            return Err(Refusal::NoMajority(why_not(&heard)));
+        }
+        let within = within - now().since(start).min(latecomer);
+        let said = if let [rack] = racks {
+            vec![self.read_status(&heard, *rack, tasks, within)]
+        } else {
+            let (config, credentials, heard) = (&self.config, &self.credentials, &heard);
+            let read = |rack| match Self::new(config, credentials) {
+                Ok(mut client) => client.read_status(heard, rack, tasks, within),
+                Err(error) => Said {
+                    status: None,
+                    stale: Some(format!("cannot ask the controller: {error}")),
+                    silent: Vec::new(),
+                },
+            };
+            std::thread::scope(|scope| {
+                let threads: Vec<_> = racks.iter().map(|rack| scope.spawn(move || read(*rack))).collect();
+                threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
+            })
+        };
+        for index in said.iter().flat_map(|said| &said.silent) {
+            heard[*index] = Err(Unreached::Silent(self.replicas[*index].0.name.clone()));
+        }
+        let reports: Reports = self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect();
+        let mut all = Status::default();
+        for (rack, Said { status, stale, .. }) in racks.iter().zip(said) {
+            all.append(roster::complete(&self.config, &reports, *rack, status, stale));
+        }
+        Ok(all)
+    }
+
+    /// Each replica's account of itself, by name, without waiting long for one that is slower than another.
+    pub fn prompt_reports(&mut self) -> Reports {
+        let heard = self.gather_reports(self.patience()).0;
+        self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
+    }
+
+    /// Asks every replica how it stands, and returns their answers with the time that it allowed for latecomers.
+    fn gather_reports(&mut self, within: Duration) -> (Heard<Report>, Duration) {
+        let latecomer = (within / LATECOMER_SHARE).min(LATECOMER_MAX + self.config.timing.slack() * 2);
+        let patience = |heard: &Heard<Report>| if heard.iter().any(Result::is_ok) { latecomer } else { within };
+        (self.gather_while(&Call::Report, false, patience), latecomer)
+    }
+
+    /// Asks the best placed replica for one rack's status, and the others too if that one is slow.
+    fn read_status(&mut self, reports: &Heard<Report>, rack: RackId, tasks: bool, within: Duration) -> Said {
+        let standing = |index: &usize| {
+            let mine = reports[*index].as_ref().ok()?.racks.iter().find(|it| it.rack == rack)?;
+            Some((mine.trouble.is_none(), mine.term, mine.leads, mine.applied))
+        };
+        let mut answering: Vec<_> = (0..reports.len()).filter(|index| reports[*index].is_ok()).collect();
+        answering.sort_by_key(|index| Reverse(standing(index)));
+        let mut sources: Vec<_> = answering.into_iter().map(Source::new).collect();
+        let (serial, probe) = (self.next_serial(), calls::frame(self.next_serial(), &Call::Report));
+        let (head_start, mut waited) = (within / LATECOMER_SHARE, Duration::ZERO);
+        loop {
+            let is_late = waited >= head_start;
+            let pending = sources.iter_mut().filter(|source| source.answer.is_none());
+            for source in pending.take(if is_late { usize::MAX } else { 1 }) {
+                if source.ask_at.take_if(|at| *at <= now()).is_some() {
+                    let call = Call::Status { rack, tasks, within: within.saturating_sub(waited) };
+                    self.send(source.index, &calls::frame(serial, &call));
+                }
+                if is_late && source.probe_at.take_if(|at| *at <= now()).is_some() {
+                    self.send(source.index, &probe);
+                }
+            }
+            let start = now();
+            self.listen(start + WAIT_STEP, |index, news| {
+                let source = sources.iter_mut().find(|source| source.index == index && source.answer.is_none());
+                source.into_iter().for_each(|source| source.hear(&news, serial, waited));
+            });
+            waited += now().since(start).min(WAIT_STEP);
+
+            // A full rack's status takes a while to build and to send, so a replica is waited for while it answers
+            // probes. One that is silent is waited for briefly, and longer only if there is nothing else to show.
+            let reading = |source: &Source| source.answer.as_ref()?.as_ref().ok().map(|it| it.stale.is_none());
+            let first = sources.iter().position(|source| reading(source).is_some());
+            let silence = if first.is_some() { head_start } else { within };
+            let is_silent = |source: &Source| source.answer.is_none() && waited >= source.heard_at + silence;
+            let is_awaited = |source: &Source| source.answer.is_none() && (waited < within || !is_silent(source));
+            let confirmed = sources.iter().position(|source| reading(source) == Some(true));
+            let better = &sources[..first.unwrap_or(sources.len())];
+            if confirmed.is_none()
+                && better.iter().any(is_awaited)
+                && waited < within + self.config.timing.command_deadline()
+            {
+                continue;
+            }
+            let silent = better.iter().filter(|it| confirmed.is_none() && is_silent(it)).map(|it| it.index).collect();
+            let name = |source: &Source| self.replicas[source.index].0.name.clone();
+            let mut answers: Heard<Reading> =
+                sources.iter_mut().map(|it| it.answer.take().unwrap_or(Err(Unreached::Silent(name(it))))).collect();
+            let why = Refusal::NoMajority(why_not(&answers)).to_string();
+            return match confirmed.or(first).map(|at| answers.swap_remove(at)) {
+                Some(Ok(Reading { answer: Answer::Status(status), stale })) => {
+                    Said { status: Some(status), stale, silent }
+                }
+                _ => Said { status: None, stale: Some(why), silent },
+            };
+        }
+    }
+}
+
+/// What the replicas said of one rack.
+struct Said {
+    status: Option<Status>,
+    /// Why that may be out of date, or is missing.
+    stale: Option<String>,
+    /// The indexes of the replicas that fell silent meanwhile.
+    silent: Vec<usize>,
+}
+
+/// A replica that can be asked for a rack's status.
+struct Source {
+    index: usize,
+    /// When to send the call, unless it is under way.
+    ask_at: Option<Time>,
+    /// The same for a probe, whose answer shows that the replica is still there.
+    probe_at: Option<Time>,
+    /// How long the client had waited when it last heard from the replica.
+    heard_at: Duration,
+    answer: Option<Result<Reading, Unreached>>,
+}
+
+impl Source {
+    fn new(index: usize) -> Self {
+        Self { index, ask_at: Some(Time(0)), probe_at: Some(Time(0)), heard_at: Duration::ZERO, answer: None }
+    }
+
+    fn hear(&mut self, news: &News<'_>, serial: u64, waited: Duration) {
+        match news {
+            News::Answer(to, body) if *to == serial => self.answer = Some(calls::answer(body).map_err(Unreached::Said)),
+            News::Answer(..) => (self.heard_at, self.probe_at) = (waited, Some(now() + WAIT_STEP)),
+            News::LinkEnded => (self.ask_at, self.probe_at) = (Some(now() + RETRY_DELAY), Some(now() + RETRY_DELAY)),
+            News::Unreached(why) => self.answer = Some(Err(why.clone())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

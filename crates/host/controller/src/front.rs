@@ -1,0 +1,318 @@
+//! The state machine that owns a replica's links: feeds of rows, switch leases, and routing for all else.
+//!
+//! It runs on a thread of its own and never waits for Raft, a disk or a query, so leases are granted promptly. It
+//! sends an update and stops granting the reign which that update ends in one step, which is what makes a lease safe.
+
+mod feed;
+
+use crate::calls::CALL_TAG;
+use crate::raft::ReplicaId;
+use fatewire_control_state::Ruling;
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::controller::{FromController, RequestId, ToController};
+use fatewire_wire::machine::Exit;
+use fatewire_wire::view::{Update, View};
+use fatewire_wire::*;
+use feed::Feed;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+/// A peer that owes an answer for this long is dialled afresh, in case the link alone is stuck.
+const SILENCE: Duration = Duration::from_secs(3);
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(1);
+const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// Parts ping every second, so one that has said nothing for this long is out of reach.
+const PART_SILENCE: Duration = Duration::from_millis(1500);
+
+/// A full rack's rows take about half this long to send, so a late ruling waits for one rack's at most.
+const LULLS_APART: Duration = Duration::from_millis(4);
+/// Unanswered calls on an operator's or a tenant's link. One more closes it.
+const CALLS_MAX: usize = 64;
+
+/// What the rest of the replica posts to the front.
+#[derive(Debug)]
+pub enum Mail {
+    /// A rack's rows, once its group has caught up, and again when it has skipped updates.
+    Rows(RackId, Box<View>),
+    /// The next update of a rack whose rows have been posted.
+    Update(RackId, Update),
+    /// What is certain of a command whose update is still being worked out, and whether this replica took it.
+    Ruling(RackId, Ruling, bool),
+    /// A frame for a client.
+    Send(LinkId, Vec<u8>),
+    /// A client sent something that is not allowed.
+    Close(LinkId),
+    /// A frame for another replica.
+    Call(ReplicaId, Vec<u8>),
+    /// Asks whether the front would refuse a command that another replica relays.
+    Screen(RackId, Box<Command>, oneshot::Sender<Option<Refusal>>),
+    /// Asks how many of each rack's parts this replica hears.
+    CountParts(oneshot::Sender<BTreeMap<RackId, usize>>),
+    /// The replica cannot go on.
+    Failed(String),
+}
+
+/// Posts to the front from any thread, in order.
+pub type Outbox = Arc<dyn Fn(Mail) + Send + Sync>;
+
+/// A command on its way to a rack's group.
+pub struct Proposal {
+    /// Where the answer goes.
+    pub link: LinkId,
+    /// The rack.
+    pub rack: RackId,
+    /// Who proved to have sent it.
+    pub sender: Identity,
+    /// Its name.
+    pub id: RequestId,
+    /// What it asks.
+    pub command: Command,
+    /// The answer, if this replica turns out to lead.
+    pub refusal: Option<Refusal>,
+}
+
+/// The rest of the replica. Nothing here may block.
+pub trait Backend {
+    /// Starts this rack's group, if the cluster has such a rack and it is not running yet.
+    fn open(&self, rack: RackId);
+    /// Commits a command, and posts the answer.
+    fn propose(&self, proposal: Proposal);
+    /// Answers a call.
+    fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>);
+    /// Another replica has answered a call.
+    fn answered(&self, peer: ReplicaId, frame: &[u8]);
+    /// The link to another replica has closed. If it has just `crashed`, nothing listens there any more.
+    fn lost(&self, peer: ReplicaId, crashed: bool);
+}
+
+struct Client {
+    identity: Identity,
+    rack: Option<RackId>,
+    /// Calls that have yet to be answered.
+    owed: usize,
+    heard_at: Time,
+}
+
+struct Peer {
+    endpoint: Endpoint,
+    link: Option<LinkId>,
+    /// It has answered since it was last found not to listen.
+    alive: bool,
+    /// The wait before the next dial. It starts at none, since only a refusal tells a crash from a broken link, and a
+    /// dying process may still accept a dial or two.
+    delay: Duration,
+    /// With a link, when to give up on it. Without, when to dial.
+    due: Time,
+}
+
+/// A replica's links.
+pub struct Front<B> {
+    backend: B,
+    timing: Timing,
+    clients: BTreeMap<LinkId, Client>,
+    feeds: BTreeMap<RackId, Feed>,
+    peers: BTreeMap<ReplicaId, Peer>,
+    exit: Option<Exit>,
+}
+
+impl<B: Backend> Front<B> {
+    /// A front that keeps a link to each of the other replicas.
+    pub fn new(backend: B, timing: Timing, others: impl IntoIterator<Item = (ReplicaId, Endpoint)>) -> Self {
+        let peer =
+            |(id, endpoint)| (id, Peer { endpoint, link: None, alive: false, delay: Duration::ZERO, due: Time(0) });
+        let peers = others.into_iter().map(peer).collect();
+        Self { backend, timing, clients: BTreeMap::new(), feeds: BTreeMap::new(), peers, exit: None }
+    }
+
+    fn peer_on(&mut self, link: LinkId) -> Option<(ReplicaId, &mut Peer)> {
+        self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)).map(|(id, peer)| (*id, peer))
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Malformed> {
+        let Some(client) = self.clients.get_mut(&link) else {
+            let (id, peer) = self.peer_on(link).ok_or(Malformed)?;
+            (peer.alive, peer.delay, peer.due) = (true, Duration::ZERO, Time::NEVER);
+            self.backend.answered(id, frame);
+            return Ok(());
+        };
+        client.heard_at = now;
+        if frame.first() == Some(&CALL_TAG) {
+            client.owed += 1;
+            if client.owed > CALLS_MAX && !matches!(client.identity, Identity::Part(_)) {
+                return Err(Malformed);
+            }
+            self.backend.call(link, client.identity.clone(), frame.to_vec());
+            return Ok(());
+        }
+        match (decode(frame)?, client.rack) {
+            (ToController::Ping, _) => io.say(link, &FromController::Pong),
+            (ToController::Attach(rack), None) if matches!(client.identity, Identity::Part(_)) => {
+                client.rack = Some(rack);
+                self.backend.open(rack);
+            }
+            (ToController::Subscribe(interest), Some(rack)) => {
+                self.feeds.entry(rack).or_default().subscribe(link, interest, io);
+            }
+            (ToController::Lease(reign, asked), Some(rack)) => {
+                let feed = self.feeds.entry(rack).or_default();
+                if feed.reign() == Some(reign) {
+                    feed.granted = Some((reign, now));
+                    io.say(link, &FromController::Granted(reign, asked));
+                }
+            }
+            (ToController::Probe(asked), Some(rack)) => {
+                if self.feeds.get(&rack).and_then(Feed::reign).is_some() {
+                    io.say(link, &FromController::Probed(asked));
+                }
+            }
+            (ToController::Relay(message), Some(rack)) if let Identity::Part(name) = &client.identity => {
+                self.feeds.entry(rack).or_default().relay(link, &FromController::Relayed(name.clone(), message), io);
+            }
+            (ToController::Propose(id, command), Some(rack)) => {
+                let (sender, refusal) = (client.identity.clone(), self.screen(now, rack, &command));
+                self.backend.propose(Proposal { link, rack, sender, id, command, refusal });
+            }
+            _ => return Err(Malformed),
+        }
+        Ok(())
+    }
+
+    /// The refusal of a promotion that would depose a switch to which this replica still grants leases.
+    fn screen(&self, now: Time, rack: RackId, command: &Command) -> Option<Refusal> {
+        let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
+        let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease()).map(|it| it.0);
+        let hasty = matches!(command, Command::Promote { replacing, urgent: false, .. } if leased == Some(*replacing));
+        hasty.then(|| Refusal::Busy("the active switch still renews its lease".into()))
+    }
+
+    fn count_parts(&self, now: Time) -> BTreeMap<RackId, usize> {
+        let heard = self.clients.values().filter(|it| now.since(it.heard_at) < PART_SILENCE + self.timing.slack());
+        // A part that dials afresh may leave an old link open for a while.
+        let parts: BTreeSet<_> = heard
+            .filter_map(|client| match (client.rack, &client.identity) {
+                (Some(rack), Identity::Part(name)) => Some((rack, name)),
+                _ => None,
+            })
+            .collect();
+        let mut counts = BTreeMap::new();
+        for (rack, _) in parts {
+            *counts.entry(rack).or_default() += 1;
+        }
+        counts
+    }
+
+    fn forget(&mut self, now: Time, link: LinkId, refused: bool) {
+        if let Some((id, peer)) = self.peer_on(link) {
+            let crashed = peer.alive && refused;
+            (peer.link, peer.due) = (None, now + peer.delay);
+            peer.delay = (peer.delay * 2).clamp(REDIAL_DELAY_MIN, REDIAL_DELAY_MAX);
+            peer.alive &= !refused;
+            self.backend.lost(id, crashed);
+        } else if let Some(rack) = self.clients.remove(&link).and_then(|client| client.rack) {
+            self.feeds.entry(rack).or_default().unsubscribe(link);
+        }
+    }
+
+    fn close(&mut self, now: Time, link: LinkId, io: &mut impl Io<Mail>) {
+        io.close(link);
+        self.forget(now, link, false);
+    }
+
+    /// Sends a frame that the peer must answer, on a new link if one is due.
+    fn ask(&mut self, now: Time, id: ReplicaId, frame: &[u8], io: &mut impl Io<Mail>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.link.is_none() && now < peer.due {
+            return self.backend.lost(id, false);
+        }
+        if peer.link.is_none() || peer.due == Time::NEVER {
+            peer.due = now + SILENCE + self.timing.slack();
+        }
+        let link = *peer.link.get_or_insert_with(|| io.dial(&peer.endpoint));
+        io.send(link, frame, &[]);
+    }
+
+    fn put_off_others(&mut self, rack: RackId, until: Time) {
+        self.feeds.iter_mut().filter(|(other, _)| **other != rack).for_each(|(_, feed)| feed.put_off(until));
+    }
+
+    fn take(&mut self, now: Time, mail: Mail, io: &mut impl Io<Mail>) {
+        match mail {
+            Mail::Rows(rack, view) => self.feeds.entry(rack).or_default().replace(*view, io),
+            Mail::Update(rack, update) => self.feeds.entry(rack).or_default().update(update, io),
+            Mail::Ruling(rack, ruling, leads) => {
+                if ruling.declared.is_some() {
+                    self.put_off_others(rack, now + feed::LULL);
+                }
+                self.feeds.entry(rack).or_default().rule(now, ruling, leads, io);
+            }
+            Mail::Send(link, frame) => {
+                let Some(client) = self.clients.get_mut(&link) else { return };
+                client.owed = client.owed.saturating_sub(1);
+                if let Some(feed) = client.rack.and_then(|rack| self.feeds.get_mut(&rack)) {
+                    feed.catch_up(link, io);
+                }
+                io.send(link, &frame, &[]);
+            }
+            Mail::Close(link) => self.close(now, link, io),
+            Mail::Call(peer, frame) => self.ask(now, peer, &frame, io),
+            Mail::Screen(rack, command, reply) => drop(reply.send(self.screen(now, rack, &command))),
+            Mail::CountParts(reply) => drop(reply.send(self.count_parts(now))),
+            Mail::Failed(reason) => self.exit = Some(Exit::Failed(reason)),
+        }
+    }
+}
+
+impl<B: Backend> Machine for Front<B> {
+    type Mail = Mail;
+
+    fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
+        match event {
+            Event::Accepted(link, Identity::Port(..)) => io.close(link),
+            Event::Accepted(link, identity) => {
+                let is_back =
+                    |peer: &&mut Peer| matches!(&identity, Identity::Part(name) if *name == peer.endpoint.name);
+                self.peers
+                    .values_mut()
+                    .filter(|peer| peer.link.is_none())
+                    .find(is_back)
+                    .into_iter()
+                    .for_each(|peer| peer.due = now);
+                self.clients.insert(link, Client { identity, rack: None, owed: 0, heard_at: now });
+            }
+            Event::Frame(link, frame) => {
+                if self.receive(now, link, frame, io).is_err() {
+                    self.close(now, link, io);
+                }
+            }
+            Event::Closed { link, refused } => self.forget(now, link, refused),
+            Event::Mail(mail) => self.take(now, mail, io),
+        }
+    }
+
+    fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        let due = self.peers.iter().filter(|(_, peer)| peer.due <= now);
+        for (id, link) in due.map(|(id, peer)| (*id, peer.link)).collect::<Vec<_>>() {
+            match link {
+                Some(link) => self.close(now, link, io),
+                None => self.ask(now, id, &encode(&ToController::Ping), io),
+            }
+        }
+        let first = self.feeds.iter_mut().min_by_key(|(_, feed)| feed.lull_ends());
+        if let Some((&rack, feed)) = first.filter(|(_, feed)| feed.lull_ends() <= now) {
+            feed.flush(io);
+            self.put_off_others(rack, now + LULLS_APART);
+        }
+        let lulls = self.feeds.values().map(Feed::lull_ends);
+        lulls.chain(self.peers.values().map(|peer| peer.due)).min().unwrap_or(Time::NEVER)
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        self.exit.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests;

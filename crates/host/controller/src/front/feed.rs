@@ -1,0 +1,134 @@
+//! One rack's rows, and the parts that follow them.
+//!
+//! Waking a part costs as much as waking a task, and every replica tells every part. So after a declaration only the
+//! switches, and the processors from the replica that committed it, hear at once. The rest follows after a lull, in
+//! which the tasks have the cores and the network. By then it is news only if that replica and the switch are both lost.
+//!
+//! When many racks fail at once, the later ones' notices must not queue behind the earlier ones' rows. So a rack that
+//! still has both its switches lets the others put its lull off.
+
+use super::Mail;
+use fatewire_control_state::Ruling;
+use fatewire_wire::command::Reply;
+use fatewire_wire::controller::{FromController, Interest};
+use fatewire_wire::view::{Change, Update, View};
+use fatewire_wire::{Io, LinkId, PartId, SwitchEpoch, Time, encode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Most notices have arrived by then, and those that leave only then still keep their 50 ms.
+pub const LULL: Duration = Duration::from_millis(20);
+
+/// The longest that other racks can make a lull.
+pub const LULL_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Feed {
+    /// None until the rack's group has caught up.
+    view: Option<View>,
+    switches: BTreeSet<LinkId>,
+    blades: BTreeMap<LinkId, PartId>,
+    /// What the blades have yet to hear, since when, and until when other racks would have it wait.
+    backlog: Vec<Update>,
+    lull_since: Option<Time>,
+    put_off_until: Time,
+    /// The last lease that this replica granted.
+    pub granted: Option<(SwitchEpoch, Time)>,
+}
+
+impl Feed {
+    pub fn reign(&self) -> Option<SwitchEpoch> {
+        self.view.as_ref()?.reigning().map(|(active, _)| active.epoch)
+    }
+
+    pub fn subscribe(&mut self, link: LinkId, interest: Interest, io: &mut impl Io<Mail>) {
+        self.unsubscribe(link);
+        self.flush(io);
+        match interest {
+            Interest::Everything => _ = self.switches.insert(link),
+            Interest::Part(part) => _ = self.blades.insert(link, part),
+        }
+        if let Some(view) = &self.view {
+            io.say(link, &FromController::Snapshot(interest.snapshot(view)));
+        }
+    }
+
+    pub fn unsubscribe(&mut self, link: LinkId) {
+        self.switches.remove(&link);
+        self.blades.remove(&link);
+    }
+
+    pub fn replace(&mut self, view: View, io: &mut impl Io<Mail>) {
+        self.flush(io);
+        let switches = self.switches.iter().map(|link| (*link, Interest::Everything));
+        for (link, interest) in switches.chain(self.blades.iter().map(|(link, part)| (*link, Interest::Part(*part)))) {
+            io.say(link, &FromController::Snapshot(interest.snapshot(&view)));
+        }
+        self.view = Some(view);
+    }
+
+    /// Passes a ruling on. Unless this replica `leads`, processors get their notices from the update that follows.
+    pub fn rule(&mut self, now: Time, Ruling { mut notices, declared }: Ruling, leads: bool, io: &mut impl Io<Mail>) {
+        if let Some((id, version)) = declared {
+            self.tell_switches(&FromController::Outcome(id, Ok(Reply::Done(version))), io);
+        }
+        if leads {
+            for (link, notices) in self.blades.iter().filter_map(|(link, part)| Some((*link, notices.remove(part)?))) {
+                io.say(link, &FromController::Notices(notices));
+            }
+        }
+        self.lull_since = self.lull_since.or(declared.map(|_| now));
+    }
+
+    pub fn update(&mut self, update: Update, io: &mut impl Io<Mail>) {
+        self.view.as_mut().expect("rows come before updates").apply(&update);
+        // Survivors wait for their processors to hear of a new reign.
+        let promotes = update.changes.iter().any(|change| matches!(change, Change::Active(_)));
+        self.tell_switches(&FromController::Update(update.clone()), io);
+        self.backlog.push(update);
+        if promotes || self.lull_since.is_none() {
+            self.flush(io);
+        }
+    }
+
+    /// Brings `link` up to date, so that an answer on it does not overtake the rows that it speaks of.
+    pub fn catch_up(&mut self, link: LinkId, io: &mut impl Io<Mail>) {
+        if self.blades.contains_key(&link) {
+            self.flush(io);
+        }
+    }
+
+    pub fn put_off(&mut self, until: Time) {
+        self.put_off_until = self.put_off_until.max(until);
+    }
+
+    /// When to [flush](Feed::flush).
+    pub fn lull_ends(&self) -> Time {
+        let longest = if self.switches.len() > 1 { LULL_MAX } else { LULL };
+        self.lull_since.map_or(Time::NEVER, |since| self.put_off_until.clamp(since + LULL, since + longest))
+    }
+
+    /// Passes a message from the switch on `from` to the other one.
+    pub fn relay(&self, from: LinkId, message: &FromController, io: &mut impl Io<Mail>) {
+        if self.switches.contains(&from) {
+            self.switches.iter().filter(|link| **link != from).for_each(|link| io.say(*link, message));
+        }
+    }
+
+    fn tell_switches(&self, message: &FromController, io: &mut impl Io<Mail>) {
+        let frame = encode(message);
+        self.switches.iter().for_each(|link| io.send(*link, &frame, &[]));
+    }
+
+    /// Ends the lull.
+    pub fn flush(&mut self, io: &mut impl Io<Mail>) {
+        self.lull_since = None;
+        for update in self.backlog.drain(..) {
+            for (link, part) in &self.blades {
+                if let Some(share) = Interest::Part(*part).update(&update) {
+                    io.say(*link, &FromController::Update(share));
+                }
+            }
+        }
+    }
+}

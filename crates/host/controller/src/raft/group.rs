@@ -1,0 +1,375 @@
+//! One replica's share in one rack's Raft group, from recovery to serving.
+
+mod elections;
+mod membership;
+mod relay;
+
+pub use elections::Waiter;
+
+use super::disk::{Disk, DiskError};
+use super::log::Log;
+use super::machine::{Reader, StateMachine};
+use super::peers::{Network, PeerCall, Peers, Rejection};
+use super::recovery::{Recovery, Standing};
+use super::{LogId, Raft, Record, ReplicaId, Snapshot, Types, voters};
+use crate::admission::{self, Admission};
+use crate::calls::{self, RackReport};
+use crate::front::{Mail, Outbox};
+use fatewire_control_state::{RULES, Rack};
+use fatewire_wire::command::{Command, Outcome, Refusal};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::{Identity, RackId};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, LogIdOptionExt, RaftMetrics, ReadPolicy, SnapshotPolicy};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::error::Error;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How often [`Group::beat`] must be called.
+pub const HEARTBEAT: Duration = Duration::from_millis(150);
+/// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link,
+/// and so is a silence that holds a command up, by a probe.
+pub const ELECTION_MIN: Duration = Duration::from_millis(400);
+const ELECTION_MAX: Duration = Duration::from_millis(650);
+
+/// Entries between snapshots on the first replica. Each next one waits a tenth longer, so that they seldom write
+/// snapshots at once and a majority is always free to commit.
+const SNAPSHOT_ENTRIES: u64 = 4000;
+/// Entries kept behind a snapshot, for a follower that lags a little.
+const KEPT_ENTRIES: u64 = 1000;
+
+/// A follower that lacks more entries than this is neither made the leader nor given its vote back.
+const LAG_ENTRIES_MAX: u64 = 512;
+
+/// Bytes of entries after which the log is compacted, however few they are.
+const COMPACTION_BYTES: usize = 16 << 20;
+
+/// Why a replica does not commit: the leader's name, or why it knows of none.
+pub type NotLeader = Result<String, String>;
+
+/// A rack's group.
+pub struct Group {
+    rack: RackId,
+    peers: Arc<Peers>,
+    log: Log,
+    reader: Arc<Reader>,
+    recovery: Recovery,
+    /// Set once recovery is over.
+    raft: OnceLock<Raft>,
+    proposals: Admission,
+    elections: elections::Elections,
+    changing_voters: Arc<tokio::sync::Mutex<()>>,
+    redirected: relay::Redirected,
+}
+
+impl Group {
+    /// Reads the group's log, and starts to recover. A later failure is posted to `outbox`.
+    pub fn start(
+        rack: RackId,
+        empty: Rack,
+        peers: Arc<Peers>,
+        disk: &Disk,
+        outbox: Outbox,
+    ) -> Result<Arc<Self>, DiskError> {
+        let group = Arc::new(Self {
+            rack,
+            peers,
+            log: Log::load(disk, rack)?,
+            reader: Reader::new(empty),
+            recovery: Recovery::default(),
+            raft: OnceLock::new(),
+            proposals: Admission::new(admission::COMMANDS),
+            elections: Default::default(),
+            changing_voters: Arc::default(),
+            redirected: Default::default(),
+        });
+        let running = group.clone();
+        tokio::spawn(async move {
+            if let Err(error) = running.run(&outbox).await {
+                outbox(Mail::Failed(format!("the log of rack {rack} has failed: {error}")));
+            }
+        });
+        Ok(group)
+    }
+
+    async fn run(&self, outbox: &Outbox) -> Result<(), Box<dyn Error>> {
+        self.recovery.run(&self.peers, self.rack, &self.log).await?;
+        let machine = StateMachine::new(self.rack, self.reader.clone(), self.log.clone(), outbox.clone());
+        let network = Network::new(self.peers.clone(), self.rack, self.log.clone());
+        let config = Arc::new(self.settings().validate()?);
+        let raft = Raft::new(self.peers.me, config, network, self.log.clone(), machine).await?;
+        let mut changes = self.raft.get_or_init(|| raft).server_metrics();
+        self.hurry(None).await;
+        let mut leader = None;
+        while changes.changed().await.is_ok() {
+            let now = changes.borrow_watched().current_leader;
+            if let Some(new) = now.filter(|_| std::mem::replace(&mut leader, now) != now) {
+                tracing::info!(rack = %self.rack, leader = self.peers.name(new), "elected");
+            }
+        }
+        Ok(self.raft()?.metrics().borrow_watched().running_state.clone().and(Err(openraft::errors::Fatal::Stopped))?)
+    }
+
+    fn settings(&self) -> openraft::Config {
+        let millis = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
+        let slack = self.peers.timing.slack();
+        openraft::Config {
+            heartbeat_interval: millis(HEARTBEAT),
+            election_timeout_min: millis(ELECTION_MIN + slack),
+            election_timeout_max: millis(ELECTION_MAX + slack * 2),
+            install_snapshot_timeout: millis(super::peers::CALL_DEADLINE),
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_ENTRIES + SNAPSHOT_ENTRIES / 10 * self.peers.me),
+            max_in_snapshot_log_to_keep: KEPT_ENTRIES,
+            broadcast_submitted_on_append: Some(true),
+            backoff: Some("50ms".into()),
+            enable_tick: false,
+            enable_pre_vote: Some(true),
+            enable_leader_restore: Some(false),
+            // Only a forced recovery shortens a follower's log, and the leader must then refill it.
+            allow_log_reversion: Some(true),
+            ..openraft::Config::default()
+        }
+    }
+
+    fn raft(&self) -> Result<&Raft, String> {
+        self.raft.get().ok_or_else(|| self.recovery.reason(&self.peers))
+    }
+
+    /// The leader, if it is another replica.
+    fn follows(&self) -> Option<ReplicaId> {
+        self.raft.get()?.metrics().borrow_watched().current_leader.filter(|leader| *leader != self.peers.me)
+    }
+
+    /// Sends heartbeats and looks after the voters, if this replica leads.
+    pub async fn beat(self: &Arc<Self>) {
+        if let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) {
+            drop(raft.trigger().heartbeat().await);
+            self.review_voters(raft);
+        }
+    }
+
+    /// Stops waiting for a replica's log.
+    pub fn excuse(&self, replica: ReplicaId) {
+        self.recovery.excuse(replica);
+    }
+
+    fn lately(&self, at: impl Instant) -> bool {
+        at.elapsed() < ELECTION_MAX + self.peers.timing.slack()
+    }
+
+    /// Whether this replica, as the leader, has had an answer from a follower lately.
+    fn hears(&self, metrics: &RaftMetrics<Types>, follower: ReplicaId) -> bool {
+        let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(&follower)?);
+        answered.is_some_and(|at| self.lately(*at)) && !self.peers.down().contains(&follower)
+    }
+
+    /// Whether a follower answers this leader and lacks few of its entries.
+    fn keeps_up(&self, metrics: &RaftMetrics<Types>, follower: ReplicaId) -> bool {
+        let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&follower)?);
+        let near = |matched: LogId| matched.index + LAG_ENTRIES_MAX >= metrics.last_log_index.unwrap_or(0);
+        self.hears(metrics, follower) && matched.is_some_and(near)
+    }
+
+    /// The group, if this replica leads it and has no reason to doubt its majority.
+    fn leading(&self) -> Result<&Raft, NotLeader> {
+        let (raft, peers) = (self.raft().map_err(Err)?, &self.peers);
+        let (me, down) = (peers.name(peers.me), peers.down());
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let leads = metrics.state.is_leader();
+        let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+        let lately = heard.map_or(leads, |at| self.lately(*at)) || peers.count() == 1;
+        let outnumbered = peers.is_outnumbered();
+        let trouble = match metrics.current_leader {
+            _ if leads && lately && !outnumbered => return Ok(raft),
+            Some(leader) if !leads && lately && !outnumbered && !down.contains(&leader) => {
+                return Err(Ok(peers.name(leader).to_owned()));
+            }
+            _ if outnumbered => format!("{me} cannot reach {}; {}", peers.list(down.clone()), peers.fault(&down)),
+            _ if leads => {
+                let silent: BTreeSet<_> = peers.others().filter(|id| !self.hears(&metrics, *id)).collect();
+                let (fault, silent) = (peers.fault(&silent), peers.list(silent));
+                format!("{me} hears nothing from {silent}; {fault}; a command that it had taken may yet take effect")
+            }
+            leader => {
+                let mut silent = peers.survey.of(peers.me).unwrap_or_default().unheard;
+                silent.extend(leader.filter(|leader| *leader != peers.me));
+                if silent.is_empty() {
+                    format!("{me} hears the other replicas, but none of them has been elected yet")
+                } else {
+                    let (fault, silent) = (peers.fault(&silent), peers.list(silent));
+                    format!("{me} hears no leader, and nothing from {silent}; {fault}")
+                }
+            }
+        };
+        let voters = metrics.membership_config.membership().get_joint_config();
+        Err(Err(match voters::left_out(voters, peers.count()).next() {
+            Some(id) => format!("{trouble}; {} was away, and has no vote until both others run", peers.name(id)),
+            None => trouble,
+        }))
+    }
+
+    fn deposed(&self) -> NotLeader {
+        self.leading().err().unwrap_or_else(|| Err("the leader has just changed".into()))
+    }
+
+    /// Commits a command, unless the caller has a `refusal` that only the leader may give.
+    pub async fn propose(
+        &self,
+        sender: Identity,
+        id: RequestId,
+        command: Command,
+        refusal: Option<Refusal>,
+    ) -> Result<Outcome, NotLeader> {
+        self.leading()?;
+        if let Some(refusal) = refusal.or_else(|| fatewire_control_state::screen(&sender, &command).err()) {
+            return Ok(Err(refusal));
+        }
+        let tenant = fatewire_control_state::tenant_served(&sender, &command, |task| self.reader.tenant_of(task));
+        let _permit = match self.proposals.admit(tenant.as_deref()).await {
+            Ok(permit) => permit,
+            Err(why) => return Ok(Err(Refusal::Busy(why))),
+        };
+        // A command in the log may take effect after its sender was refused. So a leader that has missed a round of
+        // heartbeats, as it has by the time that `status` is stale, first makes sure of its majority.
+        let heard = self.leading()?.metrics().borrow_watched().last_quorum_acked;
+        if self.peers.count() > 1 && heard.is_some_and(|at| at.elapsed() > 2 * HEARTBEAT + self.peers.timing.slack()) {
+            self.confirm().await?;
+        }
+        // The leader may have changed while the command waited for its turn.
+        let raft = self.leading()?;
+        if self.reader.wishes().rules < RULES {
+            self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
+        }
+        let unix_ns = calls::Clocks::read().unix_ns;
+        self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
+    }
+
+    async fn commit(&self, raft: &Raft, record: Record) -> Result<Option<Outcome>, NotLeader> {
+        let mut commit = pin!(raft.client_write(Arc::new(record)));
+        // A leader that has lost its majority stays the leader, so the sender would otherwise wait with no reason.
+        let committed = loop {
+            match timeout(HEARTBEAT, &mut commit).await {
+                Ok(committed) => break committed,
+                Err(_) => self.leading()?,
+            };
+        };
+        committed.map(|response| response.data).map_err(|_| self.deposed())
+    }
+
+    /// Returns once a majority has confirmed that this replica leads, and it has applied all that was committed.
+    pub async fn confirm(&self) -> Result<(), NotLeader> {
+        let confirmed = timeout(self.peers.campaign(), self.leading()?.ensure_linearizable(ReadPolicy::ReadIndex));
+        confirmed.await.ok().and_then(Result::ok).map(drop).ok_or_else(|| self.deposed())
+    }
+
+    /// Looks at the rack as this replica has applied it, once it has caught up.
+    pub async fn read<T: Send + 'static>(&self, look: impl FnOnce(&Rack) -> T + Send + 'static) -> Result<T, String> {
+        self.has_caught_up()?;
+        Ok(self.reader.read(look).await)
+    }
+
+    /// Fails with what this replica waits for, until it has applied all that it could have applied in an earlier life.
+    pub fn has_caught_up(&self) -> Result<(), String> {
+        if self.reader.caught_up() { Ok(()) } else { Err(self.recovery.reason(&self.peers)) }
+    }
+
+    /// Why no majority has confirmed a read in time.
+    pub fn why_unconfirmed(&self) -> String {
+        let me = self.peers.name(self.peers.me);
+        let late = match self.leading() {
+            Err(Err(why)) => return why,
+            Err(Ok(leader)) => format!("{me} got no confirmation from the leader, {leader}, in time"),
+            Ok(_) => format!("no majority answered the leader, {me}, in time"),
+        };
+        format!("{late}; which replica or link is at fault is not known yet")
+    }
+
+    /// Drops every applied entry in favour of a snapshot, if the log has grown by many bytes.
+    pub async fn compact(&self) {
+        let Some(raft) = self.raft.get() else { return };
+        let applied = raft.metrics().borrow_watched().last_applied;
+        let Some(applied) = applied.filter(|_| self.log.take_growth(COMPACTION_BYTES)) else { return };
+        // The request is ignored while an older snapshot is being built, so it is repeated.
+        while raft.metrics().borrow_watched().snapshot < Some(applied) && raft.trigger().snapshot().await.is_ok() {
+            sleep(HEARTBEAT).await;
+        }
+        drop(raft.trigger().purge_log(applied.index).await);
+    }
+
+    /// Whether the rack waits for time to pass.
+    pub fn wants_tick(&self) -> bool {
+        self.reader.wishes().tick
+    }
+
+    /// How this replica stands.
+    pub fn report(&self) -> RackReport {
+        let leading = self.leading();
+        let applied = self.raft().map_or(0, |raft| raft.metrics().borrow_watched().last_applied.next_index());
+        let voters = self.raft().map(|raft| raft.metrics().borrow_watched().membership_config.clone());
+        let voters = voters.map(|it| it.membership().get_joint_config().clone()).unwrap_or_default();
+        let left_out = voters::left_out(&voters, self.peers.count()).next();
+        let image = self.log.image();
+        RackReport {
+            rack: self.rack,
+            recovering: self.raft.get().is_none(),
+            caught_up: self.reader.caught_up() && left_out != Some(self.peers.me),
+            without_vote: left_out.map(|id| self.peers.name(id).to_owned()),
+            leads: leading.is_ok(),
+            term: image.vote.map_or(0, |vote| vote.leader_id().term),
+            applied,
+            compacted: image.purged.next_index(),
+            declared_at: self.reader.declared_at(),
+            trouble: leading.err().and_then(Result::err),
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let led = self.raft.get().and_then(|raft| {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            metrics.state.is_leader().then_some(metrics.vote)
+        });
+        let (member, image) = (self.raft.get().is_some(), self.log.image());
+        let partner = voters::partner(&image.voters(), self.peers.me);
+        Standing { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last(), partner }
+    }
+
+    /// The frame that answers another replica. One that has not recovered neither votes nor acknowledges.
+    pub async fn answer(self: &Arc<Self>, serial: u64, call: PeerCall) -> Vec<u8> {
+        fn frame(serial: u64, answer: Result<impl Serialize, impl ToString>) -> Vec<u8> {
+            calls::frame(serial, &answer.map_err(|error| error.to_string()))
+        }
+        match (call, self.raft()) {
+            (PeerCall::Standing, _) => frame(serial, Ok::<_, String>(self.standing())),
+            (PeerCall::Image, _) => {
+                let image = self.log.image().clone();
+                frame(serial, Ok::<_, String>(image.first_piece()))
+            }
+            (PeerCall::EntriesAfter(last), _) => {
+                let image = self.log.image().clone();
+                frame(serial, image.piece_after(last).ok_or("the log has changed"))
+            }
+            (_, Err(reason)) => frame(serial, Err::<(), _>(reason)),
+            (PeerCall::Append(rpc), Ok(raft)) => {
+                frame(serial, raft.append_entries(rpc).await.map(|answer| answer.map_err(Rejection::from)))
+            }
+            (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
+            (PeerCall::PreVote(rpc), Ok(raft)) => {
+                self.probe_leader(Waiter::Rack);
+                frame(serial, raft.pre_vote(rpc).await)
+            }
+            (PeerCall::Confirm, Ok(_)) => {
+                frame(serial, self.confirm().await.map(|()| self.for_follower(())).map_err(|_| "it does not lead"))
+            }
+            (PeerCall::HandOver(rpc), Ok(raft)) => frame(serial, raft.handle_transfer_leader(rpc).await),
+            (PeerCall::Install(vote, meta, snapshot), Ok(raft)) => {
+                frame(serial, raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)
+            }
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! The replicated state machine: a rack, fed by the log.
+//!
+//! There are two copies of the rack. One belongs to the apply path alone. The other is for queries and snapshots,
+//! and replays what it has missed when someone looks at it, so that a slow reader never delays a commit.
+
+use super::log::Log;
+use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
+use crate::front::{Mail, Outbox};
+use fatewire_control_state::{Rack, Ruling};
+use fatewire_wire::command::Outcome;
+use fatewire_wire::view::{Change, PartKind, Update};
+use fatewire_wire::{RackId, TaskId, Time};
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::SnapshotMetaOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// A rack at one point of the log.
+#[derive(Clone)]
+struct State {
+    rack: Rack,
+    meta: SnapshotMetaOf<Types>,
+}
+
+impl State {
+    fn apply(&mut self, entry: &Entry, notify: impl FnMut(Ruling)) -> (Option<Outcome>, Option<Update>) {
+        self.meta.last_log_id = Some(entry.log_id);
+        match &entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(members) => {
+                self.meta.last_membership = Membership::new(Some(entry.log_id), members.clone());
+            }
+            EntryPayload::Normal(record) => match &**record {
+                Record::Command { sender, id, command, unix_ns } => {
+                    let (outcome, update) = self.rack.apply_notifying(*unix_ns, *id, sender, command.clone(), notify);
+                    return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
+                }
+                // A subscriber may hold rows from the lost commands, so it needs a snapshot and not an update.
+                Record::Leap => drop(self.rack.leap()),
+                Record::Origin => self.rack.replay_origin(),
+                Record::Rules { rules, random } => self.rack.raise_rules(*rules, *random),
+            },
+        }
+        (None, None)
+    }
+}
+
+/// What a rack asks of its leader. The apply path keeps it current, so that nobody wakes the reader to learn it.
+#[derive(Clone, Default)]
+pub struct Wishes {
+    /// Something waits for time to pass.
+    pub tick: bool,
+    /// The replicas that the rack would rather not be led by.
+    seats: Vec<(String, Seat)>,
+    /// See [`Rack::rules_in_force`].
+    pub rules: u64,
+}
+
+/// What a rack has against a replica as its leader, with the weightiest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat {
+    pub drained: bool,
+    /// The loss of its host would need an election before the takeover.
+    pub beside_active_switch: bool,
+    /// A takeover would put it beside the active switch.
+    pub beside_standby: bool,
+}
+
+impl Wishes {
+    fn of(rack: &Rack) -> Self {
+        let view = rack.view();
+        let of_kind = |kind| view.parts.iter().filter(move |(_, row)| row.kind == kind);
+        let active = view.reigning().map(|(active, _)| active.switch.part);
+        let seats = of_kind(PartKind::Controller).filter_map(|(replica, row)| {
+            let mut seat = Seat { drained: row.drained, ..Seat::default() };
+            for (switch, _) in of_kind(PartKind::Switch).filter(|(switch, _)| rack.share_a_host(*replica, **switch)) {
+                seat.beside_active_switch |= Some(*switch) == active;
+                seat.beside_standby |= Some(*switch) != active;
+            }
+            (seat != Seat::default()).then(|| (row.name.clone(), seat))
+        });
+        Self { tick: rack.wants_tick(), seats: seats.collect(), rules: rack.rules_in_force() }
+    }
+
+    /// What the rack has against the replica with this name.
+    pub fn seat(&self, replica: &str) -> Seat {
+        self.seats.iter().find(|(name, _)| name == replica).map(|(_, seat)| *seat).unwrap_or_default()
+    }
+}
+
+/// The copy for queries and snapshots.
+pub struct Reader {
+    state: Mutex<State>,
+    /// Applied entries that `state` has yet to see. Each snapshot empties it.
+    backlog: Mutex<Vec<Entry>>,
+    caught_up: AtomicBool,
+    wishes: Mutex<Wishes>,
+    declared_at: Mutex<Time>,
+    /// The tenant of each task that has not failed. The apply path keeps this current too.
+    tenants: Mutex<HashMap<TaskId, String>>,
+}
+
+impl Reader {
+    /// A reader of a rack that has yet to apply anything.
+    pub fn new(rack: Rack) -> Arc<Self> {
+        let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
+        let (backlog, caught_up, wishes, declared_at, tenants) = Default::default();
+        Arc::new(Self { state, backlog, caught_up, wishes, declared_at, tenants })
+    }
+
+    /// Whether this replica has applied all that it could have applied in an earlier life.
+    pub fn caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::Acquire)
+    }
+
+    /// When the apply path last ruled that tasks had failed, which is where the time to their notices counts from.
+    pub fn declared_at(&self) -> Time {
+        *self.declared_at.lock()
+    }
+
+    /// What the rack asks of its leader.
+    pub fn wishes(&self) -> Wishes {
+        self.wishes.lock().clone()
+    }
+
+    /// The tenant of a task that has not failed.
+    pub fn tenant_of(&self, task: TaskId) -> Option<String> {
+        self.tenants.lock().get(&task).cloned()
+    }
+
+    /// Takes over from `rack` what it says about the tenants of these tasks.
+    fn note_tenants(&self, rack: &Rack, tasks: impl Iterator<Item = TaskId>) {
+        let mut tenants = self.tenants.lock();
+        for task in tasks {
+            match rack.tenant_of(task) {
+                Some(tenant) => tenants.insert(task, tenant),
+                None => tenants.remove(&task),
+            };
+        }
+    }
+
+    /// Looks at the rack as of the last applied entry.
+    pub async fn read<T: Send + 'static>(self: &Arc<Self>, look: impl FnOnce(&Rack) -> T + Send + 'static) -> T {
+        self.with(|state| look(&state.rack)).await
+    }
+
+    async fn with<T: Send + 'static>(self: &Arc<Self>, act: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
+        let reader = self.clone();
+        let work = tokio::task::spawn_blocking(move || {
+            let mut state = reader.state.lock();
+            let backlog = std::mem::take(&mut *reader.backlog.lock());
+            backlog.iter().for_each(|entry| drop(state.apply(entry, drop)));
+            act(&mut state)
+        });
+        work.await.expect("a panic ends the process")
+    }
+}
+
+/// The apply path.
+pub struct StateMachine {
+    id: RackId,
+    state: State,
+    /// Nothing leaves for the front before this much has been applied.
+    goal: Option<LogId>,
+    snapshots: Snapshots,
+    outbox: Outbox,
+}
+
+impl StateMachine {
+    /// A machine that has caught up once it has applied what `log` holds now.
+    pub fn new(id: RackId, reader: Arc<Reader>, log: Log, outbox: Outbox) -> Self {
+        let (state, goal) = (reader.state.lock().clone(), log.image().last());
+        Self { id, state, goal, snapshots: Snapshots { reader, log }, outbox }
+    }
+
+    fn publish_rows(&self) {
+        if self.state.meta.last_log_id >= self.goal {
+            (self.outbox)(Mail::Rows(self.id, Box::new(self.state.rack.view().clone())));
+            self.snapshots.reader.caught_up.store(true, Ordering::Release);
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Arc<Rows>;
+    type SnapshotBuilder = Snapshots;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        Ok((self.state.meta.last_log_id, self.state.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        // The followers hear of the commit first. The tasks that tell them share this thread, and would wait for the rows.
+        tokio::task::yield_now().await;
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let reader = &self.snapshots.reader;
+            let mut gave_way = false;
+            let (outcome, update) = self.state.apply(&entry, |ruling| {
+                let (declares, leads) = (ruling.declared.is_some(), responder.is_some());
+                if declares {
+                    *reader.declared_at.lock() = fatewire_net::now();
+                }
+                if reader.caught_up() {
+                    (self.outbox)(Mail::Ruling(self.id, ruling, leads));
+                }
+                // If this process is killed, nothing else shows whether it had ruled.
+                if declares && leads {
+                    tracing::info!(rack = %self.id, "ruled on a declaration");
+                }
+                // Whatever carries the notices may be queued on this core, and must not wait for the rows.
+                if declares {
+                    fatewire_net::run_favoured();
+                    gave_way = true;
+                }
+            });
+            if gave_way {
+                fatewire_net::run_urgently();
+            }
+            // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
+            let caught_up = reader.caught_up();
+            let changes = update.iter().flat_map(|update| &update.changes);
+            let tasks = changes.filter_map(|change| if let Change::Task(id, _) = change { Some(*id) } else { None });
+            let tasks: Vec<_> = tasks.collect();
+            if let Some(update) = update.filter(|_| caught_up) {
+                (self.outbox)(Mail::Update(self.id, update));
+            }
+            reader.note_tenants(&self.state.rack, tasks.into_iter());
+            let leapt = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
+            reader.backlog.lock().push(entry);
+            if leapt || !caught_up {
+                self.publish_rows();
+            }
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        *self.snapshots.reader.wishes.lock() = Wishes::of(&self.state.rack);
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Snapshots {
+        self.snapshots.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<Rows>) -> io::Result<()> {
+        self.state = State { rack: postcard::from_bytes(&rows).map_err(io::Error::other)?, meta: meta.clone() };
+        let copy = self.state.clone();
+        *self.snapshots.reader.wishes.lock() = Wishes::of(&copy.rack);
+        self.snapshots.reader.tenants.lock().clear();
+        self.snapshots.reader.note_tenants(&copy.rack, copy.rack.view().tasks.keys().copied());
+        self.snapshots.reader.with(|state| *state = copy).await;
+        self.snapshots.log.save_snapshot(&Snapshot { meta: meta.clone(), snapshot: rows }).await?;
+        self.publish_rows();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshots.log.snapshot())
+    }
+}
+
+/// Builds snapshots from the reader's copy.
+#[derive(Clone)]
+pub struct Snapshots {
+    reader: Arc<Reader>,
+    log: Log,
+}
+
+impl RaftSnapshotBuilder<Types> for Snapshots {
+    type SnapshotData = Arc<Rows>;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (meta, rows) = self.reader.with(|state| (state.meta.clone(), postcard::to_stdvec(&state.rack))).await;
+        let snapshot = Snapshot { meta, snapshot: Arc::new(rows.map_err(io::Error::other)?.into()) };
+        self.log.save_snapshot(&snapshot).await?;
+        Ok(snapshot)
+    }
+}

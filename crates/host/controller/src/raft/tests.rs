@@ -1,0 +1,239 @@
+//! The log and the state machine, against the library's own suite and against damage.
+
+use super::disk::{Disk, DiskError, Slot, Step};
+use super::group::{Group, HEARTBEAT};
+use super::log::{Image, Log};
+use super::machine::{Reader, StateMachine};
+use super::peers::{CALL_DEADLINE, Network, PeerCall, Peers};
+use super::{Entry, LogId, Record, Types, Vote};
+use crate::calls::{self, Call};
+use crate::front::{Mail, Outbox};
+use fatewire_control_state::{Rack, Settings};
+use fatewire_wire::command::Command;
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::{Identity, RackId, Timing};
+use openraft::network::RPCOption;
+use openraft::raft::AppendEntriesRequest;
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::vote::RaftLeaderId;
+use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2, StorageError};
+use std::sync::Arc;
+use std::time::Duration;
+use tempfile::TempDir;
+
+const RACK: RackId = RackId(7);
+
+fn disk() -> (TempDir, Disk) {
+    let dir = TempDir::new().unwrap();
+    let disk = Disk::open(&dir.path().join("log"), 3).unwrap();
+    (dir, disk)
+}
+
+/// Opens a copy of the file as it is now, which is what a crash would leave.
+fn reopen(dir: &TempDir, replicas: u64) -> Result<Disk, DiskError> {
+    let copy = tempfile::NamedTempFile::new_in(dir.path()).unwrap().keep().unwrap().1;
+    std::fs::copy(dir.path().join("log"), &copy).unwrap();
+    Disk::open(&copy, replicas)
+}
+
+fn image(term: u64, entries: u64) -> Image {
+    let entry =
+        |index| (index, Entry { log_id: LogId::new(RaftLeaderId::new(term, 1), index), payload: EntryPayload::Blank });
+    Image { vote: Some(Vote::new_committed(term, 1)), entries: (0..entries).map(entry).collect(), ..Image::default() }
+}
+
+struct Stores;
+
+impl StoreBuilder<Types, Log, StateMachine, TempDir> for Stores {
+    async fn build(&self) -> Result<(TempDir, Log, StateMachine), StorageError<Types>> {
+        let (dir, disk) = disk();
+        let log = Log::load(&disk, RACK).unwrap();
+        let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+        Ok((dir, log.clone(), StateMachine::new(RACK, Reader::new(rack), log, Arc::new(drop))))
+    }
+}
+
+#[tokio::test]
+async fn passes_the_librarys_storage_suite() {
+    Suite::test_all(Stores).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_adopted_log_replaces_a_longer_one_and_leaves_other_racks_alone() {
+    let (dir, disk) = disk();
+    Log::load(&disk, RackId(8)).unwrap().adopt(image(1, 4)).await.unwrap();
+    let log = Log::load(&disk, RACK).unwrap();
+    log.adopt(image(1, 9)).await.unwrap();
+    log.adopt(image(2, 5)).await.unwrap();
+
+    let disk = reopen(&dir, 3).unwrap();
+    for (rack, wanted) in [(RACK, image(2, 5)), (RackId(8), image(1, 4))] {
+        let found = Log::load(&disk, rack).unwrap().image().clone();
+        assert_eq!((found.vote, found.last(), found.entries.len()), (wanted.vote, wanted.last(), wanted.entries.len()));
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_found() {
+    let (_dir, disk) = disk();
+    let Step::Put(slot, index, mut bytes) = Step::put(Slot::Vote, 0, &image(1, 0).vote) else { unreachable!() };
+    bytes[1] ^= 2;
+    let (done, written) = std::sync::mpsc::channel();
+    disk.write(RACK, vec![Step::Put(slot, index, bytes)], move |result| done.send(result).unwrap());
+    written.recv().unwrap().unwrap();
+    assert!(matches!(Log::load(&disk, RACK), Err(DiskError::Damaged(RACK))));
+}
+
+#[test]
+fn a_log_from_a_cluster_of_another_size_is_refused() {
+    assert!(matches!(reopen(&disk().0, 5), Err(DiskError::Replicas(3))));
+}
+
+#[test]
+fn a_new_life_waits_for_the_last_one_to_let_go_of_the_file() {
+    let (dir, last_life) = disk();
+    let path = dir.path().join("log");
+    let next_life = std::thread::spawn(move || Disk::open(&path, 3).map(drop));
+    std::thread::sleep(Duration::from_millis(100));
+    assert!(!next_life.is_finished());
+    drop(last_life);
+    next_life.join().unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
+    let (_dir, disk) = disk();
+    let peers = Arc::new(Peers::new(0, vec!["c0".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+    let group = Group::start(RACK, rack, peers, &disk, Arc::new(drop)).unwrap();
+    let pause = || tokio::time::sleep(Duration::from_millis(10));
+    let scene = async {
+        for serial in 0..20 {
+            let command = Command::SetUser { tenant: "x".repeat(1 << 20), user: None };
+            while group
+                .propose(Identity::Operator, RequestId { client: 1, serial }, command.clone(), None)
+                .await
+                .is_err()
+            {
+                pause().await;
+            }
+        }
+        let copied = async || group.answer(0, PeerCall::Image).await.len();
+        assert!(copied().await > 20 << 20);
+        group.compact().await;
+        while copied().await > 4 << 20 {
+            pause().await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), scene).await.expect("the log stays large");
+}
+
+/// A replica whose only peer is `source`, on a link that carries frames of the usual limit.
+fn replica_beside(source: Arc<Group>, disk: &Disk) -> Arc<Group> {
+    let (calls, mut queue) = tokio::sync::mpsc::unbounded_channel();
+    let outbox: Outbox = Arc::new(move |mail| drop(calls.send(mail)));
+    let peers = Arc::new(Peers::new(1, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, outbox));
+    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+    let group = Group::start(RACK, rack, peers.clone(), disk, Arc::new(drop)).unwrap();
+    tokio::spawn(async move {
+        while let Some(Mail::Call(_, frame)) = queue.recv().await {
+            let (serial, body) = calls::split(&frame).unwrap();
+            let Ok(Call::Peer(_, call)) = postcard::from_bytes(body) else { continue };
+            let answer = source.answer(serial, call).await;
+            assert!(answer.len() <= 64 << 20, "a link cannot carry {} bytes", answer.len());
+            peers.answered(0, &answer);
+        }
+    });
+    group
+}
+
+#[tokio::test]
+async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
+    let ((_dir, full), (_other, empty), mut burst) = (disk(), disk(), image(1, 70));
+    for (serial, entry) in burst.entries.iter_mut().skip(1) {
+        let (id, command) =
+            (RequestId { client: 1, serial: *serial }, Command::SetUser { tenant: "x".repeat(1 << 20), user: None });
+        let record = Record::Command { sender: Identity::Operator, id, command, unix_ns: 0 };
+        entry.payload = EntryPayload::Normal(Arc::new(record));
+    }
+    Log::load(&full, RACK).unwrap().adopt(burst.clone()).await.unwrap();
+    // Its own calls go nowhere, so it never recovers, and so never compacts.
+    let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
+    let behind = replica_beside(Group::start(RACK, rack, peers, &full, Arc::new(drop)).unwrap(), &empty);
+    let recovery = async {
+        while behind.report().recovering {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), recovery).await.expect("it never recovers");
+    let copy = Log::load(&empty, RACK).unwrap().image().clone();
+    assert_eq!((copy.last(), copy.entries.len()), (burst.last(), 70));
+}
+
+/// Opens a log that `damage` has been done to, and returns its entries and the files beside it.
+fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result<(usize, usize), DiskError> {
+    let (source, dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let (written, path) = (source.path().join("log"), dir.path().join("log"));
+    let disk = Disk::open(&written, replicas).unwrap();
+    let (done, result) = std::sync::mpsc::channel();
+    let steps = image(1, entries).entries.iter().map(|(index, entry)| Step::put(Slot::Entry, *index, entry)).collect();
+    disk.write(RACK, steps, move |outcome| done.send(outcome).unwrap());
+    result.recv().unwrap().unwrap();
+    let mut bytes = std::fs::read(written).unwrap();
+    damage(&mut bytes);
+    std::fs::write(&path, bytes).unwrap();
+    let entries = Log::load(&Disk::open(&path, replicas)?, RACK)?.image().entries.len();
+    Ok((entries, dir.path().read_dir().unwrap().count() - 1))
+}
+
+#[test]
+fn a_log_whose_making_was_cut_short_is_made_again() {
+    // The database sets the file's length, then writes its header, and then the magic number at the header's start.
+    let stages: [fn(&mut Vec<u8>); 2] = [
+        |bytes| bytes.fill(0),
+        |bytes| {
+            bytes[..9].fill(0);
+            bytes[4096..].fill(0);
+        },
+    ];
+    for (replicas, stage) in [1, 3].into_iter().flat_map(|replicas| stages.map(|stage| (replicas, stage))) {
+        assert_eq!(open_damaged(replicas, 0, stage).unwrap().0, 0);
+    }
+}
+
+#[test]
+fn a_used_log_without_its_first_bytes_is_set_aside_only_if_other_replicas_have_one() {
+    assert_eq!(open_damaged(3, 5, |bytes| bytes[..16].fill(0)).unwrap(), (0, 1));
+    assert!(matches!(open_damaged(1, 5, |bytes| bytes[..16].fill(0)), Err(DiskError::Database(_))));
+}
+
+#[tokio::test]
+async fn an_unanswered_heartbeat_is_given_up_long_before_other_calls() {
+    let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let (_dir, disk) = disk();
+    let mut mute =
+        Network::new(peers, RACK, Log::load(&disk, RACK).unwrap()).new_client(1, &openraft::EmptyNode {}).await;
+    let vote = Vote::new_committed(1, 0);
+    let heartbeat = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+    let sent = mute.append_entries(heartbeat, RPCOption::new(HEARTBEAT));
+    assert!(tokio::time::timeout(CALL_DEADLINE / 2, sent).await.expect("it holds up the next one").is_err());
+}
+
+#[tokio::test]
+async fn a_replica_that_was_dropped_from_the_voters_asks_for_no_vote() {
+    let (all, pair) = (|| [0, 1, 2].into(), || [1, 2].into());
+    for (voters, asks) in [(vec![all()], true), (vec![pair(), all()], false), (vec![pair()], false)] {
+        let ((_dir, disk), (calls, sent), mut image) = (disk(), std::sync::mpsc::channel(), image(1, 2));
+        let members = openraft::Membership::new_with_defaults(voters, 0..3);
+        image.entries.get_mut(&1).unwrap().payload = EntryPayload::Membership(members);
+        let log = Log::load(&disk, RACK).unwrap();
+        log.adopt(image).await.unwrap();
+        let names = ["c0", "c1", "c2"].map(String::from).into();
+        let peers = Peers::new(0, names, Timing::LOOPBACK, Arc::new(move |mail| calls.send(mail).unwrap()));
+        let mut network = Network::new(Arc::new(peers), RACK, log).new_client(1, &openraft::EmptyNode {}).await;
+        let request = openraft::raft::VoteRequest::new(Vote::new(2, 0), None);
+        drop(futures_util::FutureExt::now_or_never(network.vote(request, RPCOption::new(HEARTBEAT))));
+        assert_eq!(sent.try_recv().is_ok(), asks);
+    }
+}

@@ -1,0 +1,387 @@
+//! A replica's groups, and who may ask what of them.
+
+use crate::admission::{self, Admission, Permit};
+use crate::calls::{self, Call, Clocks, Report};
+use crate::front::{Backend, Mail, Outbox, Proposal};
+use crate::raft::ReplicaId;
+use crate::raft::disk::{Disk, DiskError};
+use crate::raft::group::{Group, HEARTBEAT, NotLeader, Waiter};
+use crate::raft::peers::Peers;
+use crate::{Error, LOG_FILE, Reading, Reports, Unreached, switch};
+use fatewire_config::{Config, Part};
+use fatewire_net::Credentials;
+use fatewire_control_state::query::{Answer, Description, Query};
+use fatewire_control_state::{Rack, Settings};
+use fatewire_wire::command::{Command, Join, Outcome, Refusal};
+use fatewire_wire::controller::{FromController, RequestId};
+use fatewire_wire::domain::Seeds;
+use fatewire_wire::switch::{self as to_switch, Question};
+use fatewire_wire::{Identity, LinkId, Malformed, RackId, encode};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+/// Even a refused command takes room in the log, which every replica keeps in memory.
+const TENANT_COMMAND_BYTES_MAX: usize = 4096;
+const SWITCH_REST: Duration = Duration::from_millis(20);
+const JOIN_RETRY: Duration = Duration::from_millis(20);
+const CONFIRM_RETRY: Duration = Duration::from_millis(15);
+/// The time that a status keeps for the switch, however long the leader takes.
+const SWITCH_SHARE: Duration = Duration::from_millis(200);
+
+/// One controller process.
+pub struct Replica {
+    /// The description as it was at the start. Only the list of racks is read again.
+    pub config: Config,
+    pub credentials: Credentials,
+    pub peers: Arc<Peers>,
+    pub commit_seconds: Histogram,
+    join: Join,
+    disk: Disk,
+    outbox: Outbox,
+    groups: Mutex<BTreeMap<RackId, Arc<Group>>>,
+    reads: Admission,
+    switch_turns: Mutex<BTreeMap<RackId, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Replica {
+    /// Opens the log, and starts a group for each rack.
+    pub fn start(config: &Config, part: &Part, credentials: &Credentials, outbox: Outbox) -> Result<Arc<Self>, Error> {
+        let names: Vec<_> = config.controllers().into_iter().map(|endpoint| endpoint.name).collect();
+        let me = names.iter().take_while(|name| **name != part.name).count() as u64;
+        let peers = Arc::new(Peers::new(me, names, config.timing, outbox.clone()));
+        let path = config.data_dir(part).join(LOG_FILE);
+        let unusable = |cause| Error::Log { path: path.clone(), cause, name: part.name.clone() };
+        let replica = Arc::new(Self {
+            config: config.clone(),
+            credentials: credentials.clone(),
+            join: config.join(part, part.bind),
+            disk: Disk::open(&path, peers.count()).map_err(unusable)?,
+            peers,
+            outbox,
+            commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
+            groups: Mutex::default(),
+            reads: Admission::new(admission::QUERIES),
+            switch_turns: Mutex::default(),
+        });
+        replica.start_groups(config).map_err(unusable)?;
+        tokio::spawn(replica.clone().beat());
+        tokio::spawn(replica.clone().survey());
+        Ok(replica)
+    }
+
+    fn start_groups(self: &Arc<Self>, config: &Config) -> Result<(), DiskError> {
+        let mut groups = self.groups.lock();
+        for rack in config.racks() {
+            if let std::collections::btree_map::Entry::Vacant(place) = groups.entry(rack) {
+                let empty = Rack::before_log(Settings { rack, pipelines: config.pipelines, tables: config.tables });
+                let group = Group::start(rack, empty, self.peers.clone(), &self.disk, self.outbox.clone())?;
+                tokio::spawn(self.clone().tend(rack, place.insert(group).clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The groups that run now.
+    pub fn groups(&self) -> BTreeMap<RackId, Arc<Group>> {
+        self.groups.lock().clone()
+    }
+
+    /// A rack's group. A rack that is new to this process may have been added to the description since it started.
+    pub fn group(self: &Arc<Self>, rack: RackId) -> Result<Arc<Group>, String> {
+        if let Ok(group) = self.running(rack) {
+            return Ok(group);
+        }
+        let config = Config::load(self.config.folder.root()).map_err(|error| error.to_string())?;
+        self.start_groups(&config).map_err(|error| error.to_string())?;
+        self.running(rack)
+    }
+
+    /// A rack's group, if it has been started.
+    pub fn running(&self, rack: RackId) -> Result<Arc<Group>, String> {
+        let Join { name, host, .. } = &self.join;
+        let group = self.groups.lock().get(&rack).cloned();
+        group.ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
+    }
+
+    /// One timer for every group's heartbeats, so that they share their wake-ups and their packets.
+    async fn beat(self: Arc<Self>) {
+        loop {
+            sleep(HEARTBEAT).await;
+            join_all(self.groups().values().map(|group| group.beat())).await;
+        }
+    }
+
+    /// Finds out who reaches whom, at every tick.
+    async fn survey(self: Arc<Self>) {
+        loop {
+            let (next, (reply, parts)) = (Instant::now() + fatewire_control_state::TICK, oneshot::channel());
+            (self.outbox)(Mail::CountParts(reply));
+            self.peers.survey.round(&self.peers, parts.await.unwrap_or_default()).await;
+            sleep_until(next).await;
+        }
+    }
+
+    /// Joins the rack, so that this life has an epoch, and then does what the rack asks of a leader.
+    async fn tend(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
+        let me = self.credentials.identity();
+        let id = |serial| RequestId { client: self.join.boot.0, serial };
+        loop {
+            let join = Command::Join(self.join.clone());
+            let joined = match group.propose(me.clone(), id(1), join.clone(), None).await {
+                Err(Ok(leader)) if let Some(leader) = self.peers.named(&leader) => {
+                    let deadline = Instant::now() + self.peers.campaign();
+                    self.peers.request(leader, &Call::Propose(rack, id(1), join), deadline).await.ok()
+                }
+                outcome => outcome.ok(),
+            };
+            match joined {
+                None | Some(Err(Refusal::Busy(_))) => sleep(JOIN_RETRY).await,
+                Some(Err(refusal)) => break tracing::warn!(%rack, %refusal, "the rack does not list this replica"),
+                Some(Ok(_)) => break,
+            }
+        }
+        for serial in 2.. {
+            sleep(fatewire_control_state::TICK).await;
+            group.compact().await;
+            group.review_leadership().await;
+            group.forget_redirected();
+            if group.wants_tick() {
+                drop(group.propose(Identity::Operator, id(serial), Command::Tick, None).await);
+            }
+        }
+    }
+
+    /// Waits for the turn of a query. A client that is refused asks again.
+    pub async fn admit_query(&self, caller: &Identity) -> Result<Permit, String> {
+        self.reads.admit(if let Identity::Tenant(tenant) = caller { Some(tenant) } else { None }).await
+    }
+
+    /// Answers from what this replica has applied, and for a status adds what the switch knows.
+    pub async fn query(&self, rack: RackId, caller: Identity, query: Query) -> Result<Answer, String> {
+        self.query_within(rack, caller, query, switch::PATIENCE).await
+    }
+
+    /// The same, where the switch has only this long to answer.
+    pub async fn query_within(
+        &self,
+        rack: RackId,
+        caller: Identity,
+        query: Query,
+        patience: Duration,
+    ) -> Result<Answer, String> {
+        let look = move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()));
+        let (mut answer, active) = self.running(rack)?.read(look).await?;
+        if let Answer::Status(status) = &mut answer {
+            let health = switch::health(&self.credentials, self.config.timing, active, patience).await;
+            status.merge_health(health.as_ref());
+        }
+        Ok(answer)
+    }
+
+    /// A status that is current if a majority confirms it in time, and otherwise says why none did. The caller must have
+    /// been admitted.
+    pub async fn status(
+        self: &Arc<Self>,
+        rack: RackId,
+        caller: Identity,
+        tasks: bool,
+        within: Duration,
+    ) -> Result<Reading, String> {
+        let group = self.group(rack)?;
+        group.has_caught_up()?;
+        let deadline = Instant::now() + within.min(self.config.timing.command_deadline());
+        let confirmation = async {
+            while group.catch_up().await.is_err() {
+                if self.peers.is_outnumbered() {
+                    return false;
+                }
+                sleep(CONFIRM_RETRY).await;
+            }
+            true
+        };
+        let confirmed = timeout_at(deadline - SWITCH_SHARE, confirmation).await == Ok(true);
+        let stale = (!confirmed).then(|| Refusal::NoMajority(group.why_unconfirmed()).to_string());
+        let patience = (deadline - Instant::now()).clamp(SWITCH_SHARE, switch::PATIENCE);
+        Ok(Reading { answer: self.query_within(rack, caller, Query::Status { tasks }, patience).await?, stale })
+    }
+
+    /// The answer of a rack's active switch to a question that costs it a walk over its tables.
+    ///
+    /// The thread that answers also renews the rack's lease, so these go one at a time, with a rest between them.
+    pub async fn ask_switch(&self, rack: RackId, question: Question) -> Option<to_switch::Answer> {
+        let group = self.running(rack).ok()?;
+        let turns = self.switch_turns.lock().entry(rack).or_default().clone();
+        let _turn = timeout(self.config.timing.command_deadline(), turns.lock()).await.ok()?;
+        sleep(SWITCH_REST).await;
+        let active = group.read(|rack| switch::active(rack.view())).await.ok()?;
+        switch::ask(&self.credentials, self.config.timing, active, question, switch::PATIENCE).await
+    }
+
+    /// What `caller` may see of the domain that these deaths would have now.
+    pub async fn what_if(&self, rack: RackId, caller: Identity, seeds: Seeds) -> Result<Description, String> {
+        let Some(to_switch::Answer::WhatIf(domain)) = self.ask_switch(rack, Question::WhatIf(seeds.clone())).await
+        else {
+            return Err(format!("only the active switch of rack {rack} knows who touched what, and none answers"));
+        };
+        match self.query(rack, caller, Query::Describe { seeds, domain }).await? {
+            Answer::Describe(description) => Ok(description),
+            _ => unreachable!("each query has its own answer"),
+        }
+    }
+
+    /// Every replica's account of itself, as far as it comes `within` this time.
+    pub async fn reports(&self, within: Duration) -> Reports {
+        let (peers, deadline) = (&self.peers, Instant::now() + within);
+        let ask = async |id| {
+            let name = peers.name(id).to_owned();
+            let report =
+                if id == peers.me { Ok(self.report()) } else { peers.request(id, &Call::Report, deadline).await };
+            let why = if Instant::now() < deadline { Unreached::Down } else { Unreached::Silent };
+            (name.clone(), report.map_err(|_| why(name)))
+        };
+        join_all((0..peers.count()).map(ask)).await.into_iter().collect()
+    }
+
+    /// Commits a command if this replica leads the rack, or through the leader if its sender cannot reach that.
+    async fn commit(self: &Arc<Self>, proposal: Proposal) -> Result<Outcome, NotLeader> {
+        let Proposal { rack, sender, id, command, refusal, .. } = proposal;
+        let (start, group) = (Instant::now(), self.group(rack).map_err(Err)?);
+        group.probe_leader(if matches!(command, Command::Promote { .. }) { Waiter::Rack } else { Waiter::Command });
+        if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
+            return group.relay(leader, sender, id, command).await;
+        }
+        let outcome = group.propose(sender, id, command, refusal).await?;
+        self.commit_seconds.observe(start.elapsed().as_secs_f64());
+        Ok(outcome)
+    }
+
+    /// How this replica stands in each rack.
+    pub fn report(&self) -> Report {
+        let racks = self.groups().values().map(|group| group.report()).collect();
+        let unheard = self.peers.survey.of(self.peers.me).unwrap_or_default().unheard;
+        let unheard = unheard.into_iter().map(|id| self.peers.name(id).to_owned()).collect();
+        Report { pid: self.join.pid, data_dir: self.join.data_dir.clone(), unheard, racks }
+    }
+
+    fn excuse(&self, name: &str) -> Result<(), String> {
+        let replica = self.peers.named(name).ok_or_else(|| format!("{name:?} is not a controller replica"))?;
+        tracing::warn!(replica = name, "the operator has given up on a replica's log");
+        self.groups().values().for_each(|group| group.excuse(replica));
+        Ok(())
+    }
+
+    async fn answer(self: &Arc<Self>, link: LinkId, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let (serial, body) = calls::split(frame)?;
+        let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
+        let words = |hint: NotLeader| hint.map_or_else(|why| why, |_| String::new());
+        Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
+            Call::Peer(..) | Call::Relay(..) | Call::Reach if !from_peer => return Err(Malformed),
+            Call::Reach => {
+                calls::frame(serial, &Ok::<_, String>(self.peers.survey.of(self.peers.me).unwrap_or_default()))
+            }
+            Call::Relay(rack, sender, id, command) => {
+                let answer = async {
+                    let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
+                    (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
+                    let refusal = refusal.await.map_err(|error| error.to_string())?;
+                    let outcome = group.propose(sender, id, command, refusal).await.map_err(words)?;
+                    Ok::<_, String>(group.for_follower(outcome))
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::Status { rack, tasks, within } => {
+                let answer = async {
+                    let _permit = self.admit_query(&caller).await?;
+                    self.status(rack, caller, tasks, within).await
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::Peer(rack, call) => match self.group(rack) {
+                Ok(group) => group.answer(serial, call).await,
+                Err(why) => calls::frame(serial, &Err::<(), _>(why)),
+            },
+            Call::Propose(..) if matches!(caller, Identity::Tenant(_)) && body.len() > TENANT_COMMAND_BYTES_MAX => {
+                let refusal = Refusal::Invalid(format!(
+                    "the command is over {TENANT_COMMAND_BYTES_MAX} bytes; shorten its names"
+                ));
+                calls::frame(serial, &Ok::<Outcome, String>(Err(refusal)))
+            }
+            Call::Propose(rack, id, command) => {
+                let proposal = Proposal { link, rack, sender: caller, id, command, refusal: None };
+                calls::frame(serial, &self.commit(proposal).await.map_err(words))
+            }
+            // A description trusts its domain, so only what a switch computed may be described.
+            Call::Read { query: Query::Describe { .. }, .. } => return Err(Malformed),
+            Call::WhatIf(rack, seeds) => {
+                let answer = async {
+                    let _permit = self.admit_query(&caller).await?;
+                    self.group(rack)?.confirm().await.map_err(words)?;
+                    self.what_if(rack, caller, seeds).await
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::Read { rack, query, fresh } => {
+                let answer = async {
+                    let (_permit, group) = (self.admit_query(&caller).await?, self.group(rack)?);
+                    if fresh {
+                        group.confirm().await.map_err(words)?;
+                    }
+                    self.query(rack, caller, query).await
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::Report => calls::frame(serial, &Ok::<_, String>(self.report())),
+            Call::Clocks => calls::frame(serial, &Ok::<_, String>(Clocks::read())),
+            Call::Excuse(name) if caller == Identity::Operator => calls::frame(serial, &self.excuse(&name)),
+            Call::Excuse(_) => calls::frame(serial, &Err::<(), _>("that needs the operator's credential")),
+        })
+    }
+}
+
+impl Backend for Arc<Replica> {
+    fn open(&self, rack: RackId) {
+        let replica = self.clone();
+        tokio::spawn(async move { drop(replica.group(rack)) });
+    }
+
+    fn propose(&self, proposal: Proposal) {
+        let (replica, link, id) = (self.clone(), proposal.link, proposal.id);
+        tokio::spawn(async move {
+            let answer = match replica.commit(proposal).await {
+                Ok(outcome) => FromController::Outcome(id, outcome),
+                Err(hint) => FromController::NotLeader(id, hint),
+            };
+            (replica.outbox)(Mail::Send(link, encode(&answer)));
+        });
+    }
+
+    fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>) {
+        let replica = self.clone();
+        tokio::spawn(async move {
+            let answer = replica.answer(link, caller, &frame).await;
+            (replica.outbox)(answer.map_or(Mail::Close(link), |frame| Mail::Send(link, frame)));
+        });
+    }
+
+    fn answered(&self, peer: ReplicaId, frame: &[u8]) {
+        self.peers.answered(peer, frame);
+    }
+
+    fn lost(&self, peer: ReplicaId, crashed: bool) {
+        self.peers.lost(peer, crashed);
+        if crashed {
+            let replica = self.clone();
+            let tell = move |group: Arc<Group>| async move { group.replace_leader(peer).await };
+            tokio::spawn(async move { join_all(replica.groups().into_values().map(tell)).await });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,267 @@
+//! What the page is sent. Tasks come in cohorts and in short lists, so an answer does not grow with their number, except
+//! where it names who dies.
+
+use super::tasks::{self, Selection, TaskList, pattern};
+use crate::replica::Replica;
+use crate::roster;
+use fatewire_control_state::query::{Answer, Casualty, Description, Query, Timeline};
+use fatewire_control_state::status::{
+    Condition, PartHealth, PartStatus, RackStatus, RegionHealth, RegionStatus, Role, Status, TaskHealth, TaskStatus,
+};
+use fatewire_wire::domain::{Edge, Seeds, Verdict};
+use fatewire_wire::switch::{self, Question};
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Identity, MapId, RackId};
+use futures_util::future::join_all;
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long other replicas and the switch have to answer. With the processor blades' share, it stays under a second.
+const PATIENCE: Duration = Duration::from_millis(550);
+const PROCESSOR_PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Serialize)]
+pub struct Fleet {
+    /// The tenant who is looking, or none for the operator.
+    tenant: Option<String>,
+    replica: String,
+    racks: Vec<Tile>,
+}
+
+#[derive(Serialize)]
+struct Tile {
+    #[serde(flatten)]
+    rack: RackStatus,
+    condition: Condition,
+    /// A line for each part, region and volume that is at fault.
+    problems: Vec<String>,
+    parts: Vec<Part>,
+}
+
+#[derive(Serialize)]
+struct Part {
+    name: String,
+    kind: PartKind,
+    state: PartHealth,
+    role: Option<Role>,
+    drained: bool,
+    capacity: u64,
+    placed: u64,
+    tasks: u64,
+    operations: u64,
+}
+
+impl From<PartStatus> for Part {
+    fn from(part: PartStatus) -> Self {
+        let PartStatus { name, kind, state, role, drained, tasks, operations, .. } = part;
+        let (capacity, placed) = (part.capacity_bytes, part.placed_bytes);
+        Self { name, kind, state, role, drained, tasks, operations, capacity, placed }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Detail {
+    tasks: TaskList,
+    cohorts: Vec<Cohort>,
+    regions: Vec<Region>,
+    /// The switch answered, so an edge that shows no touch has none.
+    touches_known: bool,
+    incidents: Vec<Timeline>,
+}
+
+/// A tenant's running tasks that pass the filter, and whose names differ only in their numbers.
+#[derive(Debug, Default, Serialize)]
+struct Cohort {
+    tenant: String,
+    pattern: String,
+    /// The first of them, or under a filter all of them.
+    names: Vec<String>,
+    count: u64,
+    classes: BTreeSet<String>,
+    /// How many have private memory on each blade.
+    private: BTreeMap<String, u64>,
+    /// The worst state of their private memory, and why, unless all of it is healthy.
+    trouble: Option<(RegionHealth, Option<String>)>,
+    /// By the name of the region.
+    edges: BTreeMap<String, Edges>,
+}
+
+/// How many of a cohort have done each thing with one region.
+#[derive(Debug, Default, PartialEq, Serialize)]
+struct Edges {
+    mapped: u64,
+    read: u64,
+    wrote: u64,
+}
+
+#[derive(Serialize)]
+struct Region {
+    tenant: String,
+    name: String,
+    volume: bool,
+    state: RegionHealth,
+    cause: Option<String>,
+    class: String,
+    bytes: u64,
+    blades: Vec<String>,
+}
+
+/// A [`Description`], in which those that share a cause and a pattern of name are gathered.
+#[derive(Serialize)]
+pub struct Toll {
+    tasks: Vec<Casualties>,
+    broken: Vec<Casualties>,
+    unavailable: Vec<Casualties>,
+    hurt: Vec<Casualties>,
+    private: Vec<Casualties>,
+}
+
+#[derive(Serialize)]
+struct Casualties {
+    tenant: String,
+    pattern: String,
+    cause: String,
+    names: Vec<String>,
+}
+
+impl From<Description> for Toll {
+    fn from(mut told: Description) -> Self {
+        told.hurt = told.hurt_but_available();
+        let gather = |casualties: Vec<Casualty>| {
+            let mut alike = BTreeMap::<_, Vec<_>>::new();
+            for Casualty { name, tenant, cause } in casualties {
+                alike.entry((tenant, pattern(&name), cause)).or_default().push(name);
+            }
+            alike
+                .into_iter()
+                .map(|((tenant, pattern, cause), names)| Casualties { tenant, pattern, cause, names })
+                .collect()
+        };
+        let [tasks, broken, unavailable, hurt, private] =
+            [told.tasks, told.regions, told.unavailable, told.hurt, told.private].map(gather);
+        Self { tasks, broken, unavailable, hurt, private }
+    }
+}
+
+fn status_in(answer: Answer) -> Status {
+    let Answer::Status(status) = answer else { unreachable!("each query has its own answer") };
+    status
+}
+
+/// Every rack, with its parts.
+pub async fn fleet(replica: &Arc<Replica>, viewer: Identity) -> Fleet {
+    let (groups, is_tenant) = (replica.groups(), viewer != Identity::Operator);
+    let within = PATIENCE + replica.config.timing.slack() * 2;
+    let readings = join_all(groups.keys().map(|rack| replica.status(*rack, viewer.clone(), is_tenant, within)));
+    let (readings, reports) = tokio::join!(readings, replica.reports(within));
+    let mut racks = Vec::new();
+    for (rack, reading) in groups.keys().zip(readings) {
+        let (said, stale) = match reading {
+            Ok(reading) => (Some(status_in(reading.answer)), reading.stale),
+            Err(why) => (None, Some(why)),
+        };
+        let mut status = roster::complete(&replica.config, &reports, *rack, said, stale);
+        // A processor's own count covers every tenant.
+        for part in status.parts.iter_mut().filter(|_| is_tenant) {
+            let runs = status.tasks.iter().filter(|it| it.state == TaskHealth::Running && it.processor == part.name);
+            part.tasks = runs.count() as u64;
+        }
+        let rack = status.racks.remove(0);
+        let (condition, problems) = (status.condition(&rack), problems(&status));
+        racks.push(Tile { rack, condition, problems, parts: status.parts.into_iter().map(Part::from).collect() });
+    }
+    let tenant = if let Identity::Tenant(name) = viewer { Some(name) } else { None };
+    Fleet { tenant, replica: replica.peers.name(replica.peers.me).to_owned(), racks }
+}
+
+fn problems(status: &Status) -> Vec<String> {
+    let broken = |noun: &str, region: &RegionStatus| {
+        let cause = region.cause.as_ref().filter(|_| region.state > RegionHealth::Degraded)?;
+        Some(format!("{noun} {} is {}: {cause}", region.name, format!("{:?}", region.state).to_lowercase()))
+    };
+    let regions = status.regions.iter().filter_map(|region| broken("region", region));
+    let volumes = status.volumes.iter().filter_map(|volume| broken("volume", volume));
+    status.parts.iter().filter_map(PartStatus::complaint).chain(regions).chain(volumes).collect()
+}
+
+/// One rack's tasks, what they touch, and what has happened there.
+pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Selection) -> Result<Detail, String> {
+    let (group, slack) = (replica.running(rack)?, replica.config.timing.slack() * 2);
+    let (status, touches, incidents) = tokio::join!(
+        replica.query_within(rack, viewer.clone(), Query::Status { tasks: true }, PATIENCE),
+        timeout(PATIENCE + slack, replica.ask_switch(rack, Question::Touches)),
+        group.read(move |rack| rack.timelines(&viewer)),
+    );
+    let (mut status, incidents, credentials) = (status_in(status?), incidents?, replica.credentials.clone());
+    let touches: Option<BTreeMap<_, _>> = match touches {
+        Ok(Some(switch::Answer::Touches(touches))) => Some(touches.iter().map(|it| (it.mapping, it.edge)).collect()),
+        _ => None,
+    };
+    let assemble = move || {
+        status.tasks.retain(|task| wanted.matches(task));
+        let cohorts = cohorts(&status.tasks, touches.as_ref().unwrap_or(&BTreeMap::new()), wanted.is_filtered());
+        let tasks = tasks::list(&credentials, &mut status, &wanted, PROCESSOR_PATIENCE + slack);
+        let named = status.regions.into_iter().map(|it| (it, false));
+        let regions = named.chain(status.volumes.into_iter().map(|it| (it, true))).map(|(it, volume)| {
+            let RegionStatus { tenant, name, state, cause, class, bytes, blades, .. } = it;
+            Region { tenant, name, volume, state, cause, class, bytes, blades }
+        });
+        Detail { tasks, cohorts, regions: regions.collect(), touches_known: touches.is_some(), incidents }
+    };
+    tokio::task::spawn_blocking(assemble).await.map_err(|error| error.to_string())
+}
+
+fn cohorts(tasks: &[TaskStatus], touches: &BTreeMap<MapId, Edge>, with_names: bool) -> Vec<Cohort> {
+    let mut cohorts = BTreeMap::new();
+    for task in tasks.iter().filter(|task| task.state == TaskHealth::Running) {
+        let cohort = cohorts.entry((&task.tenant, pattern(&task.name))).or_insert_with_key(|(_, pattern)| Cohort {
+            tenant: task.tenant.clone(),
+            pattern: pattern.clone(),
+            ..Cohort::default()
+        });
+        if with_names || cohort.count == 0 {
+            cohort.names.push(task.name.clone());
+        }
+        cohort.count += 1;
+        cohort.classes.insert(task.class.clone());
+        for blade in task.private.iter().flat_map(|region| &region.blades) {
+            *cohort.private.entry(blade.clone()).or_default() += 1;
+        }
+        let worst = cohort.trouble.as_ref().map_or(RegionHealth::Healthy, |(state, _)| *state);
+        if let Some(private) = task.private.as_ref().filter(|region| region.state > worst) {
+            cohort.trouble = Some((private.state, private.cause.clone()));
+        }
+        for (mapping, region) in &task.maps {
+            let (edges, edge) = (cohort.edges.entry(region.clone()).or_default(), touches.get(mapping));
+            let did = |what| u64::from(edge.is_some_and(|edge| edge.meets(what)));
+            *edges = Edges {
+                mapped: edges.mapped + 1,
+                read: edges.read + did(Edge::READ),
+                wrote: edges.wrote + did(Edge::WROTE),
+            };
+        }
+    }
+    cohorts.into_values().collect()
+}
+
+/// Who would die with a part.
+pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Toll, String> {
+    let (name, missing) = (part.to_owned(), format!("{part} is not a live part of rack {rack}"));
+    let life = replica.running(rack)?.read(move |rack| rack.view().life(rack.view().part_named(&name)?.0)).await?;
+    let parts = [(life.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
+    let told = replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() });
+    let late = |_| "only the active switch knows who touched what, and it did not answer in time".to_owned();
+    timeout(PATIENCE + PROCESSOR_PATIENCE + replica.config.timing.slack() * 2, told)
+        .await
+        .map_err(late)?
+        .map(Toll::from)
+}
+
+/// Who died in one declaration.
+pub async fn incident(replica: &Replica, viewer: Identity, rack: RackId, seq: u64) -> Result<Toll, String> {
+    let told = replica.running(rack)?.read(move |rack| rack.casualties(&viewer, seq)).await?;
+    told.map(Toll::from).ok_or_else(|| "the rack no longer remembers this incident".to_owned())
+}

@@ -1,0 +1,130 @@
+//! The page's list of tasks. The replica filters it and cuts it into pages, so that a browser never needs all of it.
+
+use fatewire_net::Credentials;
+use fatewire_control_state::status::{PartHealth, RegionStatus, Status, TaskHealth, TaskStatus};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const ROWS_PER_PAGE: usize = 10;
+
+/// Which tasks the viewer wants.
+#[derive(Default)]
+pub struct Selection {
+    /// In lower case.
+    filter: String,
+    page: usize,
+}
+
+impl Selection {
+    /// Reads a URL's query.
+    pub fn parse(query: &str) -> Self {
+        let field =
+            |name: &str| form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name).map(|(_, it)| it);
+        let page = field("page").and_then(|number| number.parse().ok()).unwrap_or(0);
+        Self { filter: field("filter").unwrap_or_default().to_lowercase(), page }
+    }
+
+    pub fn is_filtered(&self) -> bool {
+        !self.filter.is_empty()
+    }
+
+    pub fn matches(&self, task: &TaskStatus) -> bool {
+        let has = |name: &String| name.to_lowercase().contains(&self.filter);
+        let own = [&task.name, &task.tenant, &task.class, &task.processor].into_iter();
+        !self.is_filtered()
+            || own.chain(&task.blades).chain(task.maps.iter().map(|(_, region)| region)).any(has)
+            || has(&pattern(&task.name))
+    }
+}
+
+/// A name with `*` for each run of digits.
+pub fn pattern(name: &str) -> String {
+    let mut letters: Vec<_> = name.chars().map(|letter| if letter.is_ascii_digit() { '*' } else { letter }).collect();
+    letters.dedup_by(|one, other| one == other && *one == '*');
+    letters.into_iter().collect()
+}
+
+/// One page of the tasks that pass the filter.
+#[derive(Serialize)]
+pub struct TaskList {
+    /// How many pass it.
+    total: usize,
+    page: usize,
+    per_page: usize,
+    rows: Vec<Row>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    task: TaskStatus,
+    /// What it uses that has a page with only one copy that answers.
+    one_copy: Vec<String>,
+    /// What it uses that has a page with none.
+    no_copy: Vec<String>,
+}
+
+/// Counts the copies that answer.
+struct Copies<'a> {
+    suspects: BTreeSet<&'a str>,
+    /// The fewest of any page of each named region and volume, by its tenant and name.
+    named: BTreeMap<(&'a str, &'a str), usize>,
+}
+
+impl<'a> Copies<'a> {
+    fn new(status: &'a Status) -> Self {
+        let suspects = status.parts.iter().filter(|part| part.state != PartHealth::Live).map(|part| &*part.name);
+        let mut copies = Self { suspects: suspects.collect(), named: BTreeMap::new() };
+        let named = status.regions.iter().chain(&status.volumes);
+        copies.named = named.map(|region| ((&*region.tenant, &*region.name), copies.fewest(region))).collect();
+        copies
+    }
+
+    fn fewest(&self, region: &RegionStatus) -> usize {
+        let answering = |blades: &[String]| blades.iter().filter(|blade| !self.suspects.contains(&***blade)).count();
+        region.extents.iter().map(|extent| answering(&extent.blades)).min().unwrap_or(0)
+    }
+
+    /// What the task uses of which the worst placed page has exactly so many copies.
+    fn used_with(&self, task: &TaskStatus, copies: usize) -> Vec<String> {
+        let private = task.private.iter().filter(|region| self.fewest(region) == copies).map(|_| "its private memory");
+        let maps = task.maps.iter().map(|(_, name)| &**name);
+        let maps = maps.filter(|name| self.named.get(&(&*task.tenant, name)) == Some(&copies));
+        private.chain(maps).map(str::to_owned).collect()
+    }
+}
+
+/// Takes the tasks out of `status`, and asks the processor blades about those on the wanted page. That blocks for at
+/// most `patience`.
+///
+/// A task whose whole name is the filter comes first, then those that need attention, and those that have ended last.
+pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, patience: Duration) -> TaskList {
+    let mut tasks = std::mem::take(&mut status.tasks);
+    let (copies, total) = (Copies::new(status), tasks.len());
+    tasks.sort_by_cached_key(|task| {
+        let is_safe = copies.used_with(task, 0).is_empty() && copies.used_with(task, 1).is_empty();
+        let has_ended = task.state != TaskHealth::Running;
+        // The ended ones keep their order, which is newest first.
+        let name = (!has_ended).then(|| (pattern(&task.name), task.name.len(), task.name.clone()));
+        (task.name.to_lowercase() != wanted.filter, has_ended, !task.held, is_safe, name)
+    });
+    let page = wanted.page.min(total.saturating_sub(1) / ROWS_PER_PAGE);
+    let tasks: Vec<_> = tasks.into_iter().skip(page * ROWS_PER_PAGE).take(ROWS_PER_PAGE).collect();
+    let parts = status.parts.iter().filter(|part| tasks.iter().any(|task| task.processor == part.name));
+    let mut shown = Status { parts: parts.cloned().collect(), tasks, ..Status::default() };
+    // Without an answer a task has no pid, from which the page knows that its figures are missing.
+    if let Err(error) = crate::add_usage(credentials, &mut shown, patience) {
+        tracing::warn!(%error, "cannot ask the processor blades about their tasks");
+    }
+    let row = |task| Row { one_copy: copies.used_with(&task, 1), no_copy: copies.used_with(&task, 0), task };
+    TaskList { total, page, per_page: ROWS_PER_PAGE, rows: shown.tasks.into_iter().map(row).collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn numbered_tasks_share_a_pattern() {
+        assert_eq!(["web-12", "web-3", "a1b22", "book"].map(super::pattern), ["web-*", "web-*", "a*b*", "book"]);
+    }
+}

@@ -1,0 +1,281 @@
+//! A stand-in for Raft: one log, with the timing that Raft would give it, between the shipped `Front` and `Rack`.
+//!
+//! A leader commits while it hears a majority that has caught up. Followers lag. An election takes time, and commits
+//! any prefix of what the old leader left open. A restarted replica counts for nothing until it has caught up from a
+//! majority of the others, or until all have met.
+
+use crate::world::{Porter, ProcessId, Shared, SiteId, World};
+use crate::{MILLISECOND, RACK, log_uniform};
+use fatewire_check::record::{NEVER, Nanos};
+use fatewire_controller::ReplicaId;
+use fatewire_controller::front::{Backend, Mail, Proposal};
+use fatewire_control_state::Rack;
+use fatewire_wire::command::{Command, Outcome};
+use fatewire_wire::controller::{FromController, RequestId};
+use fatewire_wire::view::Update;
+use fatewire_wire::{Identity, LinkId, RackId, encode};
+use rand::prelude::*;
+use std::collections::VecDeque;
+
+/// How often an unsettled group looks again at who can hear whom.
+const REVIEW: Nanos = 10 * MILLISECOND;
+
+/// What a replica's front hands its proposals to.
+pub struct Door {
+    process: ProcessId,
+    inbox: Shared<Vec<(ProcessId, Proposal)>>,
+}
+
+impl Backend for Door {
+    fn propose(&self, proposal: Proposal) {
+        self.inbox.borrow_mut().push((self.process, proposal));
+    }
+
+    fn open(&self, _: RackId) {}
+    fn call(&self, _: LinkId, _: Identity, _: Vec<u8>) {}
+    fn answered(&self, _: ReplicaId, _: &[u8]) {}
+    fn lost(&self, _: ReplicaId, _: bool) {}
+}
+
+struct Replica {
+    site: SiteId,
+    process: ProcessId,
+    /// Updates applied. None until it has caught up.
+    applied: Option<usize>,
+    next_append: Nanos,
+}
+
+struct Entry {
+    ready: Nanos,
+    id: RequestId,
+    sender: Identity,
+    command: Command,
+    asker: Option<(ProcessId, LinkId)>,
+}
+
+/// One applied command.
+pub struct Commit {
+    pub id: RequestId,
+    pub command: Command,
+    pub outcome: Outcome,
+    pub update: Update,
+}
+
+pub struct Consensus {
+    pub rack: Rack,
+    /// The longest time that a commit or an append takes.
+    pub lag: Nanos,
+    porter: Porter,
+    random: SmallRng,
+    inbox: Shared<Vec<(ProcessId, Proposal)>>,
+    replicas: Vec<Replica>,
+    updates: Vec<Update>,
+    /// The leading replica, and its process then.
+    leader: Option<(usize, ProcessId)>,
+    election: Nanos,
+    open: VecDeque<Entry>,
+    orders: u64,
+    next_tick: Nanos,
+    due: Nanos,
+}
+
+impl Consensus {
+    pub fn new(rack: Rack, porter: Porter, random: SmallRng) -> Self {
+        Self {
+            rack,
+            lag: MILLISECOND,
+            porter,
+            random,
+            inbox: Shared::default(),
+            replicas: Vec::new(),
+            updates: Vec::new(),
+            leader: None,
+            election: 0,
+            open: VecDeque::new(),
+            orders: 0,
+            next_tick: NEVER,
+            due: 0,
+        }
+    }
+
+    /// Takes note of a replica's new process.
+    pub fn door(&mut self, site: SiteId, process: ProcessId) -> Door {
+        let replica = Replica { site, process, applied: None, next_append: 0 };
+        match self.replicas.iter_mut().find(|old| old.site == site) {
+            Some(old) => *old = replica,
+            None => self.replicas.push(replica),
+        }
+        Door { process, inbox: self.inbox.clone() }
+    }
+
+    pub fn leader(&self) -> Option<ProcessId> {
+        self.leader.map(|(_, process)| process)
+    }
+
+    /// Whether nothing waits to be committed.
+    pub fn is_quiet(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Queues the operator's command.
+    pub fn order(&mut self, command: Command) -> RequestId {
+        self.orders += 1;
+        let id = RequestId { client: 0, serial: self.orders };
+        self.order_again(id, command);
+        id
+    }
+
+    /// Queues the operator's command under the id that it had before.
+    pub fn order_again(&mut self, id: RequestId, command: Command) {
+        self.open.push_back(Entry { ready: 0, id, sender: Identity::Operator, command, asker: None });
+        self.disturb();
+    }
+
+    /// Makes the leader stand down, as after a few late heartbeats.
+    pub fn depose(&mut self) {
+        (self.leader, self.election) = (None, NEVER);
+        self.disturb();
+    }
+
+    /// Something about the world has changed.
+    pub fn disturb(&mut self) {
+        self.due = 0;
+    }
+
+    /// When to call [`Consensus::advance`].
+    pub fn due(&self) -> Nanos {
+        if self.inbox.borrow().is_empty() { self.due } else { 0 }
+    }
+
+    fn hears(&self, world: &World, a: usize, b: usize) -> bool {
+        let (a, b) = (&self.replicas[a], &self.replicas[b]);
+        world.is_running(a.process) && world.is_running(b.process) && world.connected(a.site, b.site)
+    }
+
+    fn has_majority(&self, world: &World, me: usize) -> bool {
+        let votes = |other: &usize| self.replicas[*other].applied.is_some() && self.hears(world, me, *other);
+        votes(&me) && (0..self.replicas.len()).filter(votes).count() * 2 > self.replicas.len()
+    }
+
+    /// The leader, if it can commit.
+    fn able_leader(&self, world: &World) -> Option<usize> {
+        let (leader, process) = self.leader?;
+        (self.replicas[leader].process == process && self.has_majority(world, leader)).then_some(leader)
+    }
+
+    /// Does what is due, and commits at most one command.
+    pub fn advance(&mut self, world: &World) -> Option<Commit> {
+        let now = world.now();
+        self.elect(world);
+        self.take_proposals(world);
+        let Some(leader) = self.able_leader(world) else {
+            self.due = now + REVIEW;
+            return None;
+        };
+        if self.next_tick <= now {
+            self.next_tick = NEVER;
+            self.order(Command::Tick);
+        }
+        let commit = self.open.pop_front_if(|entry| entry.ready <= now).map(|entry| self.commit(now, leader, entry));
+        if self.next_tick == NEVER && self.rack.wants_tick() {
+            self.next_tick = now + crate::nanos(fatewire_control_state::TICK);
+        }
+        self.due = self.open.front().map_or(NEVER, |entry| entry.ready).min(self.next_tick);
+        for follower in 0..self.replicas.len() {
+            if self.replicas[follower].applied != Some(self.updates.len()) {
+                let due = if self.hears(world, leader, follower) { self.append(now, follower) } else { NEVER };
+                self.due = self.due.min(due);
+            }
+        }
+        commit
+    }
+
+    fn elect(&mut self, world: &World) {
+        let (now, all) = (world.now(), 0..self.replicas.len());
+        if self.able_leader(world).is_some() {
+            self.election = NEVER;
+            return;
+        }
+        if self.election == NEVER {
+            self.election = now + log_uniform(&mut self.random, 5 * MILLISECOND, 700 * MILLISECOND);
+        }
+        if now < self.election {
+            return;
+        }
+        self.leader = None;
+        if all.clone().all(|a| all.clone().all(|b| self.hears(world, a, b))) {
+            all.clone().for_each(|replica| self.catch_up(replica));
+        }
+        let candidates: Vec<_> = all.filter(|replica| self.has_majority(world, *replica)).collect();
+        if let Some(&winner) = candidates.choose(&mut self.random) {
+            let process = self.replicas[winner].process;
+            tracing::info!("{} leads", world.name(process));
+            (self.leader, self.election) = (Some((winner, process)), NEVER);
+            self.catch_up(winner);
+            let kept = self.random.random_range(0..=self.open.len());
+            let mut position = 0..;
+            self.open.retain(|entry| position.next() < Some(kept) || entry.asker.is_none());
+            self.open.iter_mut().for_each(|entry| entry.asker = None);
+        }
+    }
+
+    fn take_proposals(&mut self, world: &World) {
+        for (process, Proposal { link, sender, id, command, refusal, .. }) in self.inbox.take() {
+            let replica = self.replicas.iter().position(|replica| replica.process == process);
+            let heard =
+                self.able_leader(world).filter(|leader| replica.is_some_and(|me| self.hears(world, me, *leader)));
+            let answer = match (self.leader() == Some(process), refusal) {
+                (true, None) => {
+                    let ready = world.now() + log_uniform(&mut self.random, 50_000, self.lag);
+                    self.open.push_back(Entry { ready, id, sender, command, asker: Some((process, link)) });
+                    continue;
+                }
+                (true, Some(refusal)) => FromController::Outcome(id, Err(refusal)),
+                (false, _) => {
+                    let name = heard.map(|leader| world.name(self.replicas[leader].process).to_owned());
+                    FromController::NotLeader(id, name.ok_or_else(|| "there is no leader".to_owned()))
+                }
+            };
+            self.porter.post(process, Mail::Send(link, encode(&answer)));
+        }
+    }
+
+    fn commit(&mut self, now: Nanos, leader: usize, entry: Entry) -> Commit {
+        let Entry { id, sender, command, asker, .. } = entry;
+        let notify = |ruling| self.porter.post(self.replicas[leader].process, Mail::Ruling(RACK, ruling, true));
+        let (outcome, update) = self.rack.apply_notifying(now, id, &sender, command.clone(), notify);
+        if !update.changes.is_empty() {
+            let applied = Some(self.updates.len());
+            for replica in self.replicas.iter_mut().filter(|replica| replica.applied == applied) {
+                replica.next_append = now + log_uniform(&mut self.random, 20_000, self.lag);
+            }
+            self.updates.push(update.clone());
+            self.catch_up(leader);
+        }
+        if let Some((process, link)) = asker {
+            self.porter.post(process, Mail::Send(link, encode(&FromController::Outcome(id, outcome.clone()))));
+        }
+        Commit { id, command, outcome, update }
+    }
+
+    /// Brings a follower up to date if its time has come, and returns when to look again.
+    fn append(&mut self, now: Nanos, follower: usize) -> Nanos {
+        if now < self.replicas[follower].next_append {
+            return self.replicas[follower].next_append;
+        }
+        self.catch_up(follower);
+        NEVER
+    }
+
+    fn catch_up(&mut self, index: usize) {
+        let replica = &mut self.replicas[index];
+        let missed = replica.applied.replace(self.updates.len()).map(|applied| &self.updates[applied..]);
+        // A replica that is some way behind may get a snapshot.
+        match missed.filter(|missed| missed.len() < 3 || self.random.random()) {
+            Some(missed) => {
+                missed.iter().for_each(|it| self.porter.post(replica.process, Mail::Update(RACK, it.clone())))
+            }
+            None => self.porter.post(replica.process, Mail::Rows(RACK, Box::new(self.rack.view().clone()))),
+        }
+    }
+}

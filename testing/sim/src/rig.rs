@@ -1,0 +1,437 @@
+//! A simulated rack with its clients: what a storm or a scenario steers.
+
+use crate::client::{Client, Order, Setup, Verb};
+use crate::consensus::{Commit, Consensus};
+use crate::diary::Diary;
+use crate::parts::{Cores, Part, PartIndex, Shape};
+use crate::witness::Witness;
+use crate::world::{Launch, ProcessId, Shared, Step, World, share};
+use crate::{MILLISECOND, RACK, SECOND, trace};
+use fatewire_check::Promise;
+use fatewire_check::oracle::{Class, DependsOn};
+use fatewire_check::record::{Mapping, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
+use fatewire_processor::{ClientId, Local};
+use fatewire_control_state::{Rack, Settings};
+use fatewire_wire::command::{
+    Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, Refusal, RegionName, TaskKind,
+};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::machine::Exit;
+use fatewire_wire::view::{PartKind, View};
+use fatewire_wire::{Identity, PAGE_SIZE, PipelineId, class};
+use rand::prelude::*;
+use std::collections::BTreeMap;
+
+/// Beside the built-in classes: a task that depends only on what it has read.
+pub(crate) const READER: Class = Class { name: "reader", depends_on: DependsOn::Read, ..Class::PROCESS };
+
+/// Beside the built-in classes: a taintable region with three copies.
+pub(crate) const TRIPLE: Class = Class { name: "triple", taintable: true, ..Class::MIRRORED };
+
+/// The same for a volume, which cannot be taintable.
+pub(crate) const TRIPLE_VOLUME: Class = Class { name: "triple-volume", ..Class::MIRRORED };
+
+/// How long a healthy rack may take over anything. Only a hang reaches it.
+pub(crate) const PATIENCE: Nanos = 60 * SECOND;
+
+/// No run comes near this many turns unless some machine spins.
+const TURNS_MAX: u64 = 20_000_000;
+
+/// A task to start.
+#[derive(Clone, Debug)]
+pub struct TaskWish {
+    /// Its processor blade.
+    pub processor: PartIndex,
+    /// Its fate class.
+    pub class: Class,
+    /// Its declared group.
+    pub group: Option<String>,
+    /// It is a `run` task, with a private region.
+    pub program: bool,
+    /// What it maps at once.
+    pub maps: Vec<RegionIndex>,
+    /// Requests that it keeps in flight.
+    pub depth: usize,
+    /// The longest wait between two requests that nobody ordered.
+    pub trickle: Option<Nanos>,
+}
+
+impl TaskWish {
+    /// A library task of the default class that does only as it is told.
+    pub fn on(processor: PartIndex, maps: &[RegionIndex]) -> Self {
+        Self {
+            processor,
+            class: Class::MIRRORED,
+            group: None,
+            program: false,
+            maps: maps.into(),
+            depth: 8,
+            trickle: None,
+        }
+    }
+}
+
+pub(crate) struct Tenant {
+    pub process: ProcessId,
+    pub client: Shared<Client>,
+}
+
+/// A simulated rack.
+pub struct Rig {
+    pub(crate) shape: Shape,
+    pub(crate) world: World,
+    pub(crate) consensus: Consensus,
+    pub(crate) random: SmallRng,
+    pub(crate) parts: Vec<Part>,
+    /// In the order of the record's.
+    pub(crate) tasks: Vec<Tenant>,
+    pub(crate) diary: Shared<Diary>,
+    pub(crate) witness: Witness,
+    pub(crate) cores: Cores,
+    /// The size of the burst of requests that follows a commit, to race whatever the commit starts.
+    pub(crate) stir: u32,
+    outcomes: BTreeMap<RequestId, Outcome>,
+    /// The start of a frame's description that is being waited for.
+    awaited: Option<String>,
+    /// Who sent it to whom.
+    sighted: Option<(String, String)>,
+}
+
+impl Rig {
+    /// A rack whose parts have all joined.
+    pub fn new(shape: Shape, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut world = World::new(SmallRng::from_rng(&mut random));
+        world.watch(tracing::enabled!(tracing::Level::DEBUG));
+        let rack = Rack::new(Settings { rack: RACK, pipelines: shape.pipelines, tables: shape.tables });
+        let mut rig = Self {
+            shape,
+            consensus: Consensus::new(rack, world.porter(), SmallRng::from_rng(&mut random)),
+            parts: shape.parts().map(|(name, kind, host)| Part::new(name, kind, host, world.add_site())).collect(),
+            world,
+            random,
+            tasks: Vec::new(),
+            diary: Shared::default(),
+            witness: Witness::default(),
+            cores: Cores::default(),
+            stir: 0,
+            outcomes: BTreeMap::new(),
+            awaited: None,
+            sighted: None,
+        };
+        (0..rig.parts.len()).for_each(|part| rig.launch(part));
+        rig.command(Command::ApplySpec { spec: rig.spec(), dry_run: false }).expect("the specification is valid");
+        rig.command(Command::Join(rig.replica_joining())).expect("a replica has no earlier life");
+        rig.require("the rack to come up", |rig| rig.unwell().is_none());
+        // Processors admit no task until they have heard of their own join.
+        rig.run_for(SECOND / 200);
+        rig
+    }
+
+    fn spec(&self) -> class::Spec {
+        let mut spec = self.consensus.rack.rules(&Identity::Operator).spec;
+        let reader = class::Class { depends_on: class::DependsOn::Read, ..spec.classes["process"] };
+        let triple = class::Class { replicas: 3, taintable: true, ..spec.classes["mirrored"] };
+        spec.classes.extend([(READER.name.into(), reader), (TRIPLE.name.into(), triple)]);
+        spec.classes.insert(TRIPLE_VOLUME.name.into(), class::Class { taintable: false, ..triple });
+        spec.classes
+            .values_mut()
+            .for_each(|class| (class.detect, class.rebuild_rate) = (self.shape.detect, self.shape.rebuild_rate));
+        class::Spec { floor: self.shape.detect, ..spec }
+    }
+
+    /// The simulator's time.
+    pub fn now(&self) -> Nanos {
+        self.world.now()
+    }
+
+    /// The committed rows.
+    pub fn view(&self) -> &View {
+        self.consensus.rack.view()
+    }
+
+    /// The part of this name.
+    pub fn part(&self, name: &str) -> PartIndex {
+        self.parts.iter().position(|part| part.name == name).expect("the rack has that part")
+    }
+
+    /// The parts of one kind.
+    pub fn parts(&self, kind: PartKind) -> Vec<PartIndex> {
+        (0..self.parts.len()).filter(|part| self.parts[*part].kind == kind).collect()
+    }
+
+    /// Whether the part's first life has been declared dead.
+    pub fn has_died(&self, part: PartIndex) -> bool {
+        let (id, _) = self.view().part_named(&self.parts[part].name).expect("every part has joined");
+        self.view().life(id).is_none_or(|life| life.epoch.0 > 1)
+    }
+
+    /// The switch that was promoted last.
+    pub fn active_switch(&self) -> PartIndex {
+        let active = self.view().active.and_then(|active| self.view().parts.get(&active.switch.part));
+        self.part(active.map_or("switch0", |row| &row.name))
+    }
+
+    /// The controller replica that leads, or else the first.
+    pub fn leader(&self) -> PartIndex {
+        self.parts.iter().position(|part| Some(part.process) == self.consensus.leader()).unwrap_or(0)
+    }
+
+    /// Runs until `done` holds, for at most `limit`, and says whether it does.
+    pub fn run_until(&mut self, limit: Nanos, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.now() + limit;
+        while !done(self) {
+            assert!(self.world.turns < TURNS_MAX, "a machine spins");
+            if self.consensus.due() <= self.now() {
+                self.consensus.advance(&self.world).into_iter().for_each(|commit| self.committed(commit));
+                continue;
+            }
+            match self.world.step(deadline.min(self.consensus.due())) {
+                Step::Idle if self.now() >= deadline => return done(self),
+                Step::Idle | Step::Busy => {}
+                Step::Exited(process, exit) => self.exited(process, exit),
+            }
+            self.look_at_frames();
+            self.audit_copies();
+        }
+        true
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Nanos) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Runs until `done` holds, which on a healthy rack it must.
+    #[track_caller]
+    pub fn require(&mut self, what: &str, done: impl FnMut(&Self) -> bool) {
+        assert!(self.run_until(PATIENCE, done), "waited in vain for {what}; {}", self.unwell().unwrap_or_default());
+    }
+
+    /// Runs until a frame whose description starts with `words` has been sent, and names its sender and receiver.
+    pub fn run_until_sent(&mut self, limit: Nanos, words: &str) -> Option<(String, String)> {
+        self.world.watch(true);
+        self.awaited = Some(words.to_owned());
+        self.run_until(limit, |rig| rig.sighted.is_some());
+        self.awaited = None;
+        self.world.watch(tracing::enabled!(tracing::Level::DEBUG));
+        self.sighted.take()
+    }
+
+    fn look_at_frames(&mut self) {
+        for sent in self.world.take_sent() {
+            if tracing::enabled!(tracing::Level::DEBUG) {
+                trace::log(&self.world, &sent);
+            }
+            if self
+                .awaited
+                .take_if(|words| trace::describe(&self.world, &sent, words.len()).starts_with(&**words))
+                .is_some()
+            {
+                self.sighted = Some((self.world.name(sent.from).into(), self.world.link(sent.link).2.into()));
+            }
+        }
+    }
+
+    fn committed(&mut self, commit: Commit) {
+        self.witness_commit(&commit);
+        if !commit.update.changes.is_empty() && self.stir > 0 {
+            self.burst(self.stir);
+        }
+        if commit.id.client == 0 {
+            self.outcomes.insert(commit.id, commit.outcome);
+        }
+    }
+
+    fn exited(&mut self, process: ProcessId, exit: Exit) {
+        let Some(index) = self.parts.iter().position(|part| part.process == process) else { return };
+        let part = &self.parts[index];
+        tracing::info!("{} exits: {exit:?}", part.name);
+        let expected = exit == Exit::Fenced || part.troubled && part.kind == PartKind::Storage;
+        self.diary
+            .borrow_mut()
+            .record
+            .expect(Promise::Resumes, expected, || format!("{} gave up: {exit:?}", part.name));
+        self.orphan_clients(process);
+        if exit == Exit::Fenced {
+            let part = &mut self.parts[index];
+            let blade = part.blade.take().filter(|_| part.kind == PartKind::Storage);
+            part.will = blade.and_then(|blade| blade.bequeath().ok()).unwrap_or_default();
+            self.launch(index);
+        }
+    }
+
+    /// Gives the operator's command, and waits for its outcome.
+    ///
+    /// A reset may have to wait for a survey. The operator then asks again, for as long as the real client does.
+    pub fn command(&mut self, command: Command) -> Outcome {
+        let (id, began) = (self.consensus.order(command.clone()), self.now());
+        loop {
+            self.require("a command", |rig| rig.outcomes.contains_key(&id));
+            let outcome = self.outcomes.remove(&id).expect("just seen");
+            let waits = matches!((&command, &outcome), (Command::Reset(_), Err(Refusal::Busy(_))));
+            if !waits || std::time::Duration::from_nanos(self.now() - began) > self.shape.timing.command_deadline() {
+                return outcome;
+            }
+            self.run_for(15 * MILLISECOND);
+            self.consensus.order_again(id, command.clone());
+        }
+    }
+
+    /// Creates a region or volume of which clients use `pages`, unless the rack has no room.
+    pub fn create(
+        &mut self,
+        class: Class,
+        pages: Vec<u64>,
+        adjust: impl FnOnce(&mut NewRegion),
+    ) -> Option<RegionIndex> {
+        let name = format!("r{}", self.diary.borrow().pages.len());
+        let bytes = (pages.iter().max().expect("some page is used") + 1) * PAGE_SIZE as u64;
+        let mut wish = NewRegion { class: Some(class.name.into()), ..NewRegion::new(&name, bytes) };
+        adjust(&mut wish);
+        let region = self.diary.borrow_mut().add_region(Region::new(name, class, wish.durable), pages);
+        self.command(Command::Create(wish)).is_ok().then_some(region)
+    }
+
+    /// The name by which commands know a region.
+    pub fn region_name(&self, region: RegionIndex) -> RegionName {
+        RegionName { tenant: DEFAULT_TENANT.into(), name: self.diary.borrow().record.regions[region].name.clone() }
+    }
+
+    /// Starts a task, which then asks to be admitted.
+    pub fn start_task(&mut self, wish: TaskWish) -> TaskIndex {
+        let TaskWish { processor, class, group, program, maps, depth, trickle } = wish;
+        let (index, now, part) = (self.tasks.len(), self.now(), &self.parts[processor]);
+        let name = format!("t{index}");
+        tracing::info!(
+            "{name} starts on {}: {}, group {group:?}, program {program}, maps {maps:?}",
+            part.name,
+            class.name
+        );
+        let wish = NewTask {
+            name: Some(name.clone()),
+            tenant: DEFAULT_TENANT.into(),
+            class: Some(class.name.into()),
+            group: group.clone(),
+            kind: if program { TaskKind::Run } else { TaskKind::Library },
+            private_pages: if program { 2 } else { 0 },
+            memory_on: Vec::new(),
+            maps: maps.iter().map(|region| self.region_name(*region).name).collect(),
+            ..NewTask::default()
+        };
+        let mut diary = self.diary.borrow_mut();
+        let private = program.then(|| diary.add_region(Region::new(name.clone(), class, false), vec![0, 1]));
+        let mapping = |region| Mapping { region, attached: Span::open(now), detached: Span::NEVER };
+        let mappings = private.into_iter().chain(maps).map(mapping).collect();
+        diary.record.tasks.push(Task {
+            group,
+            private,
+            mappings,
+            ..Task::new(name.clone(), part.name.clone(), class, now)
+        });
+        drop(diary);
+
+        let (process, identity) = (self.world.next_process(), share(Identity::Operator));
+        let setup = Setup {
+            task: index,
+            id: ClientId(process as u64),
+            processor: part.process,
+            wish,
+            clock: self.world.clock(part.site),
+            identity: identity.clone(),
+            depth,
+            trickle,
+        };
+        let client =
+            share(Client::new(setup, self.world.porter(), self.diary.clone(), SmallRng::from_rng(&mut self.random)));
+        let control = Box::new(client.clone());
+        self.world.spawn(Launch { name, site: part.site, identity, address: None, control, lanes: None });
+        self.tasks.push(Tenant { process, client });
+        index
+    }
+
+    /// The task as the record has it.
+    pub fn task(&self, task: TaskIndex) -> Task {
+        self.diary.borrow().record.tasks[task].clone()
+    }
+
+    /// Whether the task's process is still there.
+    pub fn task_lives(&self, task: TaskIndex) -> bool {
+        self.world.is_alive(self.tasks[task].process)
+    }
+
+    /// Whether the threads of the task's program may be running.
+    pub fn program_runs(&self, task: TaskIndex) -> bool {
+        self.tasks[task].client.borrow().program_runs()
+    }
+
+    /// Whether the task has done all that it was told to, or has gone.
+    pub fn task_idle(&self, task: TaskIndex) -> bool {
+        !self.task_lives(task) || self.tasks[task].client.borrow().is_idle()
+    }
+
+    /// Has the operator move a region's first extent to the next pipeline.
+    pub fn move_to_next_pipeline(&mut self, region: RegionIndex) {
+        let extent = self.view().regions[&self.witness.regions[&region]].extents[0];
+        let to = Destination::Pipeline(PipelineId((extent.pipeline.0 + 1) % self.shape.pipelines));
+        self.consensus.order(Command::Move { group: extent.group, to });
+    }
+
+    /// Whether every request of the task has been acknowledged.
+    pub fn task_was_served(&self, task: TaskIndex) -> bool {
+        self.diary
+            .borrow()
+            .record
+            .ops
+            .iter()
+            .all(|op| op.task != task || op.outcome == fatewire_check::record::Outcome::Done)
+    }
+
+    pub(crate) fn order(&mut self, task: TaskIndex, order: Order) {
+        self.tasks[task].client.borrow_mut().expect_order();
+        self.world.porter().post(self.tasks[task].process, order);
+    }
+
+    /// Has a task make one request, and does not wait for it.
+    pub fn request(&mut self, task: TaskIndex, verb: Verb, region: RegionIndex, page: u64) {
+        self.order(task, Order::Request(verb, region, page));
+    }
+
+    /// Has some of the tasks make up to `count` random requests each.
+    pub fn burst(&mut self, count: u32) {
+        for task in 0..self.tasks.len() {
+            if self.task_lives(task) && self.random.random_range(0..self.tasks.len()) < 4 {
+                let count = self.random.random_range(1..=count);
+                self.order(task, Order::Burst(count));
+            }
+        }
+    }
+
+    /// Has a task unmap a region, or map it if it does not.
+    pub fn toggle(&mut self, task: TaskIndex, region: RegionIndex) {
+        self.order(task, Order::Toggle(region));
+    }
+
+    /// Has a task end cleanly.
+    pub fn close_task(&mut self, task: TaskIndex) {
+        self.exit_task(task, 0);
+    }
+
+    /// Has a task end with this status.
+    pub fn exit_task(&mut self, task: TaskIndex, status: i32) {
+        self.order(task, Order::Close(status));
+    }
+
+    /// Kills a task's process.
+    pub fn crash_task(&mut self, task: TaskIndex) {
+        if self.task_lives(task) {
+            tracing::info!("t{task} crashes");
+            let Tenant { process, client } = &self.tasks[task];
+            let Setup { id, processor, .. } = client.borrow().setup;
+            self.world.kill(*process);
+            self.world.porter().post(processor, Local::Gone(id));
+            let crashed = &mut self.diary.borrow_mut().record.tasks[task].crashed;
+            *crashed = self.now().min(*crashed);
+        }
+    }
+}
