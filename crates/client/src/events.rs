@@ -2,7 +2,7 @@
 
 use crate::session::Waiter;
 use crate::{Error, Task};
-use fatewire_port::gate::{Bell, State};
+use fatewire_port::control_page::{Doorbell, State};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
@@ -58,8 +58,8 @@ impl Events {
                 return self.try_next();
             }
             self.waiter.wait(left);
-            // A notice is in the gate, and need not wait for the ring to be read.
-            if self.task.gate().state() != State::Failed {
+            // A notice is in the control page, and need not wait for the ring to be read.
+            if self.task.control_page().state() != State::Failed {
                 self.task.session().answer();
             }
         }
@@ -70,8 +70,8 @@ impl Events {
     }
 
     fn look(&mut self) -> Option<Event> {
-        let gate = self.task.gate();
-        let state = gate.state();
+        let control_page = self.task.control_page();
+        let state = control_page.state();
         if self.is_over() {
             None
         } else if state != self.state {
@@ -79,10 +79,10 @@ impl Events {
             Some(match state {
                 State::Open => Event::Released,
                 State::Held(hold) => Event::Held(hold),
-                State::Failed => Event::Failed(gate.cause()),
+                State::Failed => Event::Failed(control_page.cause()),
                 State::Ended => Event::Ended,
             })
-        } else if gate.stop_asked() && !std::mem::replace(&mut self.stop_reported, true) {
+        } else if control_page.stop_asked() && !std::mem::replace(&mut self.stop_reported, true) {
             Some(Event::Stop)
         } else {
             self.task.session().next_advice().map(Event::Advice)

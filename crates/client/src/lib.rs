@@ -25,7 +25,7 @@ pub use task::Task;
 /// Many requests in flight at once, through [`Port::pipelined`].
 pub mod pipelined {
     pub use fatewire_net::now;
-    pub use fatewire_port::gate::Gauge;
+    pub use fatewire_port::control_page::Gauge;
     pub use fatewire_port::{Completion, Error, Op, Options, Port, split};
     pub use fatewire_wire::Time;
 }

@@ -5,7 +5,7 @@
 
 use crate::Error;
 use fatewire_port::Marks;
-use fatewire_port::gate::{Bell, Gate, State};
+use fatewire_port::control_page::{ControlPage, Doorbell, State};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
@@ -26,7 +26,7 @@ pub(crate) struct Session {
     pub processor: String,
     /// How long a call waits. The processor refuses sooner, unless it is itself paused.
     patience: Duration,
-    gate: OnceLock<Gate>,
+    control_page: OnceLock<ControlPage>,
     /// The channel of [`FromTask::Favour`].
     favours: OnceLock<PacketSocket>,
     inbox: Mutex<Inbox>,
@@ -51,16 +51,16 @@ impl Session {
             advice: VecDeque::new(),
             ended: false,
         };
-        let (gate, favours, calling) = Default::default();
-        Self { socket, processor: processor.into(), patience, gate, favours, inbox: Mutex::new(inbox), calling }
+        let (control_page, favours, calling) = Default::default();
+        Self { socket, processor: processor.into(), patience, control_page, favours, inbox: Mutex::new(inbox), calling }
     }
 
-    /// The gate, which arrives with the welcome.
-    pub fn gate(&self) -> Option<&Gate> {
-        self.gate.get()
+    /// The control page, which arrives with the welcome.
+    pub fn control_page(&self) -> Option<&ControlPage> {
+        self.control_page.get()
     }
 
-    /// Sends something that has no answer. If the processor has gone, the gate will say so.
+    /// Sends something that has no answer. If the processor has gone, the control page will say so.
     pub fn say(&self, message: &FromTask) {
         let _ = self.socket.send(&encode(message), None);
     }
@@ -127,9 +127,9 @@ impl Session {
 
     /// Why the task gets no more answers, if it does not.
     pub fn verdict(&self) -> Option<Error> {
-        let gate = self.gate()?;
-        match gate.state() {
-            State::Failed => Some(Error::Failed(gate.cause())),
+        let control_page = self.control_page()?;
+        match control_page.state() {
+            State::Failed => Some(Error::Failed(control_page.cause())),
             State::Ended => Some(Error::Ended),
             State::Open | State::Held(_) => None,
         }
@@ -139,7 +139,7 @@ impl Session {
         lock(&self.inbox).advice.pop_front()
     }
 
-    /// Moves what has arrived to the inbox. Only the mapping of the gate can fail.
+    /// Moves what has arrived to the inbox. Only the mapping of the control page can fail.
     fn read(&self) -> io::Result<()> {
         let inbox = &mut *lock(&self.inbox);
         while !inbox.ended {
@@ -152,14 +152,14 @@ impl Session {
                 Some(FromProcessor::Ring | FromProcessor::Stopping(_) | FromProcessor::Stopped(_)) => {}
                 Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
-                    match (&answer, self.gate(), file) {
+                    match (&answer, self.control_page(), file) {
                         (Ok(Answer::Welcome(welcome)), None, Some(file)) => {
-                            drop(self.gate.set(Gate::open(file, &welcome.admission.maps)?));
+                            drop(self.control_page.set(ControlPage::open(file, &welcome.admission.maps)?));
                         }
                         // If the marks cannot be mapped, the caller finds none and gives the volume back.
-                        (Ok(Answer::Attached(volume)), Some(gate), Some(file)) => {
+                        (Ok(Answer::Attached(volume)), Some(control_page), Some(file)) => {
                             if let Ok(marks) = Marks::open(file, volume.extents.len()) {
-                                gate.keep_marks(volume.mapping, marks);
+                                control_page.keep_marks(volume.mapping, marks);
                             }
                         }
                         _ => {}
@@ -173,7 +173,7 @@ impl Session {
                 None => {
                     inbox.ended = true;
                     let cause = format!("its processor blade {} died", self.processor);
-                    self.gate().into_iter().for_each(|gate| gate.fail(&cause));
+                    self.control_page().into_iter().for_each(|control_page| control_page.fail(&cause));
                 }
             }
         }
@@ -181,9 +181,9 @@ impl Session {
     }
 }
 
-impl Bell for Session {
+impl Doorbell for Session {
     fn answer(&self) {
-        // Whoever rings the bell has its gate already.
+        // Whoever rings the doorbell has its control page already.
         let _ = self.read();
     }
 }
@@ -194,7 +194,7 @@ impl AsFd for Session {
     }
 }
 
-/// One thread's way to sleep until the session has had a packet. See [`Bell`].
+/// One thread's way to sleep until the session has had a packet. See [`Doorbell`].
 pub(crate) struct Waiter(OwnedFd);
 
 impl Waiter {

@@ -5,7 +5,7 @@ use crate::port::Seat;
 use crate::session::{Session, lock};
 use crate::{Error, Events, Options, Port, pipelined};
 use fatewire_config::Config;
-use fatewire_port::gate::Gate;
+use fatewire_port::control_page::ControlPage;
 use fatewire_wire::command::{Admission, Attachment, Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
@@ -25,7 +25,7 @@ pub struct Task(Arc<Shared>);
 
 struct Shared {
     session: Arc<Session>,
-    gate: Gate,
+    control_page: ControlPage,
     welcome: Welcome,
     kind: TaskKind,
     /// The indexes of its ports.
@@ -34,7 +34,7 @@ struct Shared {
 
 impl Shared {
     fn make_way(&self) {
-        std::thread::sleep(self.gate.teardown().since(pipelined::now()));
+        std::thread::sleep(self.control_page.teardown().since(pipelined::now()));
     }
 }
 
@@ -56,11 +56,11 @@ impl Task {
         let credential = credentials.token().into_bytes();
         let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant) };
         let (session, answer) = first_to_accept(config, &options.processors(config)?, &open)?;
-        let (Answer::Welcome(welcome), Some(gate)) = (answer, session.gate().cloned()) else {
+        let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
             return Err(garbled(&session));
         };
         let (session, welcome, seats) = (Arc::new(session), *welcome, Mutex::default());
-        Ok(Self(Arc::new(Shared { session, gate, welcome, kind: options.kind, seats })))
+        Ok(Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, seats })))
     }
 
     /// Its name.
@@ -106,7 +106,7 @@ impl Task {
     /// Ends a mapping. The task no longer depends on that region, and can no longer taint it.
     pub fn unmap(&self, attachment: &Attachment) -> Result<(), Error> {
         self.session().call(Call::Unmap(attachment.mapping))?;
-        self.gate().drop_marks(attachment.mapping);
+        self.control_page().drop_marks(attachment.mapping);
         Ok(())
     }
 
@@ -142,8 +142,11 @@ impl Task {
         let index = (0..PORTS_PER_TASK_MAX).find(|index| lock(&self.0.seats).insert(*index));
         let full = || Refusal::Full(format!("a task has at most {PORTS_PER_TASK_MAX} ports; drop one first"));
         let seat = Seat { task: self.clone(), index: index.ok_or_else(full)? };
-        let Shared { session, gate, welcome, .. } = &*self.0;
-        Ok(Port::new(pipelined::Port::new(gate.clone(), session.clone(), &welcome.ticket, seat.index, options)?, seat))
+        let Shared { session, control_page, welcome, .. } = &*self.0;
+        Ok(Port::new(
+            pipelined::Port::new(control_page.clone(), session.clone(), &welcome.ticket, seat.index, options)?,
+            seat,
+        ))
     }
 
     /// A source of the task's notice and other events.
@@ -157,7 +160,7 @@ impl Task {
     /// majority, the task has stopped but can still fail. Its processor blade keeps trying, and a later call says how
     /// that went. After [`Error::Unreachable`] only `fatewire status` can tell.
     pub fn close(&self, status: i32) -> Result<(), Error> {
-        // The gate says that the task has ended from the moment of asking, so only the answer can be believed.
+        // The control page says that the task has ended from the moment of asking, so only the answer can be believed.
         self.session().ask(Call::Close(status))?.map(drop).map_err(|refusal| match refusal {
             Refusal::Fenced(cause) => Error::Failed(cause),
             other => other.into(),
@@ -179,8 +182,8 @@ impl Task {
     }
 
     /// The memory that the task shares with its processor blade: its lease, and the numbers for `status`.
-    pub fn gate(&self) -> &Gate {
-        &self.0.gate
+    pub fn control_page(&self) -> &ControlPage {
+        &self.0.control_page
     }
 
     /// For a mount: says that its file system is now in place, or is about to be unmounted.
@@ -193,7 +196,7 @@ impl Task {
         self.session().call(Call::UseMount(pid)).map(drop)
     }
 
-    /// For a `run` task whose cap is automatic: asks for room for so many bytes. [`Gate::cap`] shows what it gets.
+    /// For a `run` task whose cap is automatic: asks for room for so many bytes. [`ControlPage::cap`] shows what it gets.
     pub fn reserve_local(&self, bytes: u64) {
         self.session().say(&FromTask::ReserveLocal(bytes));
     }
@@ -229,7 +232,7 @@ impl Task {
 
     fn attach(&self, call: Call) -> Result<Attachment, Error> {
         let Answer::Attached(attachment) = self.session().call(call)? else { return Err(garbled(self.session())) };
-        if attachment.durable && self.gate().marks(attachment.mapping).is_none() {
+        if attachment.durable && self.control_page().marks(attachment.mapping).is_none() {
             self.unmap(&attachment)?;
             let text = format!(
                 "there is no room to map another volume: the tenant has its share on {}, or that blade or this \

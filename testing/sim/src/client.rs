@@ -1,11 +1,11 @@
-//! A task: the shipped port and gate, a small workload, and the task's side of the talk with its processor.
+//! A task: the shipped port and control page, a small workload, and the task's side of the talk with its processor.
 
 use crate::diary::{Diary, HALF, place};
 use crate::world::{Clock, Porter, ProcessId, Shared};
 use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{self, Action, Mapping, NEVER, Nanos, Outcome, RegionIndex, Span, TaskIndex};
 use fatewire_check::{Promise, stamp};
-use fatewire_port::gate::{Gate, State};
+use fatewire_port::control_page::{ControlPage, State};
 use fatewire_port::{Completion, Core, Error, Marks, Op, Options};
 use fatewire_processor::{ClientId, Host, Local, Signal};
 use fatewire_wire::command::{Attachment, NewTask, Refusal, TaskKind};
@@ -39,7 +39,7 @@ pub enum Verb {
 /// What the rig and the processor post to a client.
 #[derive(Debug)]
 pub enum Order {
-    Processor(FromProcessor, Option<Gate>),
+    Processor(FromProcessor, Option<ControlPage>),
     /// The answer to a call that mapped a volume.
     Volume(Attachment, Marks),
     ProcessorGone,
@@ -59,7 +59,7 @@ pub enum Order {
 /// A processor's host, whose clients are processes of the world.
 pub struct SimulatedHost {
     pub porter: Porter,
-    pub gates: BTreeMap<ClientId, Gate>,
+    pub control_pages: BTreeMap<ClientId, ControlPage>,
     pub marks: Option<Marks>,
 }
 
@@ -77,8 +77,8 @@ impl Host for SimulatedHost {
         Ok(())
     }
 
-    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String> {
-        Ok(self.gates.entry(client).insert_entry(Gate::on_heap(maps)).get().clone())
+    fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String> {
+        Ok(self.control_pages.entry(client).insert_entry(ControlPage::on_heap(maps)).get().clone())
     }
 
     fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
@@ -96,7 +96,7 @@ impl Host for SimulatedHost {
     fn send(&mut self, client: ClientId, message: FromProcessor) {
         let order = match (message, self.marks.take()) {
             (FromProcessor::Answer(Ok(Answer::Attached(volume))), Some(marks)) => Order::Volume(volume, marks),
-            (message, _) => Order::Processor(message, self.gates.remove(&client)),
+            (message, _) => Order::Processor(message, self.control_pages.remove(&client)),
         };
         self.porter.post(process_of(client), order);
     }
@@ -132,7 +132,7 @@ pub struct Client {
     porter: Porter,
     diary: Shared<Diary>,
     random: SmallRng,
-    port: Option<(Core, Gate)>,
+    port: Option<(Core, ControlPage)>,
     attached: BTreeMap<RegionIndex, Attachment>,
     asked: Option<Asked>,
     orders: VecDeque<Order>,
@@ -142,9 +142,9 @@ pub struct Client {
     next_trickle: Time,
     /// By token: the operations of the record that each request stands for.
     in_flight: BTreeMap<u64, Range<usize>>,
-    /// The last state of the gate that it has acted on.
+    /// The last state of the control page that it has acted on.
     seen: State,
-    /// Its program is frozen from this time on, until a later turn finds the gate open and the lease renewed.
+    /// Its program is frozen from this time on, until a later turn finds the control page open and the lease renewed.
     runs_until: Time,
     over: bool,
     /// When it last asked for a mapping, and whether getting one with its marks has ever failed or been slow.
@@ -234,10 +234,12 @@ impl Client {
         self.porter.post(self.setup.processor, Local::Gone(self.setup.id));
     }
 
-    fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, gate: Option<Gate>) {
+    fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, control_page: Option<ControlPage>) {
         self.unmarked = self.lacks_marks() || self.is_mapping() && answer.is_err();
         match (self.asked.take().expect("one answer to each call"), answer) {
-            (Asked::Open, Ok(Answer::Welcome(welcome))) => self.welcomed(now, *welcome, gate.expect("with a gate")),
+            (Asked::Open, Ok(Answer::Welcome(welcome))) => {
+                self.welcomed(now, *welcome, control_page.expect("with a control page"))
+            }
             (Asked::Map(index), Ok(Answer::Attached(attachment))) => {
                 self.note(|task, now| task.mappings[index].attached.end = now);
                 self.attach(index, attachment);
@@ -258,7 +260,7 @@ impl Client {
         }
     }
 
-    fn welcomed(&mut self, now: Time, Welcome { admission, timing, .. }: Welcome, gate: Gate) {
+    fn welcomed(&mut self, now: Time, Welcome { admission, timing, .. }: Welcome, control_page: ControlPage) {
         tracing::info!("is task {}", admission.task);
         *self.setup.identity.borrow_mut() = Identity::Port(RACK, PortId { task: admission.task, index: 0 });
         let options = Options {
@@ -267,7 +269,7 @@ impl Client {
             direct_after: self.random.random_range(0..4),
             ..Options::default()
         };
-        self.port = Some((Core::new(now, gate.clone(), options), gate));
+        self.port = Some((Core::new(now, control_page.clone(), options), control_page));
         self.note(|task, now| {
             task.admitted.end = now;
             task.mappings.iter_mut().for_each(|mapping| mapping.attached.end = now);
@@ -375,9 +377,11 @@ impl Client {
         ops.for_each(|op| diary.finish(op, now, outcome, result.as_deref().unwrap_or_default()));
     }
 
-    /// Does what the library or the pager does when the gate changes.
-    fn follow_gate(&mut self) {
-        let Some(state) = self.port.as_ref().map(|(_, gate)| gate.state()).filter(|state| *state != self.seen) else {
+    /// Does what the library or the pager does when the control page changes.
+    fn follow_control_page(&mut self) {
+        let Some(state) =
+            self.port.as_ref().map(|(_, control_page)| control_page.state()).filter(|state| *state != self.seen)
+        else {
             return;
         };
         self.seen = state;
@@ -427,14 +431,18 @@ impl Machine for Client {
 
     fn handle(&mut self, now: Time, event: Event<'_, Order>, io: &mut impl Io<Order>) {
         match event {
-            Event::Mail(Order::Processor(FromProcessor::Answer(answer), gate)) => self.answered(now, answer, gate),
+            Event::Mail(Order::Processor(FromProcessor::Answer(answer), control_page)) => {
+                self.answered(now, answer, control_page)
+            }
             Event::Mail(Order::Volume(volume, marks)) => {
-                self.port.iter().for_each(|(_, gate)| gate.keep_marks(volume.mapping, marks.clone()));
+                self.port.iter().for_each(|(_, control_page)| control_page.keep_marks(volume.mapping, marks.clone()));
                 self.answered(now, Ok(Answer::Attached(volume)), None);
             }
             Event::Mail(Order::Processor(..)) => {}
             Event::Mail(Order::ProcessorGone) => match &self.port {
-                Some((_, gate)) if gate.state() != State::Ended => gate.fail("its processor blade has gone"),
+                Some((_, control_page)) if control_page.state() != State::Ended => {
+                    control_page.fail("its processor blade has gone")
+                }
                 _ => self.over = true,
             },
             Event::Mail(order) => {
@@ -454,18 +462,18 @@ impl Machine for Client {
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Order>) -> Time {
-        self.follow_gate();
+        self.follow_control_page();
         if self.next_trickle <= now {
             let pause = self.setup.trickle.map(|longest| log_uniform(&mut self.random, longest / 8, longest));
             self.next_trickle = pause.map_or(Time::NEVER, |pause| now + Duration::from_nanos(pause));
             self.burst = self.burst.max(pause.is_some().into());
         }
         self.obey(now, io);
-        let Some((core, gate)) = &mut self.port else { return Time::NEVER };
+        let Some((core, control_page)) = &mut self.port else { return Time::NEVER };
         // `run` closes its task only once the program's last process has gone.
         let exited = matches!(self.asked, Some(Asked::Close));
         let runs = self.setup.wish.kind == TaskKind::Run && self.seen == State::Open && !exited;
-        self.runs_until = if runs { gate.lease() } else { Time(0) };
+        self.runs_until = if runs { control_page.lease() } else { Time(0) };
         let lapse = if now < self.runs_until { self.runs_until } else { Time::NEVER };
         let mut failed = Vec::new();
         let due = core.tick(now, io, |Completion { token, result, .. }| failed.push((token, result.map(|_| &[][..]))));

@@ -7,9 +7,9 @@
 use crate::world::{Porter, ProcessId, Shared, SiteId, World};
 use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{NEVER, Nanos};
+use fatewire_control_state::Rack;
 use fatewire_controller::ReplicaId;
 use fatewire_controller::front::{Backend, Mail, Proposal};
-use fatewire_control_state::Rack;
 use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::{FromController, RequestId};
 use fatewire_wire::view::Update;
@@ -242,7 +242,9 @@ impl Consensus {
 
     fn commit(&mut self, now: Nanos, leader: usize, entry: Entry) -> Commit {
         let Entry { id, sender, command, asker, .. } = entry;
-        let notify = |ruling| self.porter.post(self.replicas[leader].process, Mail::Ruling(RACK, ruling, true));
+        let notify = |early_verdict| {
+            self.porter.post(self.replicas[leader].process, Mail::EarlyVerdict(RACK, early_verdict, true))
+        };
         let (outcome, update) = self.rack.apply_notifying(now, id, &sender, command.clone(), notify);
         if !update.changes.is_empty() {
             let applied = Some(self.updates.len());

@@ -42,7 +42,7 @@ fn promise_for(row: &GroupRow) -> Promise {
 
 /// The group's copies on blades that have not been declared dead, by the blades' names.
 fn copies<'v>(view: &'v View, row: &GroupRow) -> Vec<&'v str> {
-    row.members.iter().filter_map(|life| Some(&*view.alive(*life)?.name)).collect()
+    row.members.iter().filter_map(|incarnation| Some(&*view.alive(*incarnation)?.name)).collect()
 }
 
 impl Rig {

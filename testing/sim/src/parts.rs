@@ -11,7 +11,7 @@ use fatewire_processor::Processor;
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
 use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
-use fatewire_wire::machine::RollCall;
+use fatewire_wire::machine::StallProbe;
 use fatewire_wire::view::{Detect, PartKind, TableSizes};
 use fatewire_wire::{Boot, Endpoint, Identity, Lane, Timing};
 use rand::Rng;
@@ -139,7 +139,7 @@ pub(crate) struct Cores {
     called: Cell<bool>,
 }
 
-impl RollCall for Cores {
+impl StallProbe for Cores {
     fn begin(&self) {
         self.called.set(self.away.get());
     }
@@ -207,7 +207,8 @@ impl Rig {
                 (Box::new(share(Front::new(self.consensus.door(site, part.process), timing, []))), None)
             }
             PartKind::Processor => {
-                let host = SimulatedHost { porter: self.world.porter(), gates: Default::default(), marks: None };
+                let host =
+                    SimulatedHost { porter: self.world.porter(), control_pages: Default::default(), marks: None };
                 let processor = part.processor.insert(share(Processor::new(RACK, controllers, timing, join, host)));
                 (Box::new(processor.clone()), None)
             }

@@ -64,7 +64,7 @@ impl Rig {
         let view = self.view();
         let joined = |name: &str| {
             let (id, row) = view.part_named(name)?;
-            self.holder(view, view.life(id)?).filter(|_| row.state == PartState::Live && !row.drained)
+            self.holder(view, view.incarnation(id)?).filter(|_| row.state == PartState::Live && !row.drained)
         };
         if let Some(part) =
             self.parts.iter().find(|part| part.kind != PartKind::Controller && joined(&part.name).is_none())
@@ -77,18 +77,18 @@ impl Rig {
         if let Some((id, row)) = view.tasks.iter().find(|(_, row)| row.state != TaskState::Running) {
             return Some(format!("task {id} is still {:?}", row.state));
         }
-        let idle = view.reigning().is_some() && self.consensus.leader().is_some() && self.consensus.is_quiet();
+        let idle = view.active_switch().is_some() && self.consensus.leader().is_some() && self.consensus.is_quiet();
         (!idle).then(|| "there is no active switch or no leader, or commands wait".to_owned())
     }
 
     pub(crate) fn is_whole(&self, row: &GroupRow) -> bool {
-        let current = row.members.iter().all(|life| self.holder(self.view(), *life).is_some());
-        current && row.newcomer.is_none() && row.members.len() == usize::from(row.replicas)
+        let current = row.members.iter().all(|incarnation| self.holder(self.view(), *incarnation).is_some());
+        current && row.rebuild_target.is_none() && row.members.len() == usize::from(row.replicas)
     }
 
     /// Asks the active switch.
     pub fn ask(&mut self, question: Question) -> Option<Answer> {
-        let switch = self.view().reigning()?.1.endpoint(Lane::Control);
+        let switch = self.view().active_switch()?.1.endpoint(Lane::Control);
         let asker = share(Asker { question: Some((switch, question)), answer: None });
         let (site, identity, control) = (self.world.add_site(), share(Identity::Operator), Box::new(asker.clone()));
         let process =
@@ -212,7 +212,7 @@ impl Rig {
         let Some(Answer::Scrub(scrubbed)) = self.ask(Question::Scrub) else { return Err("the scrub failed".into()) };
         let view = self.view();
         for (id, row) in &view.groups {
-            let holders = row.members.iter().filter_map(|life| self.holder(view, *life));
+            let holders = row.members.iter().filter_map(|incarnation| self.holder(view, *incarnation));
             let copies: Vec<_> = holders.map(|part| part.disk.copy(*id).unwrap_or_default().pages).collect();
             let rotten = copies.iter().flat_map(BTreeMap::values).any(Option::is_none);
             let scrub = scrubbed.iter().find(|it| it.group == *id);
@@ -232,8 +232,9 @@ impl Rig {
     /// Something that a part keeps although all tasks have gone.
     fn leak(&self) -> Option<String> {
         self.parts.iter().find_map(|part| {
-            let placed =
-                |row: &GroupRow| row.members.iter().any(|life| self.view().parts[&life.part].name == part.name);
+            let placed = |row: &GroupRow| {
+                row.members.iter().any(|incarnation| self.view().parts[&incarnation.part].name == part.name)
+            };
             let stray = part.disk.groups().into_iter().find(|group| !self.view().groups.get(group).is_some_and(placed));
             let tasks = part.processor.as_ref().map_or(0, |processor| processor.borrow().task_count());
             (stray.is_some() || tasks > 0).then(|| format!("{} still has {tasks} tasks, or group {stray:?}", part.name))

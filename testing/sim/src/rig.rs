@@ -10,8 +10,8 @@ use crate::{MILLISECOND, RACK, SECOND, trace};
 use fatewire_check::Promise;
 use fatewire_check::oracle::{Class, DependsOn};
 use fatewire_check::record::{Mapping, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
-use fatewire_processor::{ClientId, Local};
 use fatewire_control_state::{Rack, Settings};
+use fatewire_processor::{ClientId, Local};
 use fatewire_wire::command::{
     Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, Refusal, RegionName, TaskKind,
 };
@@ -121,7 +121,7 @@ impl Rig {
         };
         (0..rig.parts.len()).for_each(|part| rig.launch(part));
         rig.command(Command::ApplySpec { spec: rig.spec(), dry_run: false }).expect("the specification is valid");
-        rig.command(Command::Join(rig.replica_joining())).expect("a replica has no earlier life");
+        rig.command(Command::Join(rig.replica_joining())).expect("a replica has no earlier incarnation");
         rig.require("the rack to come up", |rig| rig.unwell().is_none());
         // Processors admit no task until they have heard of their own join.
         rig.run_for(SECOND / 200);
@@ -160,10 +160,10 @@ impl Rig {
         (0..self.parts.len()).filter(|part| self.parts[*part].kind == kind).collect()
     }
 
-    /// Whether the part's first life has been declared dead.
+    /// Whether the part's first incarnation has been declared dead.
     pub fn has_died(&self, part: PartIndex) -> bool {
         let (id, _) = self.view().part_named(&self.parts[part].name).expect("every part has joined");
-        self.view().life(id).is_none_or(|life| life.epoch.0 > 1)
+        self.view().incarnation(id).is_none_or(|incarnation| incarnation.epoch.0 > 1)
     }
 
     /// The switch that was promoted last.

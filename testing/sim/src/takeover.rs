@@ -44,11 +44,13 @@ impl Rig {
         let view = self.view();
         let record = &mut self.diary.borrow_mut().record;
         record.expect(Promise::Resumes, serves, || format!("no switch serves under {fault:?}"));
-        let reigns = view.active.zip(before.active).map(|(now, before)| now.epoch.0 - before.epoch.0);
-        record.expect(Promise::Resumes, reigns == Some(1), || format!("{reigns:?} takeovers under {fault:?}"));
+        let switch_epochs = view.active.zip(before.active).map(|(now, before)| now.epoch.0 - before.epoch.0);
+        record.expect(Promise::Resumes, switch_epochs == Some(1), || {
+            format!("{switch_epochs:?} takeovers under {fault:?}")
+        });
         for (id, row) in before.parts.iter().filter(|(_, row)| row.kind != PartKind::Switch) {
             let complaint = || format!("{} was declared dead under {fault:?}, which a takeover mends", row.name);
-            record.expect(Promise::Resumes, view.life(*id) == before.life(*id), complaint);
+            record.expect(Promise::Resumes, view.incarnation(*id) == before.incarnation(*id), complaint);
         }
         Ok(())
     }

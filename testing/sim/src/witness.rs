@@ -113,7 +113,11 @@ impl Rig {
             (Command::Declare { proposal, .. }, _) => {
                 let derived = proposal.held.broken.values().filter(|how| matches!(how, Break::Derived(_)));
                 derived.for_each(|_| self.cover("regions tainted through a link"));
-                proposal.seeds.parts.iter().for_each(|(life, verdict)| self.check_cause_of_death(*life, verdict));
+                proposal
+                    .seeds
+                    .parts
+                    .iter()
+                    .for_each(|(incarnation, verdict)| self.check_cause_of_death(*incarnation, verdict));
             }
             _ => {}
         }
@@ -122,15 +126,16 @@ impl Rig {
         self.witness.before.apply(update);
     }
 
-    /// The part, if this life of it is its latest process and is running or paused.
-    pub(crate) fn holder(&self, view: &View, life: Incarnation) -> Option<&Part> {
-        let row = view.alive(life)?;
+    /// The part, if this incarnation of it is its latest process and is running or paused.
+    pub(crate) fn holder(&self, view: &View, incarnation: Incarnation) -> Option<&Part> {
+        let row = view.alive(incarnation)?;
         Some(&self.parts[self.part(&row.name)])
             .filter(|part| part.boot == row.boot && self.world.is_alive(part.process))
     }
 
-    fn check_cause_of_death(&self, life: Incarnation, verdict: &Verdict) {
-        if let Some(part) = self.holder(&self.witness.before, life).filter(|part| part.kind != PartKind::Switch) {
+    fn check_cause_of_death(&self, incarnation: Incarnation, verdict: &Verdict) {
+        if let Some(part) = self.holder(&self.witness.before, incarnation).filter(|part| part.kind != PartKind::Switch)
+        {
             self.diary.borrow_mut().record.expect(Promise::ExactDomain, part.troubled, || {
                 format!("{} was declared dead ({verdict}), and nothing was wrong with it", part.name)
             });
@@ -221,7 +226,7 @@ impl Rig {
     /// Whether, after a failover, every copy of some extent may have been out of the new switch's reach.
     fn unheard(&self, region: RegionId) -> bool {
         let view = &self.witness.before;
-        let silent = |life: &Incarnation| self.holder(view, *life).is_none_or(|part| part.troubled);
+        let silent = |incarnation: &Incarnation| self.holder(view, *incarnation).is_none_or(|part| part.troubled);
         let mut groups = view.groups.values().filter(|row| row.region == region);
         view.active.is_some_and(|active| active.epoch.0 > 1) && groups.any(|row| row.members.iter().all(silent))
     }
@@ -230,11 +235,11 @@ impl Rig {
         let view = &self.witness.before;
         let groups =
             || view.regions.get(&region).into_iter().flat_map(|row| &row.extents).map(|it| &view.groups[&it.group]);
-        // A storage blade stays listed after its death, and a later life of it has no copy until it has caught up.
-        let name = |life: &Incarnation| Some(view.alive(*life)?.name.clone());
+        // A storage blade stays listed after its death, and a later incarnation of it has no copy until it has caught up.
+        let name = |incarnation: &Incarnation| Some(view.alive(*incarnation)?.name.clone());
         groups().next().map(|_| Copies {
             whole: groups().map(|group| group.members.iter().filter_map(name).collect()).collect(),
-            building: groups().filter_map(|group| name(&group.newcomer?)).collect(),
+            building: groups().filter_map(|group| name(&group.rebuild_target?)).collect(),
             outdated: false,
         })
     }
@@ -250,7 +255,7 @@ impl Rig {
             self.witness
                 .short_handed
                 .extend(members.iter().any(|it| view.alive(*it).is_none()).then_some(extent.group));
-            let members = members.iter().filter_map(|life| self.holder(view, *life));
+            let members = members.iter().filter_map(|incarnation| self.holder(view, *incarnation));
             for part in members.filter(|part| part.kind == PartKind::Memory) {
                 let value = part.disk.peek(extent.group, page).flatten().map_or(0, |image| value_in(&*image, cell));
                 let (fresh, at) = (diary.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));

@@ -46,7 +46,7 @@ impl Worker {
         let own = thread.clone();
         let work = move || {
             own.get_or_init(rustix::thread::gettid);
-            worker::work(port.pipelined(), task.gate(), catalog, crowds, &queue);
+            worker::work(port.pipelined(), task.control_page(), catalog, crowds, &queue);
         };
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
         Ok(Self { arrivals: Some(arrivals), waker, token: Arc::default(), thread })

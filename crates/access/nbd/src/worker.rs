@@ -3,7 +3,7 @@
 use crate::placement::Placement;
 use crate::{Catalog, Pages, Session, Tag};
 use fatewire_net::{Interest, now};
-use fatewire_port::gate::{Gate, State};
+use fatewire_port::control_page::{ControlPage, State};
 use fatewire_port::{Error, Op, Port};
 use fatewire_wire::{MapId, Time};
 use socket2::Socket;
@@ -65,7 +65,13 @@ fn unpack(token: u64) -> (usize, Tag) {
 }
 
 /// Serves whatever arrives, until the task is over, or `arrivals` has closed and so have the connections.
-pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsize], arrivals: &Receiver<Arrival>) {
+pub fn work(
+    port: &mut Port,
+    control_page: &ControlPage,
+    catalog: &Catalog,
+    crowds: &[AtomicUsize],
+    arrivals: &Receiver<Arrival>,
+) {
     let mut seats: [Seat; CONNECTIONS_MAX] = Default::default();
     let mut stop_at = Time::NEVER;
     let mut placement = Placement::new(catalog, crowds);
@@ -92,7 +98,7 @@ pub fn work(port: &mut Port, gate: &Gate, catalog: &Catalog, crowds: &[AtomicUsi
                 if stop_at != Time::NEVER {
                     connection.close();
                 }
-                let open = connection.turn(gate, catalog, &mut Submitter { port, seat: index, unanswered });
+                let open = connection.turn(control_page, catalog, &mut Submitter { port, seat: index, unanswered });
                 if !open.unwrap_or(false) || connection.drop_at <= time {
                     *place = None;
                 } else {
@@ -139,8 +145,8 @@ impl Connection {
     }
 
     /// Moves bytes both ways, and says whether the connection goes on.
-    fn turn(&mut self, gate: &Gate, catalog: &Catalog, pages: &mut Submitter<'_>) -> io::Result<bool> {
-        self.write(gate)?;
+    fn turn(&mut self, control_page: &ControlPage, catalog: &Catalog, pages: &mut Submitter<'_>) -> io::Result<bool> {
+        self.write(control_page)?;
         if pages.port.waiting().is_some() {
             self.session.read_ahead();
         }
@@ -152,10 +158,10 @@ impl Connection {
             }
         }
         self.session.advance(catalog, pages);
-        while self.write(gate)? {
+        while self.write(control_page)? {
             self.session.advance(catalog, pages);
         }
-        let withheld = self.session.acknowledges() && gate.state() != State::Open;
+        let withheld = self.session.acknowledges() && control_page.state() != State::Open;
         if self.session.export().is_some() {
             self.drop_at = if withheld { self.drop_at.min(now() + WITHHOLDING_TIME) } else { Time::NEVER };
         }
@@ -174,10 +180,10 @@ impl Connection {
 
     /// Sends what the socket takes, and says whether any output has gone.
     ///
-    /// Replies may have waited here since the port checked the gate, so it is checked again just before they leave.
+    /// Replies may have waited here since the port checked the control page, so it is checked again just before they leave.
     /// A hold stops only acknowledgements: it may last for as long as the controller has no majority.
-    fn write(&mut self, gate: &Gate) -> io::Result<bool> {
-        match gate.state() {
+    fn write(&mut self, control_page: &ControlPage) -> io::Result<bool> {
+        match control_page.state() {
             State::Open | State::Held(_) if self.session.output().is_empty() => return Ok(false),
             State::Held(_) if self.session.acknowledges() => return Ok(false),
             State::Open | State::Held(_) => {
@@ -188,7 +194,7 @@ impl Connection {
                 }
                 return Ok(true);
             }
-            State::Failed => self.session.fail(&Error::Failed(gate.cause()).to_string()),
+            State::Failed => self.session.fail(&Error::Failed(control_page.cause()).to_string()),
             State::Ended => self.session.shut_down(),
         }
         self.socket.send(self.session.output())?;

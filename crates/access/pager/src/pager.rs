@@ -36,7 +36,7 @@ const SERVERS_MAX: usize = 16;
 pub const RECLAIMERS_MAX: usize = 8;
 /// This many reclaimers keep one evictor busy. More would only take their buffers from the cap.
 const RECLAIMERS_PER_EVICTOR: usize = 5;
-/// The key of [`Pager::request_bell`] in the epoll set. Every other key is a space's place.
+/// The key of [`Pager::request_doorbell`] in the epoll set. Every other key is a space's place.
 pub const REQUESTS: u64 = u64::MAX;
 
 /// What a thread of a [`Crew`] does until that is disbanded.
@@ -63,7 +63,7 @@ pub struct Pager {
     /// Pages that the tracer needs, to be served as faults are.
     pub requests: Mutex<VecDeque<Fault>>,
     /// Rings for those.
-    pub request_bell: OwnedFd,
+    pub request_doorbell: OwnedFd,
     /// Runs of read-ahead, which any server starts when it has nothing more urgent, and their number.
     pub errands: Mutex<VecDeque<Run>>,
     pub errands_waiting: AtomicUsize,
@@ -91,9 +91,9 @@ pub struct Pager {
 impl Pager {
     pub fn new(remote: Arc<dyn Remote>, cap: i64, descriptors: u64) -> io::Result<Arc<Self>> {
         let places = u32::try_from(descriptors / DESCRIPTORS_PER_SPACE).unwrap_or(u32::MAX).min(SPACES_MAX);
-        let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
-        let (faults, request_bell) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, bell()?);
-        epoll::add(&faults, &request_bell, epoll::EventData::new_u64(REQUESTS), epoll::EventFlags::IN)?;
+        let doorbell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
+        let (faults, request_doorbell) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, doorbell()?);
+        epoll::add(&faults, &request_doorbell, epoll::EventData::new_u64(REQUESTS), epoll::EventFlags::IN)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (servers, reclaimers) = threads_afforded(cap, cores);
         let mut slots = Slots::default();
@@ -112,7 +112,7 @@ impl Pager {
             listening: Mutex::default(),
             requests: Mutex::default(),
             errands: Mutex::default(),
-            request_bell,
+            request_doorbell,
             servers: Crew::new(servers),
             errands_waiting: 0.into(),
             holds: OnceLock::new(),
@@ -127,7 +127,7 @@ impl Pager {
             has_starved: false.into(),
             bar: Bar::default(),
             failure: OnceLock::new(),
-            alarm: bell()?,
+            alarm: doorbell()?,
         }))
     }
 
@@ -198,7 +198,7 @@ impl Pager {
     /// Has a page brought in, as a fault on it would.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
         lock(&self.requests).push_back(Fault::new(space, page * PAGE, false, std::time::Instant::now()));
-        ring(&self.request_bell);
+        ring(&self.request_doorbell);
     }
 
     pub fn recruit_server(self: &Arc<Self>, enough: usize) {
@@ -244,7 +244,7 @@ impl Pager {
         self.servers.disband();
         self.reclaimers.disband();
         self.sharing.disband();
-        ring(&self.request_bell);
+        ring(&self.request_doorbell);
     }
 
     /// Ends the task. The first cause is the one that is reported.
@@ -279,12 +279,12 @@ fn threads_afforded(cap: i64, cores: usize) -> (usize, usize) {
     ((1 + afforded(16 << 10)).min(cores.div_ceil(3)).min(SERVERS_MAX), afforded(6 << 10).min(RECLAIMERS_MAX))
 }
 
-pub fn ring(bell: &OwnedFd) {
-    // It fails only when the bell has been rung already.
-    let _ = rustix::io::write(bell, &1_u64.to_ne_bytes());
+pub fn ring(doorbell: &OwnedFd) {
+    // It fails only when the doorbell has been rung already.
+    let _ = rustix::io::write(doorbell, &1_u64.to_ne_bytes());
 }
 
-pub fn silence(bell: &OwnedFd) {
-    // It fails only when the bell is silent already.
-    let _ = rustix::io::read(bell, &mut [0; 8]);
+pub fn silence(doorbell: &OwnedFd) {
+    // It fails only when the doorbell is silent already.
+    let _ = rustix::io::read(doorbell, &mut [0; 8]);
 }

@@ -114,11 +114,11 @@ impl Remote for PrivateRegion {
     }
 
     fn report(&self, paging: &Paging) {
-        self.task.gate().set_paging(paging);
+        self.task.control_page().set_paging(paging);
     }
 
     fn set_waiting(&self, reason: &str) {
-        self.task.gate().set_waiting(reason);
+        self.task.control_page().set_waiting(reason);
     }
 }
 

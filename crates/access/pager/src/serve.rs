@@ -78,8 +78,8 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
             now = server.offer_core();
         }
     }
-    // This server may have silenced the bell that another sleeps on.
-    ring(&pager.request_bell);
+    // This server may have silenced the doorbell that another sleeps on.
+    ring(&pager.request_doorbell);
     Ok(())
 }
 
@@ -231,7 +231,7 @@ impl Server<'_> {
         };
         for key in events.iter().map(|event| event.data.u64()) {
             if key == REQUESTS {
-                silence(&pager.request_bell);
+                silence(&pager.request_doorbell);
                 self.faults.append(&mut lock(&pager.requests));
             } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
                 space.receive(&mut self.faults, now)?;

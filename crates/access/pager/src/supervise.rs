@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use fatewire_client::pipelined::now;
 use fatewire_client::{Cause, Event, Events, Task};
-use fatewire_port::gate::{Gauge, State};
+use fatewire_port::control_page::{Gauge, State};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::cap::Cap;
 use fatewire_wire::usage::{LocalMemory, Paging};
@@ -84,7 +84,7 @@ impl Job<'_> {
         self.start(task, say).and_then(|mut supervisor| {
             let (began, ending) = (Instant::now(), supervisor.follow()?);
             let (stalled, fullest) = (supervisor.tenant.reading().stalled, supervisor.fullest);
-            Ok((ending, Summary { elapsed: began.elapsed(), stalled, last: task.gate().paging(), fullest }))
+            Ok((ending, Summary { elapsed: began.elapsed(), stalled, last: task.control_page().paging(), fullest }))
         })
     }
 
@@ -147,12 +147,12 @@ impl Supervisor<'_> {
                 next = if is_held { self.events.next(Some(VERDICT_WAIT)) } else { self.events.try_next() };
             }
             if self.tenant.has_started() {
-                self.task.gate().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
+                self.task.control_page().gauge(Gauge::Pid).store(self.tenant.pid().cast_unsigned().into(), Relaxed);
             }
             let limit = self.enforce();
             let limit = limit.min(self.sizing.tick(self.task, &mut self.tenant, self.wait.is_some()));
             self.tenant.report_stall_share(self.wait.is_some());
-            self.fullest = max_by_key(self.fullest, self.task.gate().paging().local, LocalMemory::total_bytes);
+            self.fullest = max_by_key(self.fullest, self.task.control_page().paging().local, LocalMemory::total_bytes);
             let exit = self.tenant.turn(Some(self.events.as_fd()), limit);
             for notice in self.tenant.take_notices() {
                 (self.say)(&format!("task {}: {notice}", self.task.name()));
@@ -217,11 +217,11 @@ impl Supervisor<'_> {
             return PATIENCE;
         }
         let grace = self.kill_at.map_or(PATIENCE, |due| due.saturating_duration_since(Instant::now()));
-        let gate = self.task.gate();
+        let control_page = self.task.control_page();
         // The clock comes first, so that a pause between the two cannot make an old lease look good.
         let time = now();
-        let lease = gate.lease().since(time);
-        let frozen_because = match gate.state() {
+        let lease = control_page.lease().since(time);
+        let frozen_because = match control_page.state() {
             _ if self.fate.is_some() => None,
             State::Open if lease.is_zero() => {
                 Some("its processor blade has lost touch with the switch, and it is not known which is at fault")
@@ -235,7 +235,7 @@ impl Supervisor<'_> {
             Some(_) => self.tenant.freeze(),
             None => self.tenant.thaw(),
         }
-        self.explain(gate.waiting().or(frozen_because.map(String::from)), frozen_because.is_some());
+        self.explain(control_page.waiting().or(frozen_because.map(String::from)), frozen_because.is_some());
         if lease.is_zero() { grace } else { grace.min(lease) }.min(PATIENCE)
     }
 

@@ -20,9 +20,9 @@ pub(crate) struct Shelf<P> {
     /// Absent until the first `Open`, and again once dropped.
     pub replica: Option<Replica<P>>,
     pub owner: Option<Owner>,
-    /// What the blade's last life left, until the first `Open`.
+    /// What the blade's last incarnation left, until the first `Open`.
     bequest: Option<Bequest>,
-    /// The reign and rows of the latest `Open`.
+    /// The switch epoch and rows of the latest `Open`.
     opened: (SwitchEpoch, Version),
 }
 
@@ -32,12 +32,12 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 
-/// One life of one blade.
+/// One incarnation of one blade.
 pub struct Blade<S: Store> {
     store: S,
     boot: Boot,
     epoch: OnceLock<Epoch>,
-    reign: AtomicU32,
+    switch_epoch: AtomicU32,
     last_flushed: AtomicU64,
     shelves: Mutex<BTreeMap<GroupId, SharedShelf<S>>>,
     /// Held to open or remove a copy, so that the store never sees the two at once. Pages never wait for it.
@@ -46,7 +46,7 @@ pub struct Blade<S: Store> {
 }
 
 impl<S: Store> Blade<S> {
-    /// A blade over `store`, in the process that joins as `boot`, with the will of its last life.
+    /// A blade over `store`, in the process that joins as `boot`, with the will of its last incarnation.
     pub fn new(store: S, boot: Boot, Will(mut will): Will) -> Arc<Self> {
         let shelves = store.groups().into_iter().map(|group| (group, Self::new_shelf(will.remove(&group))));
         let shelves = Mutex::new(shelves.collect());
@@ -54,7 +54,7 @@ impl<S: Store> Blade<S> {
             store,
             boot,
             epoch: OnceLock::new(),
-            reign: AtomicU32::new(0),
+            switch_epoch: AtomicU32::new(0),
             last_flushed: AtomicU64::new(0),
             shelves,
             housekeeping: Mutex::default(),
@@ -69,7 +69,7 @@ impl<S: Store> Blade<S> {
         self.epoch.get_or_init(|| epoch);
     }
 
-    /// Closes every copy for good and makes it durable, so that this life acknowledges nothing that its will lacks.
+    /// Closes every copy for good and makes it durable, so that this incarnation acknowledges nothing that its will lacks.
     pub fn bequeath(&self) -> Result<Will, StoreError> {
         let (shelves, mut will) = (lock(&self.shelves).clone(), Will::default());
         for (group, shelf) in shelves {
@@ -84,25 +84,25 @@ impl<S: Store> Blade<S> {
         Ok(will)
     }
 
-    /// Takes the first frame of a link, and returns the reign that it speaks for.
+    /// Takes the first frame of a link, and returns the switch epoch that it speaks for.
     pub(crate) fn claim(&self, frame: &[u8]) -> Result<SwitchEpoch, Malformed> {
         match decode(frame)? {
             ToBlade::Claim { boot, switch } if boot == self.boot => {
-                self.reign.fetch_max(switch.0, SeqCst);
+                self.switch_epoch.fetch_max(switch.0, SeqCst);
                 Ok(switch)
             }
             _ => Err(Malformed),
         }
     }
 
-    /// Whether an active switch has ever reached this life of the blade.
+    /// Whether an active switch has ever reached this incarnation of the blade.
     pub(crate) fn is_claimed(&self) -> bool {
-        self.reign.load(SeqCst) != 0
+        self.switch_epoch.load(SeqCst) != 0
     }
 
     /// Refuses a standby, and any switch that a later one has replaced.
-    pub(crate) fn obeys(&self, reign: SwitchEpoch) -> Result<(), Malformed> {
-        if reign.0 != 0 && reign.0 >= self.reign.load(SeqCst) { Ok(()) } else { Err(Malformed) }
+    pub(crate) fn obeys(&self, switch_epoch: SwitchEpoch) -> Result<(), Malformed> {
+        if switch_epoch.0 != 0 && switch_epoch.0 >= self.switch_epoch.load(SeqCst) { Ok(()) } else { Err(Malformed) }
     }
 
     /// Notes a flush, and says whether the last one was of the same group.

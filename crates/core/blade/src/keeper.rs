@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long a blade stays away after a life in which no active switch reached it. Each such life is given copies,
+/// How long a blade stays away after an incarnation in which no active switch reached it. Each such incarnation is given copies,
 /// and stalls their writers until it has been found silent.
 const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 
@@ -20,9 +20,9 @@ const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 pub struct Keeper<S: Store> {
     blade: Arc<Blade<S>>,
     uplink: Uplink,
-    /// Links from switches, each with the reign that it has claimed.
+    /// Links from switches, each with the switch epoch that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
-    /// When to start afresh, once this life has been declared dead.
+    /// When to start afresh, once this incarnation has been declared dead.
     leave_at: Time,
     exit: Option<Exit>,
 }
@@ -35,20 +35,20 @@ impl<S: Store> Keeper<S> {
 
     fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Fault> {
         let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
-        let Some(reign) = *claimed else {
+        let Some(switch_epoch) = *claimed else {
             *claimed = Some(self.blade.claim(frame)?);
             return Ok(());
         };
         match decode(frame)? {
             ToBlade::Ping => io.say(link, &FromBlade::Pong),
-            ToBlade::Lifeline => {
+            ToBlade::LivenessLink => {
                 self.links.remove(&link);
                 io.say(link, &FromBlade::Pong);
-                io.lifeline(link);
+                io.liveness_link(link);
             }
             ToBlade::List => io.say(link, &FromBlade::Groups(self.blade.groups())),
             ToBlade::Drop { groups, version } => {
-                self.blade.obeys(reign)?;
+                self.blade.obeys(switch_epoch)?;
                 // Freeing may wait for a disk, which heartbeats must not.
                 io.post(Lane::Data(PipelineId(0)), Mail::Drop(groups, version));
             }

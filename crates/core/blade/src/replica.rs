@@ -1,10 +1,10 @@
-//! One copy of one mirror group: a prefix of the group's sequence, with its tail and ledger.
+//! One copy of one mirror group: a prefix of the group's sequence, with its tail and retry table.
 
 use crate::habit::Habit;
 use crate::store::{Content, Edit, Pages, StoreError};
 use fatewire_wire::blade::{Apply, CHUNK_PAGES, DIGEST_PAGES, Digest, Forebear, Patch, Tag};
-use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::PROBE_PAGES_MAX;
+use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Malformed, PAGE_SIZE, Page, Position};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -64,16 +64,16 @@ pub struct Replica<P> {
     length: u32,
     /// What the writes past the last confirmed one changed, by sequence number.
     tail: VecDeque<(u64, Recent)>,
-    pub ledger: Ledger,
+    pub retry_table: RetryTable,
     pub habit: Habit,
-    /// The earlier lives whose writes and ledger it has, latest first. A row that still names one has sent it no more.
+    /// The earlier lives whose writes and retry table it has, latest first. A row that still names one has sent it no more.
     pub forebears: Vec<Forebear>,
 }
 
 impl<P: Pages> Replica<P> {
     pub fn new(pages: P, length: u32) -> Self {
-        let (tail, ledger, habit, forebears) = Default::default();
-        Self { pages, length, tail, ledger, habit, forebears }
+        let (tail, retry_table, habit, forebears) = Default::default();
+        Self { pages, length, tail, retry_table, habit, forebears }
     }
 
     pub fn position(&self) -> Position {
@@ -118,7 +118,7 @@ impl<P: Pages> Replica<P> {
         };
         while self.tail.pop_front_if(|(seq, _)| *seq <= apply.confirmed.get()).is_some() {}
         self.tail.push_back((position.seq, recent));
-        self.ledger.record(apply);
+        self.retry_table.record(apply);
         Ok(())
     }
 
@@ -212,18 +212,18 @@ impl<P: Pages> Replica<P> {
     }
 
     /// Jumps to `position` with another replica's tail. That joins this tail, since a third replica may lack it too.
-    pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, ledger: Ledger) -> Result<(), Fault> {
+    pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, retry_table: RetryTable) -> Result<(), Fault> {
         if position.seq < self.position().seq {
             self.tail.clear();
         }
-        if position.seq != self.position().seq || ledger != self.ledger {
+        if position.seq != self.position().seq || retry_table != self.retry_table {
             self.forebears.clear();
         }
         self.import(patch, position)?;
         let discarded = patch.holes.iter().cloned().map(Recent::Discarded);
         let written = patch.pages.iter().chain(&patch.corrupt).copied().map(Recent::Wrote);
         self.tail.extend(discarded.chain(written).map(|recent| (position.seq, recent)));
-        self.ledger = ledger;
+        self.retry_table = retry_table;
         Ok(self.sync()?)
     }
 }
@@ -270,7 +270,7 @@ mod tests {
 
     fn catch_up(laggard: &mut Replica<MemoryPages>, source: &mut Replica<MemoryPages>) {
         let tail = source.tail(laggard.position().seq).unwrap();
-        laggard.adopt(&tail.patch(), source.position(), source.ledger.clone()).unwrap();
+        laggard.adopt(&tail.patch(), source.position(), source.retry_table.clone()).unwrap();
     }
 
     #[test]
@@ -282,7 +282,7 @@ mod tests {
             catch_up(&mut middle, &mut longest);
             catch_up(&mut shortest, &mut middle);
             assert_eq!(contents(&mut shortest), contents(&mut longest), "seed {seed}");
-            assert_eq!(shortest.ledger, longest.ledger);
+            assert_eq!(shortest.retry_table, longest.retry_table);
         }
     }
 

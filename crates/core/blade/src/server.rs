@@ -27,7 +27,7 @@ struct Visit<S: Store> {
 pub struct Server<S: Store> {
     blade: Arc<Blade<S>>,
     pipeline: PipelineId,
-    /// Links from switches, each with the reign that it has claimed.
+    /// Links from switches, each with the switch epoch that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
     /// Copies to sync unasked, once the acknowledgements of the last turn have left.
@@ -82,11 +82,11 @@ impl<S: Store> Server<S> {
 
     fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Fault> {
         let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
-        let Some(reign) = *claimed else {
+        let Some(switch_epoch) = *claimed else {
             *claimed = Some(self.blade.claim(frame)?);
             return Ok(());
         };
-        self.blade.obeys(reign)?;
+        self.blade.obeys(switch_epoch)?;
         match Inbound::parse(frame)? {
             Inbound::Apply(apply, body) => {
                 if let Some(visit) = self.with(link, GroupId(apply.group.get()), |copy| copy.apply(&apply, body))? {
@@ -101,7 +101,7 @@ impl<S: Store> Server<S> {
                     visit.sync = true;
                 }
             }
-            Inbound::Control(message) => self.control(link, reign, message, io)?,
+            Inbound::Control(message) => self.control(link, switch_epoch, message, io)?,
         }
         Ok(())
     }
@@ -109,7 +109,7 @@ impl<S: Store> Server<S> {
     fn control(
         &mut self,
         link: LinkId,
-        reign: SwitchEpoch,
+        switch_epoch: SwitchEpoch,
         message: ToBlade<'_>,
         io: &mut impl Io<Mail>,
     ) -> Result<(), Fault> {
@@ -120,24 +120,24 @@ impl<S: Store> Server<S> {
         match message {
             ToBlade::Ping => return say(FromBlade::Pong),
             ToBlade::Open { call, pages, version } => {
-                self.blade.open(call.group, pages, (self.pipeline, link), (reign, version))?;
+                self.blade.open(call.group, pages, (self.pipeline, link), (switch_epoch, version))?;
                 // What this turn owed for the group belongs to a sequence that the pipeline has abandoned.
                 self.visits.remove(&(link, call.group));
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
-                    let (ledger, forebears) = (copy.ledger.clone(), copy.forebears.clone());
-                    say(FromBlade::Opened { call, position: copy.position(), ledger, forebears })
+                    let (retry_table, forebears) = (copy.retry_table.clone(), copy.forebears.clone());
+                    say(FromBlade::Opened { call, position: copy.position(), retry_table, forebears })
                 })
             }
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
                 say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
             }),
-            // Only a newcomer has no term. Its first chunk follows the confirmation, like any other.
-            ToBlade::Adopt { call, position, ledger, patch } if position.term == 0 => {
-                return self.import(link, call, |copy| copy.adopt(&patch, position, ledger));
+            // Only a rebuild target has no term. Its first chunk follows the confirmation, like any other.
+            ToBlade::Adopt { call, position, retry_table, patch } if position.term == 0 => {
+                return self.import(link, call, |copy| copy.adopt(&patch, position, retry_table));
             }
-            ToBlade::Adopt { call, position, ledger, patch } => self.with(link, call.group, |copy| {
-                copy.adopt(&patch, position, ledger)?;
+            ToBlade::Adopt { call, position, retry_table, patch } => self.with(link, call.group, |copy| {
+                copy.adopt(&patch, position, retry_table)?;
                 say(FromBlade::Done { call })
             }),
             ToBlade::Digest { call, range } => self.with(link, call.group, |copy| {
@@ -158,10 +158,12 @@ impl<S: Store> Server<S> {
                 return self.import(link, call, |copy| copy.import(&patch, copy.position()));
             }
             ToBlade::Forget { group, tasks, mappings } => self.with(link, group, |copy| {
-                copy.ledger.forget(&tasks, &mappings);
+                copy.retry_table.forget(&tasks, &mappings);
                 Ok(())
             }),
-            ToBlade::Claim { .. } | ToBlade::Lifeline | ToBlade::List | ToBlade::Drop { .. } => Err(Malformed.into()),
+            ToBlade::Claim { .. } | ToBlade::LivenessLink | ToBlade::List | ToBlade::Drop { .. } => {
+                Err(Malformed.into())
+            }
         }
         .map(drop)
     }

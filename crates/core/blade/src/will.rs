@@ -1,12 +1,12 @@
-//! What a storage blade that ends in good order leaves to its next life.
+//! What a storage blade that ends in good order leaves to its next incarnation.
 //!
-//! A disk alone cannot show that it has every write that it acknowledged, and has no ledger. With a will, the next
-//! life can tell a switch that remembers nothing that a copy is exactly as an earlier life left it.
+//! A disk alone cannot show that it has every write that it acknowledged, and has no retry table. With a will, the next
+//! incarnation can tell a switch that remembers nothing that a copy is exactly as an earlier incarnation left it.
 
 use crate::replica::Replica;
 use crate::store::Pages;
 use fatewire_wire::blade::Forebear;
-use fatewire_wire::ledger::{Ledger, LedgerV1};
+use fatewire_wire::retry_table::{RetryTable, RetryTableV1};
 use fatewire_wire::{GroupId, Position, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -15,8 +15,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The layout's version. It seeds the checksum, so a will in an unknown layout counts as none.
 const FORMAT_VERSION: u64 = 2;
 
-/// The layout of version 1, which differs only in its ledgers.
-type WillV1 = BTreeMap<GroupId, (Position, LedgerV1, Vec<Forebear>)>;
+/// The layout of version 1, which differs only in its retry tables.
+type WillV1 = BTreeMap<GroupId, (Position, RetryTableV1, Vec<Forebear>)>;
 
 /// How many lives a copy remembers. The one that matters is the last to have been made a member.
 const FOREBEARS_MAX: usize = 16;
@@ -25,27 +25,27 @@ const FOREBEARS_MAX: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bequest {
     position: Position,
-    ledger: Ledger,
+    retry_table: RetryTable,
     forebears: Vec<Forebear>,
 }
 
 impl Bequest {
-    /// What `copy` leaves, at the end of `life`.
-    pub fn of<P: Pages>(copy: Replica<P>, life: Option<Forebear>) -> Self {
+    /// What `copy` leaves, at the end of `incarnation`.
+    pub fn of<P: Pages>(copy: Replica<P>, incarnation: Option<Forebear>) -> Self {
         let position = copy.position();
-        let forebears = life.into_iter().chain(copy.forebears).take(FOREBEARS_MAX).collect();
-        Self { position, ledger: copy.ledger, forebears }
+        let forebears = incarnation.into_iter().chain(copy.forebears).take(FOREBEARS_MAX).collect();
+        Self { position, retry_table: copy.retry_table, forebears }
     }
 
     /// Gives it to a copy that has just been opened, unless the disk no longer holds what was left.
     pub fn pass_to<P: Pages>(self, copy: &mut Replica<P>) {
         if copy.position() == self.position {
-            (copy.ledger, copy.forebears) = (self.ledger, self.forebears);
+            (copy.retry_table, copy.forebears) = (self.retry_table, self.forebears);
         }
     }
 }
 
-/// What one life of a blade knew of its copies, beyond their pages. Having none is always safe.
+/// What one incarnation of a blade knew of its copies, beyond their pages. Having none is always safe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Will(pub(crate) BTreeMap<GroupId, Bequest>);
 
@@ -62,9 +62,10 @@ impl Will {
         let (body, sum) = bytes.split_last_chunk()?;
         let has_format = |version| xxh3_64_with_seed(body, version).to_le_bytes() == *sum;
         if has_format(1) {
-            let bequests = decode::<WillV1>(body).ok()?.into_iter().map(|(group, (position, ledger, forebears))| {
-                (group, Bequest { position, ledger: ledger.into(), forebears })
-            });
+            let bequests =
+                decode::<WillV1>(body).ok()?.into_iter().map(|(group, (position, retry_table, forebears))| {
+                    (group, Bequest { position, retry_table: retry_table.into(), forebears })
+                });
             return Some(Self(bequests.collect()));
         }
         has_format(FORMAT_VERSION).then(|| decode(body).ok())?
@@ -77,10 +78,10 @@ mod tests {
     use crate::memory::MemoryPages;
     use crate::{MemoryStore, Store};
     use fatewire_wire::blade::Patch;
-    use fatewire_wire::ledger::Gap;
+    use fatewire_wire::retry_table::Gap;
     use fatewire_wire::{Epoch, Generation, MapId, PortId, TaskId, Version};
 
-    const LIFE: Forebear = Forebear { epoch: Epoch(4), opened: Version(9) };
+    const INCARNATION: Forebear = Forebear { epoch: Epoch(4), opened: Version(9) };
 
     fn copy_at(seq: u64) -> Replica<MemoryPages> {
         let mut copy = Replica::new(MemoryStore.open(GroupId(1), 8).unwrap(), 8);
@@ -90,10 +91,10 @@ mod tests {
 
     #[test]
     fn a_disk_that_has_changed_inherits_nothing() {
-        let (bequest, mut same, mut older) = (Bequest::of(copy_at(5), Some(LIFE)), copy_at(5), copy_at(4));
+        let (bequest, mut same, mut older) = (Bequest::of(copy_at(5), Some(INCARNATION)), copy_at(5), copy_at(4));
         bequest.clone().pass_to(&mut same);
         bequest.pass_to(&mut older);
-        assert_eq!((same.forebears, older.forebears), (vec![LIFE], vec![]));
+        assert_eq!((same.forebears, older.forebears), (vec![INCARNATION], vec![]));
     }
 
     /// Two copies as the code of format 1 stored them. Each has one write, and the second also has a gap.
@@ -107,18 +108,23 @@ mod tests {
         let will = Will::from_bytes(&FORMAT_1).unwrap();
         let gap = Gap { seq: 20, last_mapping: MapId(8), generation: Generation(3) };
         for (group, gap) in [(1, None), (2, Some(gap))] {
-            let Bequest { position, ledger, forebears } = &will.0[&GroupId(group)];
-            assert_eq!((*position, &forebears[..], ledger.gap()), (Position { term: 2, seq: 25 }, &[LIFE][..], gap));
+            let Bequest { position, retry_table, forebears } = &will.0[&GroupId(group)];
+            assert_eq!(
+                (*position, &forebears[..], retry_table.gap()),
+                (Position { term: 2, seq: 25 }, &[INCARNATION][..], gap)
+            );
             let port = PortId { task: TaskId(7), index: 1 };
-            assert!(ledger.tasks().eq([port.task]) && ledger.has(port, 2, 41) && !ledger.has(port, 2, 42));
-            assert!(ledger.writers().map(|it| (it.mapping, it.generation)).eq([(MapId(9), Generation(3))]));
+            assert!(
+                retry_table.tasks().eq([port.task]) && retry_table.has(port, 2, 41) && !retry_table.has(port, 2, 42)
+            );
+            assert!(retry_table.writers().map(|it| (it.mapping, it.generation)).eq([(MapId(9), Generation(3))]));
         }
         assert_eq!(Will::from_bytes(&will.to_bytes()), Some(will));
     }
 
     #[test]
     fn a_torn_or_damaged_will_counts_as_none() {
-        let will = Will([(GroupId(1), Bequest::of(copy_at(5), Some(LIFE)))].into());
+        let will = Will([(GroupId(1), Bequest::of(copy_at(5), Some(INCARNATION)))].into());
         let bytes = will.to_bytes();
         assert_eq!(Will::from_bytes(&bytes), Some(will));
         for at in 0..bytes.len() {

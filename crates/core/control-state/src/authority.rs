@@ -69,13 +69,13 @@ impl Rack {
         let is = |part: PartId| view.parts.get(&part).is_some_and(|row| is_named(&row.name));
         let runs = |task: &TaskId| view.tasks.get(task).is_none_or(|row| is(row.processor));
         let is_part = matches!(sender, Identity::Part(_));
-        let reigns = || view.reigning().is_some_and(|(active, _)| is(active.switch.part));
+        let switch_epochs = || view.active_switch().is_some_and(|(active, _)| is(active.switch.part));
         let allowed = match command {
             Command::Join(join) => is_named(&join.name),
-            Command::Promote { switch: life, .. }
-            | Command::AddTask { processor: life, .. }
-            | Command::AddService { processor: life, .. } => {
-                view.parts.get(&life.part).map_or(is_part, |row| is_named(&row.name))
+            Command::Promote { switch: incarnation, .. }
+            | Command::AddTask { processor: incarnation, .. }
+            | Command::AddService { processor: incarnation, .. } => {
+                view.parts.get(&incarnation.part).map_or(is_part, |row| is_named(&row.name))
             }
             Command::Declare { switch, .. }
             | Command::Whole { switch, .. }
@@ -85,10 +85,10 @@ impl Rack {
             | Command::Survey { switch, .. }
             | Command::ChangeLeaseLength { switch, .. }
             | Command::Balance { switch, .. } => {
-                if view.reigning().is_none_or(|(active, _)| active.epoch != *switch) {
-                    return Err(Refusal::Fenced(format!("reign {switch} of the switch is over")));
+                if view.active_switch().is_none_or(|(active, _)| active.epoch != *switch) {
+                    return Err(Refusal::Fenced(format!("switch epoch {switch} of the switch is over")));
                 }
-                reigns()
+                switch_epochs()
             }
             Command::Map { task, .. }
             | Command::Unmap { task, .. }
@@ -96,7 +96,7 @@ impl Rack {
             | Command::Shrink { task, .. } => is_part && runs(task),
             Command::Resize { task, .. } | Command::ReserveLocal { task, .. } => is_part && runs(task),
             Command::SetMounted { task, .. } | Command::UseMount { task, .. } => is_part && runs(task),
-            Command::Condemn { tasks } => reigns() || (is_part && tasks.iter().all(|(task, _)| runs(task))),
+            Command::Condemn { tasks } => switch_epochs() || (is_part && tasks.iter().all(|(task, _)| runs(task))),
             Command::EndTasks { tasks } => is_part && tasks.iter().all(|(task, _)| runs(task)),
             Command::EndAttempts(ends) => {
                 is_part

@@ -82,12 +82,14 @@ impl Rack {
     /// Moves the volume's copies off a slow disk, as far as `offered` blades have room. Like a death, this overrules a
     /// placement by name. A group that lacks a copy is left alone, and the slow copy stays until the new one is whole.
     fn leave_slow_disk(&mut self, region: RegionId, from: PartId, offered: &[PartId]) -> Step {
-        let there = self.groups_of(region).filter(|(_, row)| row.members.iter().any(|life| life.part == from));
+        let there =
+            self.groups_of(region).filter(|(_, row)| row.members.iter().any(|incarnation| incarnation.part == from));
         let groups: Vec<_> = there.map(|(id, _)| id).filter(|id| self.check_movable(*id).is_ok()).collect();
         let mut targets = BTreeSet::new();
         for id in groups.into_iter().take(GROUPS_MAX) {
             let row = &self.view().groups[&id];
-            let beside: Vec<_> = row.copies().map(|life| life.part).filter(|part| *part != from).collect();
+            let beside: Vec<_> =
+                row.copies().map(|incarnation| incarnation.part).filter(|part| *part != from).collect();
             let wish = Wish { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &[] };
             if let Some(to) = Ring::of(self, Shelf::Volume.blades()).pick_in_place_of(from, offered, &wish) {
                 self.move_to_blade(id, from, to);
@@ -122,7 +124,7 @@ impl Rack {
 
     fn shift_pipeline(&mut self, region: RegionId, from: PipelineId, to: &[PipelineId]) -> Step<PipelineId> {
         let groups = self.bundle(region, |row| row.pipeline == from)?;
-        let blades: Vec<_> = self.view().groups[&groups[0]].copies().map(|life| life.part).collect();
+        let blades: Vec<_> = self.view().groups[&groups[0]].copies().map(|incarnation| incarnation.part).collect();
         let ring = Ring::of(self, Shelf::Region.blades());
         // A task's stripes lie on different pipelines so that its faults need not wait behind its evictions.
         let unused = |to: &PipelineId| self.groups_of(region).all(|(_, row)| row.pipeline != *to);
@@ -142,9 +144,10 @@ impl Rack {
         if fragile || class.dies_on == DiesOn::AnyCopy || class.replicas < 2 {
             return invalid("the move would change which blade's death ends a task");
         }
-        let groups = self.bundle(region, |row| row.members.iter().any(|life| life.part == from))?;
+        let groups = self.bundle(region, |row| row.members.iter().any(|incarnation| incarnation.part == from))?;
         let rows = || groups.iter().map(|id| &self.view().groups[id]);
-        let mirrors = rows().flat_map(GroupRow::copies).map(|life| life.part).filter(|part| *part != from);
+        let mirrors =
+            rows().flat_map(GroupRow::copies).map(|incarnation| incarnation.part).filter(|part| *part != from);
         let beside = Vec::from_iter(mirrors.collect::<BTreeSet<_>>());
         let (pipeline, pages) = (self.view().groups[&groups[0]].pipeline, rows().map(|row| u64::from(row.pages)).sum());
         let wish = Wish { pipeline, pages, beside: &beside, prefer: &[] };

@@ -22,7 +22,7 @@ pub type Notices = BTreeMap<PartId, Vec<(TaskId, String)>>;
 
 /// What a command makes certain before its rows have been worked out.
 #[derive(Debug)]
-pub struct Ruling {
+pub struct EarlyVerdict {
     /// For the processor blades.
     pub notices: Notices,
     /// For the switch: the declaration that has been accepted, and the version that will show it.
@@ -35,7 +35,7 @@ pub(crate) struct Contested {
     parts: BTreeSet<PartId>,
     regions: BTreeSet<RegionId>,
     tasks: BTreeSet<TaskId>,
-    teams: BTreeSet<TeamId>,
+    task_groups: BTreeSet<TaskGroupId>,
     ticks_left: u8,
 }
 
@@ -62,14 +62,14 @@ impl Rack {
     pub(crate) fn declare(&mut self, proposal: Proposal, notify: impl FnOnce(Notices)) -> Step {
         let Proposal { mut seeds, held, touches, silent_for } = proposal;
         let view = self.view();
-        seeds.parts.retain(|life, _| view.alive(*life).is_some());
+        seeds.parts.retain(|incarnation, _| view.alive(*incarnation).is_some());
         let edges = Edges::new(touches);
         let domain = Domain::of(view, &seeds, |id, row| edges.of(view, id, row.region));
         if !held.covers(&domain) {
             self.state.contested = Some(Contested {
-                parts: seeds.parts.keys().map(|life| life.part).collect(),
+                parts: seeds.parts.keys().map(|incarnation| incarnation.part).collect(),
                 regions: domain.hurt.keys().chain(domain.broken.keys()).copied().collect(),
-                teams: domain.failed.keys().filter_map(|task| view.tasks[task].team).collect(),
+                task_groups: domain.failed.keys().filter_map(|task| view.tasks[task].task_group).collect(),
                 tasks: domain.failed.into_keys().collect(),
                 ticks_left: CONTEST_TICKS,
             });
@@ -92,13 +92,13 @@ impl Rack {
         for (id, _, cause) in story.causes() {
             notices.entry(self.view().tasks[&id].processor).or_default().push((id, cause));
         }
-        seeds.parts.keys().for_each(|life| drop(notices.remove(&life.part)));
+        seeds.parts.keys().for_each(|incarnation| drop(notices.remove(&incarnation.part)));
         notices
     }
 
     /// Declares a part that has no domain.
-    pub(crate) fn end_alone(&mut self, life: Incarnation, verdict: Verdict) {
-        let (seeds, domain) = (Seeds { parts: [(life, verdict)].into(), ..Seeds::default() }, Domain::default());
+    pub(crate) fn end_alone(&mut self, incarnation: Incarnation, verdict: Verdict) {
+        let (seeds, domain) = (Seeds { parts: [(incarnation, verdict)].into(), ..Seeds::default() }, Domain::default());
         self.end_domain(&seeds, &domain, Story::of(&self.state, &seeds, &domain), None);
     }
 
@@ -108,22 +108,27 @@ impl Rack {
             return;
         }
         let (mut incident, mut unconfirmed) = (Incident { silent_for, ..Incident::default() }, Vec::new());
-        for life in seeds.parts.keys() {
-            let cause = story.chain.line(&self.state.part_title(life.part), story.parts[&life.part]);
-            incident.deaths.push(Death { part: self.state.part_name(life.part).to_owned(), epoch: life.epoch, cause });
-            self.edit_part(life.part, |row| row.state = PartState::Dead);
+        for incarnation in seeds.parts.keys() {
+            let cause = story.chain.line(&self.state.part_title(incarnation.part), story.parts[&incarnation.part]);
+            incident.deaths.push(Death {
+                part: self.state.part_name(incarnation.part).to_owned(),
+                epoch: incarnation.epoch,
+                cause,
+            });
+            self.edit_part(incarnation.part, |row| row.state = PartState::Dead);
         }
         for (id, _) in domain.broken.iter().filter(|(_, how)| matches!(how, Break::Lost(_))) {
             for extent in &self.state.view.regions[id].extents {
                 self.state.history.settle_copy(extent.group, Outcome::Lost);
             }
         }
-        let had_copy = |part, id: &GroupId| self.view().groups[id].members.iter().any(|life| life.part == part);
+        let had_copy =
+            |part, id: &GroupId| self.view().groups[id].members.iter().any(|incarnation| incarnation.part == part);
         let hurt = |part| self.index.groups_on.of(part).filter(move |id| had_copy(part, id));
-        let hurt = seeds.parts.keys().flat_map(|life| hurt(life.part)).collect();
+        let hurt = seeds.parts.keys().flat_map(|incarnation| hurt(incarnation.part)).collect();
         for (id, link, cause) in story.causes() {
             let row = &self.view().tasks[&id];
-            let reachable = self.view().life(row.processor).is_some();
+            let reachable = self.view().incarnation(row.processor).is_some();
             let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), mounts: Vec::new(), ..*row });
             unconfirmed.extend(reachable.then_some(id));
             incident.aftermath.unnotified.extend((!reachable).then_some(id));
@@ -135,7 +140,7 @@ impl Rack {
             incident.broken_links.push(story.regions[id]);
             self.break_region(*id, how, story.chain.line(&info.title(), story.regions[id]));
         }
-        seeds.parts.keys().for_each(|life| self.bury(life.part));
+        seeds.parts.keys().for_each(|incarnation| self.bury(incarnation.part));
         incident.chain = story.chain;
         self.state.history.declared(incident, unconfirmed);
         self.follow_rebuild(hurt);
@@ -167,10 +172,10 @@ impl Rack {
         }
         for id in groups {
             let row = &self.view().groups[&id];
-            let has_source = row.members.iter().any(|life| self.view().alive(*life).is_some());
+            let has_source = row.members.iter().any(|incarnation| self.view().alive(*incarnation).is_some());
             self.edit_group(id, |row| {
-                row.members.retain(|life| storage || life.part != part);
-                row.newcomer = row.newcomer.filter(|life| life.part != part && has_source);
+                row.members.retain(|incarnation| storage || incarnation.part != part);
+                row.rebuild_target = row.rebuild_target.filter(|incarnation| incarnation.part != part && has_source);
             });
         }
     }
@@ -197,8 +202,8 @@ impl Rack {
         self.state.contested.as_ref().is_some_and(|contested| contested.tasks.contains(&task))
     }
 
-    pub(crate) fn contests_team(&self, team: TeamId) -> bool {
-        self.state.contested.as_ref().is_some_and(|contested| contested.teams.contains(&team))
+    pub(crate) fn contests_task_group(&self, task_group: TaskGroupId) -> bool {
+        self.state.contested.as_ref().is_some_and(|contested| contested.task_groups.contains(&task_group))
     }
 
     pub(crate) fn check_uncontested(&self, region: RegionId) -> Step {

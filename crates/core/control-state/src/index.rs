@@ -111,8 +111,8 @@ impl<V: Copy> Names<V> {
 pub(crate) struct Index {
     pub task_names: Names<TaskId>,
     pub region_names: Names<RegionId>,
-    pub teams: Names<TeamId>,
-    team_sizes: Tally<TeamId>,
+    pub task_groups: Names<TaskGroupId>,
+    task_group_sizes: Tally<TaskGroupId>,
     /// Failed tasks included.
     pub tasks_on: Relation<PartId, TaskId>,
     pub maps_of_task: Relation<TaskId, MapId>,
@@ -123,7 +123,7 @@ pub(crate) struct Index {
     pub linkable: Tally<TaskId>,
     /// Links, and the rows that are reserved for those that running tasks may make.
     pub tenant_links: Tally<String>,
-    /// Members, newcomers and former members.
+    /// Members, rebuild targets and former members.
     pub groups_on: Relation<PartId, GroupId>,
     pub pages_on: Tally<PartId>,
     /// Pages times the copies that their classes ask for.
@@ -144,9 +144,9 @@ pub(crate) struct Index {
     pub classes_on: BTreeMap<PartId, Tally<String>>,
     /// Parts whose set of classes has changed during this command.
     pub reclassed: BTreeSet<PartId>,
-    /// Groups that need a newcomer and may be able to get one, neediest first.
+    /// Groups that need a rebuild target and may be able to get one, neediest first.
     pub needy: Relation<PipelineId, (Need, GroupId)>,
-    /// Groups that have a newcomer.
+    /// Groups that have a rebuild target.
     pub rebuilding: Tally<PipelineId>,
     /// The hosts as they were at the end of the last command.
     pub hosts: Hosts,
@@ -158,8 +158,8 @@ pub(crate) struct Index {
 
 /// Each blade that keeps data for a group, once.
 pub(crate) fn holders(row: &GroupRow) -> impl Iterator<Item = PartId> {
-    let kept = || row.members.iter().map(|life| life.part).chain(row.former.iter().copied());
-    kept().chain(row.newcomer.map(|life| life.part).filter(|new| kept().all(|part| part != *new)))
+    let kept = || row.members.iter().map(|incarnation| incarnation.part).chain(row.former.iter().copied());
+    kept().chain(row.rebuild_target.map(|incarnation| incarnation.part).filter(|new| kept().all(|part| part != *new)))
 }
 
 impl Index {
@@ -202,10 +202,10 @@ impl Index {
         self.tenant_local.count(way, &info.tenant, info.local_bytes);
         self.local_on.count(way, &row.processor, info.local_bytes);
         self.class_on(way, row.processor, &info.class);
-        if let (Some(team), Some(group)) = (row.team, &info.group)
-            && self.team_sizes.count(way, &team, 1)
+        if let (Some(task_group), Some(group)) = (row.task_group, &info.group)
+            && self.task_group_sizes.count(way, &task_group, 1)
         {
-            self.teams.link(way, &info.tenant, group, team);
+            self.task_groups.link(way, &info.tenant, group, task_group);
         }
     }
 
@@ -237,7 +237,7 @@ impl Index {
         }
         self.tenant_groups.count(way, &region.tenant, 1);
         self.pages_wanted.count(way, &region.shelf.blades(), u64::from(row.pages) * u64::from(row.replicas));
-        self.rebuilding.count(way, &row.pipeline, row.newcomer.is_some().into());
+        self.rebuilding.count(way, &row.pipeline, row.rebuild_target.is_some().into());
         self.need(way, state, id);
     }
 
@@ -260,7 +260,7 @@ impl Rack {
         self.changes.push(change);
     }
 
-    /// Changes something outside these groups' rows on which their need of a newcomer depends.
+    /// Changes something outside these groups' rows on which their need of a rebuild target depends.
     pub(crate) fn reconsidering(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
         groups.iter().for_each(|id| self.index.need(Way::Out, &self.state, *id));
         change(self);

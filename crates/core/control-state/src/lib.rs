@@ -44,7 +44,7 @@ use state::State;
 use std::time::Duration;
 
 pub use authority::{screen, tenant_served};
-pub use declare::{Notices, Ruling};
+pub use declare::{EarlyVerdict, Notices};
 pub use migrate::RULES;
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 
@@ -112,7 +112,7 @@ impl Rack {
         self.apply_notifying(unix_ns, id, sender, command, drop)
     }
 
-    /// The same, and a declaration's ruling goes to `notify` as soon as it is certain. Taking thousands of tasks out of
+    /// The same, and a declaration's early verdict goes to `notify` as soon as it is certain. Taking thousands of tasks out of
     /// the rows and the index takes several times longer than finding them, and no notice should wait for that.
     pub fn apply_notifying(
         &mut self,
@@ -120,13 +120,13 @@ impl Rack {
         id: RequestId,
         sender: &Identity,
         command: Command,
-        mut notify: impl FnMut(Ruling),
+        mut notify: impl FnMut(EarlyVerdict),
     ) -> (Outcome, Update) {
         if let Command::EndTasks { tasks } = &command
             && self.authorise(sender, &command).is_ok()
             && let Some(notices) = self.overtaken(tasks)
         {
-            notify(Ruling { notices, declared: None });
+            notify(EarlyVerdict { notices, declared: None });
         }
         let (request, account) = self.identify(id, sender, &command);
         let empties_region = matches!(command, Command::Reset(_) | Command::Delete { .. });
@@ -135,7 +135,7 @@ impl Rack {
             None => {
                 self.state.history.set_clock(unix_ns);
                 let declared = Some((id, Version(self.view().version.0 + 1)));
-                let outcome = self.commit(sender, command, |notices| notify(Ruling { notices, declared }));
+                let outcome = self.commit(sender, command, |notices| notify(EarlyVerdict { notices, declared }));
                 if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
                     self.state.answered.insert(request, account, unix_ns, outcome.clone());
                 }

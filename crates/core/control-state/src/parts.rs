@@ -37,23 +37,23 @@ impl Rack {
             let id = self.new_part(name, *kind)?;
             return Ok(self.grant(id, join));
         };
-        let life = Incarnation { part: id, epoch: row.epoch };
+        let incarnation = Incarnation { part: id, epoch: row.epoch };
         if row.kind != *kind {
             return invalid(format!("{name} is a {}, and cannot join as a {}", kind_noun(row.kind), kind_noun(*kind)));
         }
         if row.boot == *boot && row.state != PartState::Dead {
-            return Ok(life);
+            return Ok(incarnation);
         }
         if row.boot == *boot || self.state.parts[&id].past_boots.contains(boot) {
-            return Err(Refusal::Fenced(format!("this life of {name} was declared dead; it must start afresh")));
+            return Err(Refusal::Fenced(format!("this incarnation of {name} was declared dead; it must start afresh")));
         }
         // A request can outlive its sender, and arrive after a later process has joined. Only a live one asks again.
         let must_ask_again = has_domain(*kind) && row.state == PartState::Live && self.upgraded();
         if !must_ask_again || self.state.claimants.insert(id, *boot) == Some(*boot) {
-            self.condemn_part(life, Verdict::Restarted);
+            self.condemn_part(incarnation, Verdict::Restarted);
         }
-        if self.view().alive(life).is_some() {
-            return Err(Refusal::Busy(format!("{name} waits for its earlier life to be declared dead")));
+        if self.view().alive(incarnation).is_some() {
+            return Err(Refusal::Busy(format!("{name} waits for its earlier incarnation to be declared dead")));
         }
         Ok(self.grant(id, join))
     }
@@ -112,20 +112,20 @@ impl Rack {
         }
     }
 
-    /// Ends the life of every switch, so that each starts afresh from the committed rows.
+    /// Ends the incarnation of every switch, so that each starts afresh from the committed rows.
     pub(crate) fn end_switches(&mut self, why: &str) {
         let switches = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Switch);
-        for life in switches.filter_map(|(id, _)| self.view().life(*id)).collect::<Vec<_>>() {
-            self.condemn_part(life, Verdict::Failed(why.to_owned()));
+        for incarnation in switches.filter_map(|(id, _)| self.view().incarnation(*id)).collect::<Vec<_>>() {
+            self.condemn_part(incarnation, Verdict::Failed(why.to_owned()));
         }
     }
 
     /// Starts a live part on the road to its declaration.
-    fn condemn_part(&mut self, life: Incarnation, verdict: Verdict) {
-        match self.view().alive(life) {
-            Some(row) if !has_domain(row.kind) => self.end_alone(life, verdict),
+    fn condemn_part(&mut self, incarnation: Incarnation, verdict: Verdict) {
+        match self.view().alive(incarnation) {
+            Some(row) if !has_domain(row.kind) => self.end_alone(incarnation, verdict),
             Some(row) if row.state == PartState::Live => {
-                self.edit_part(life.part, |row| row.state = PartState::Condemned(verdict));
+                self.edit_part(incarnation.part, |row| row.state = PartState::Condemned(verdict));
             }
             _ => {}
         }
@@ -134,7 +134,9 @@ impl Rack {
     pub(crate) fn promote(&mut self, switch: Incarnation, replacing: SwitchEpoch, urgent: bool) -> Step {
         let view = self.view();
         let Some(row) = view.alive(switch).filter(|row| row.kind == PartKind::Switch) else {
-            return Err(Refusal::Fenced("this life of the switch was declared dead; it must start afresh".to_owned()));
+            return Err(Refusal::Fenced(
+                "this incarnation of the switch was declared dead; it must start afresh".to_owned(),
+            ));
         };
         if view.active.is_some_and(|active| active.switch == switch) {
             return Ok(());
@@ -143,15 +145,16 @@ impl Rack {
             return Err(Refusal::Stale(view.version));
         }
         // The switch being replaced does not count: only this promotion can declare it dead.
-        let replaced = view.reigning().map(|(active, row)| (active.switch, row.drained));
-        let other = self.available(PartKind::Switch).find(|id| replaced.is_none_or(|(life, _)| life.part != *id));
+        let replaced = view.active_switch().map(|(active, row)| (active.switch, row.drained));
+        let other =
+            self.available(PartKind::Switch).find(|id| replaced.is_none_or(|(incarnation, _)| incarnation.part != *id));
         if let Some(other) = other.filter(|_| row.drained) {
             let (name, other) = (&row.name, self.state.part_name(other));
             return Err(Refusal::Busy(format!(
                 "{name} is drained, and {other} is not; undrain it or let {other} serve"
             )));
         }
-        if let Some((life, drained)) = replaced {
+        if let Some((incarnation, drained)) = replaced {
             let why = if drained {
                 "it was drained"
             } else if urgent && self.follows(crate::migrate::RULES_OF_PROTOCOL_2) {
@@ -159,13 +162,13 @@ impl Rack {
             } else {
                 "the standby lost contact with it"
             };
-            self.condemn_part(life, Verdict::Failed(why.to_owned()));
+            self.condemn_part(incarnation, Verdict::Failed(why.to_owned()));
         }
         let epoch = SwitchEpoch(self.state.after(replacing.0));
         let lease_changes = self.view().active.map_or(0, |active| active.lease_changes);
         self.record(Change::Active(Active { switch, epoch, lease_changes }));
         self.end_contest();
-        self.log_part(EventKind::Promoted, switch.part, &format!("became active for reign {epoch}"));
+        self.log_part(EventKind::Promoted, switch.part, &format!("became active for switch epoch {epoch}"));
         Ok(())
     }
 
@@ -208,7 +211,9 @@ impl Rack {
         }
         self.edit_part(id, |row| row.drained = true);
         for group in self.index.groups_on.list(id) {
-            self.edit_group(group, |row| row.newcomer = row.newcomer.filter(|life| life.part != id));
+            self.edit_group(group, |row| {
+                row.rebuild_target = row.rebuild_target.filter(|incarnation| incarnation.part != id)
+            });
         }
         self.log_part(EventKind::Changed, id, "is being drained");
         Ok(())
@@ -256,14 +261,14 @@ impl Rack {
         if row.state != PartState::Dead && !row.drained {
             return invalid(format!("{name} is in use; run `fatewire drain {name}` first"));
         }
-        if view.reigning().is_some_and(|(active, _)| active.switch.part == id) {
+        if view.active_switch().is_some_and(|(active, _)| active.switch.part == id) {
             return invalid(format!("{name} is the active switch; wait for the standby to take over"));
         }
         if let tasks @ 1.. = self.index.tasks_on.of(id).count() {
             return invalid(format!("{name} still runs {}; stop them, or wait for them to end", count(tasks, "task")));
         }
         let groups = self.index.groups_on.list(id);
-        let is_copy = |row: &&view::GroupRow| row.copies().any(|life| life.part == id);
+        let is_copy = |row: &&view::GroupRow| row.copies().any(|incarnation| incarnation.part == id);
         if let Some(row) = groups.iter().map(|group| &view.groups[group]).find(is_copy) {
             let region = self.state.regions[&row.region].title();
             return invalid(format!("{name} still holds a copy of {region}; wait until that is rebuilt elsewhere"));

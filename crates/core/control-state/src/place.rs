@@ -200,7 +200,10 @@ impl Rack {
         let share = if region.spread { pages.div_ceil(pipelines.into()) } else { pages };
         let longest = share.clamp(EXTENT_PAGES_MIN, longest_extent(blade_pages));
         let mut last = existing.last().map(|extent| {
-            (extent.pipeline, self.view().groups[&extent.group].copies().map(|life| life.part).collect::<Vec<_>>())
+            (
+                extent.pipeline,
+                self.view().groups[&extent.group].copies().map(|incarnation| incarnation.part).collect::<Vec<_>>(),
+            )
         });
         let mut plan = Vec::new();
         let mut left = pages;
@@ -224,7 +227,11 @@ impl Rack {
     pub(crate) fn plan_again(&self, extents: &[Extent]) -> Option<Vec<Planned>> {
         let again = |&Extent { pages, pipeline, group, .. }| {
             let row = &self.view().groups[&group];
-            Planned { pages, pipeline, blades: row.copies().take(row.replicas.into()).map(|life| life.part).collect() }
+            Planned {
+                pages,
+                pipeline,
+                blades: row.copies().take(row.replicas.into()).map(|incarnation| incarnation.part).collect(),
+            }
         };
         (!extents.is_empty()).then(|| extents.iter().map(again).collect())
     }
@@ -295,8 +302,8 @@ impl Rack {
                 pipeline,
                 epoch: Epoch(1),
                 replicas: class.replicas,
-                members: blades.into_iter().filter_map(|blade| self.view().life(blade)).collect(),
-                newcomer: None,
+                members: blades.into_iter().filter_map(|blade| self.view().incarnation(blade)).collect(),
+                rebuild_target: None,
                 former: Vec::new(),
                 floor: (info.shelf == Shelf::Volume).then(Position::default),
                 rebuild_rate: class.rebuild_rate,

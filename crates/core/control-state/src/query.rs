@@ -82,7 +82,7 @@ pub struct Event {
     pub cause: String,
     /// The part that it is about.
     pub part: Option<String>,
-    /// That part's life.
+    /// That part's incarnation.
     pub epoch: Option<Epoch>,
     /// The tasks that failed.
     pub tasks: Vec<String>,

@@ -1,6 +1,6 @@
 //! Keeping every mirror group at its number of copies, on the blades where it should be.
 //!
-//! The controller names a newcomer, the switch copies to it, and [`Rack::whole`] makes it a member. The same three
+//! The controller names a rebuild target, the switch copies to it, and [`Rack::whole`] makes it a member. The same three
 //! steps repair a death, empty a drained blade, separate copies that share a host and carry out a move.
 
 use crate::history::aftermath::Outcome;
@@ -24,7 +24,7 @@ pub const REBUILDS_PER_PIPELINE_MAX: u64 = 4;
 /// Ticks that a volume waits for a dead holder, which would copy only what differs, before it turns to a third blade.
 const RETURN_TICKS: u8 = 10;
 
-/// How badly a group needs a newcomer. The smallest comes first.
+/// How badly a group needs a rebuild target. The smallest comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Need {
     /// It has all its copies, and one only has to move.
@@ -40,7 +40,7 @@ pub(crate) struct Repairs {
     retry: bool,
     /// Dead storage blades that volumes still wait for, with the ticks left.
     awaited: BTreeMap<PartId, u8>,
-    /// For groups being moved, the blade that the newcomer replaces.
+    /// For groups being moved, the blade that the rebuild target replaces.
     leaving: BTreeMap<GroupId, PartId>,
     /// The groups made whole in the present spell of rebuilding, and the pages of data that were copied for that.
     spell: Option<(usize, u64)>,
@@ -65,7 +65,7 @@ impl Repairs {
 
     pub fn group_changes(&mut self, id: GroupId, old: Option<&GroupRow>, new: Option<&GroupRow>) {
         self.parked.remove(&id);
-        if new.is_none_or(|row| row.newcomer.is_none()) {
+        if new.is_none_or(|row| row.rebuild_target.is_none()) {
             self.leaving.remove(&id);
         }
         let blades = |row: Option<&GroupRow>| row.map_or(0, |row| holders(row).count());
@@ -73,18 +73,21 @@ impl Repairs {
     }
 }
 
-/// The members that can be reached. A storage member from an earlier life of its blade is absent.
+/// The members that can be reached. A storage member from an earlier incarnation of its blade is absent.
 pub(crate) fn present(state: &State, row: &GroupRow) -> impl Iterator<Item = PartId> {
-    row.members.iter().filter(|life| state.view.alive(**life).is_some()).map(|life| life.part)
+    row.members
+        .iter()
+        .filter(|incarnation| state.view.alive(**incarnation).is_some())
+        .map(|incarnation| incarnation.part)
 }
 
-/// Whether a group should be given a newcomer now.
+/// Whether a group should be given a rebuild target now.
 pub(crate) fn need(state: &State, hosts: &Hosts, id: GroupId) -> Option<Need> {
     let row = &state.view.groups[&id];
     let copies = present(state, row).count();
     let staying = present(state, row).filter(|part| !state.view.parts[part].drained).count();
     let wanted =
-        row.newcomer.is_none() && copies > 0 && (staying < row.replicas.into() || hosts.can_separate(state, row));
+        row.rebuild_target.is_none() && copies > 0 && (staying < row.replicas.into() || hosts.can_separate(state, row));
     (wanted && !state.repairs.is_parked(id)).then_some(Need { whole: copies >= row.replicas.into(), copies })
 }
 
@@ -110,8 +113,8 @@ impl Rack {
         for pipeline in (0..self.state.settings.pipelines).map(PipelineId) {
             while self.index.rebuilding.of(&pipeline) < REBUILDS_PER_PIPELINE_MAX {
                 let Some((_, id)) = self.index.needy.of(pipeline).next() else { break };
-                match self.newcomer_for(id).and_then(|blade| self.view().life(blade)) {
-                    Some(life) => self.edit_group(id, |row| row.newcomer = Some(life)),
+                match self.rebuild_target_for(id).and_then(|blade| self.view().incarnation(blade)) {
+                    Some(incarnation) => self.edit_group(id, |row| row.rebuild_target = Some(incarnation)),
                     None => self.reconsidering(&[id], |rack| rack.state.repairs.parked.extend([id])),
                 }
             }
@@ -145,7 +148,7 @@ impl Rack {
         }
     }
 
-    fn newcomer_for(&self, id: GroupId) -> Option<PartId> {
+    fn rebuild_target_for(&self, id: GroupId) -> Option<PartId> {
         let row = &self.view().groups[&id];
         let kind = self.state.regions[&row.region].shelf.blades();
         let present: Vec<_> = present(&self.state, row).collect();
@@ -176,24 +179,33 @@ impl Rack {
 
     pub(crate) fn whole(&mut self, id: GroupId, epoch: Epoch, floor: Position, copied: u32) -> Step {
         let row = self.group_at(id, epoch)?;
-        let newcomer = row.newcomer.ok_or(Refusal::Stale(self.view().version))?;
-        let mut members: Vec<_> = row.members.iter().copied().filter(|life| life.part != newcomer.part).collect();
-        let mut former: Vec<_> = row.former.iter().copied().filter(|part| *part != newcomer.part).collect();
+        let rebuild_target = row.rebuild_target.ok_or(Refusal::Stale(self.view().version))?;
+        let mut members: Vec<_> =
+            row.members.iter().copied().filter(|incarnation| incarnation.part != rebuild_target.part).collect();
+        let mut former: Vec<_> = row.former.iter().copied().filter(|part| *part != rebuild_target.part).collect();
         let leaving = self.state.repairs.leaving.get(&id);
         // Of the copies that share a host, the last one to have come goes. The first may be where the user asked for it.
-        let copies: Vec<_> = present(&self.state, row).chain([newcomer.part]).collect();
+        let copies: Vec<_> = present(&self.state, row).chain([rebuild_target.part]).collect();
         let doubled = |blade: &PartId| self.state.separates_copies() && self.state.shares_host(*blade, &copies);
         let surplus = present(&self.state, row).filter(doubled).last();
-        let worth = |life: &Incarnation| {
-            let row = self.view().alive(*life)?;
-            Some((row.state == PartState::Live, !row.drained, leaving != Some(&life.part), surplus != Some(life.part)))
+        let worth = |incarnation: &Incarnation| {
+            let row = self.view().alive(*incarnation)?;
+            Some((
+                row.state == PartState::Live,
+                !row.drained,
+                leaving != Some(&incarnation.part),
+                surplus != Some(incarnation.part),
+            ))
         };
         while members.len() >= row.replicas.into() {
-            let (least, _) =
-                members.iter().enumerate().min_by_key(|(_, life)| worth(life)).expect("replicas is not zero");
+            let (least, _) = members
+                .iter()
+                .enumerate()
+                .min_by_key(|(_, incarnation)| worth(incarnation))
+                .expect("replicas is not zero");
             former.push(members.remove(least).part);
         }
-        members.push(newcomer);
+        members.push(rebuild_target);
         if let Some((groups, pages)) = self.state.repairs.spell {
             // An old log does not say how much was copied.
             let copied = if self.follows(RULES_OF_PROTOCOL_2) { copied } else { row.pages };
@@ -216,11 +228,16 @@ impl Rack {
     ) -> Step {
         let row = self.group_at(id, epoch)?;
         let (region, mut former) = (row.region, holders(row).collect::<BTreeSet<_>>());
-        if row.floor.is_none() || members.is_empty() || !members.iter().all(|life| former.remove(&life.part)) {
+        if row.floor.is_none()
+            || members.is_empty()
+            || !members.iter().all(|incarnation| former.remove(&incarnation.part))
+        {
             return invalid("a volume's group can settle only on one or more of the blades that hold it");
         }
-        // A newcomer that never was whole has nothing worth keeping.
-        let was_whole = |part: &PartId| row.former.contains(part) || row.members.iter().any(|life| life.part == *part);
+        // A rebuild target that never was whole has nothing worth keeping.
+        let was_whole = |part: &PartId| {
+            row.former.contains(part) || row.members.iter().any(|incarnation| incarnation.part == *part)
+        };
         let former = former.into_iter().filter(was_whole).collect();
         if row.floor.is_some_and(|old| old.term < floor.term) {
             self.note_restart(region, id, &lost_writes);
@@ -240,19 +257,19 @@ impl Rack {
 
     fn set_members(&mut self, id: GroupId, members: Vec<Incarnation>, mut former: Vec<PartId>, floor: Position) {
         let row = &self.view().groups[&id];
-        let present = members.iter().filter(|life| self.view().alive(**life).is_some()).count();
+        let present = members.iter().filter(|incarnation| self.view().alive(**incarnation).is_some()).count();
         if row.floor.is_none() || present >= row.replicas.into() {
             former.clear();
         }
         self.edit_group(id, |row| {
-            row.newcomer = row.newcomer.filter(|life| !members.contains(life));
+            row.rebuild_target = row.rebuild_target.filter(|incarnation| !members.contains(incarnation));
             (row.members, row.former, row.floor) = (members, former, row.floor.map(|old| old.max(floor)));
         });
     }
 
     pub(crate) fn check_movable(&self, id: GroupId) -> Step {
         let row = &self.view().groups[&id];
-        if row.newcomer.is_some() || present(&self.state, row).count() < row.replicas.into() {
+        if row.rebuild_target.is_some() || present(&self.state, row).count() < row.replicas.into() {
             return Err(Refusal::Busy(format!("mirror group {id} is being rebuilt; move it once it is whole")));
         }
         self.check_uncontested(row.region)
@@ -266,8 +283,8 @@ impl Rack {
     }
 
     pub(crate) fn move_to_blade(&mut self, id: GroupId, from: PartId, to: PartId) {
-        let newcomer = self.view().life(to);
-        self.edit_group(id, |row| row.newcomer = newcomer);
+        let rebuild_target = self.view().incarnation(to);
+        self.edit_group(id, |row| row.rebuild_target = rebuild_target);
         self.state.repairs.leaving.insert(id, from);
     }
 

@@ -38,7 +38,7 @@ impl Rack {
             version: view.version,
             stale: None,
             trouble: None,
-            serving: view.reigning().is_some(),
+            serving: view.active_switch().is_some(),
             degraded_groups: view.groups.values().filter(lacking).count() as u64 + colocated,
             colocated_groups: colocated,
             rebuilding_groups: self.index.rebuilding.total(),
@@ -74,7 +74,7 @@ impl Rack {
 
     fn part_status(&self, id: PartId, row: &PartRow) -> PartStatus {
         let info = &self.state.parts[&id];
-        let active = self.view().reigning().is_some_and(|(active, _)| active.switch.part == id);
+        let active = self.view().active_switch().is_some_and(|(active, _)| active.switch.part == id);
         let role = if active { Role::Active } else { Role::Standby };
         PartStatus {
             name: row.name.clone(),
@@ -147,11 +147,12 @@ impl Rack {
         }
         for extent in &row.extents {
             let group = &self.view().groups[&extent.group];
-            let rebuilding_on = group.newcomer.map(|life| self.state.part_name(life.part).to_owned());
+            let rebuilding_on =
+                group.rebuild_target.map(|incarnation| self.state.part_name(incarnation.part).to_owned());
             let live =
                 present(&self.state, group).filter(|part| self.view().parts[part].state == PartState::Live).count();
             if live == 0 {
-                let holders = || self.names(group.members.iter().map(|life| life.part)).join(" and ");
+                let holders = || self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" and ");
                 status.worsen(RegionHealth::Unavailable, || format!("it waits for {}", holders()));
             } else if live < group.replicas.into() {
                 status.worsen(RegionHealth::Degraded, || match &rebuilding_on {
@@ -275,7 +276,7 @@ impl Rack {
         });
         domain.failed.retain(|id, cause| match cause {
             Cause::LostWrites(used) | Cause::Broken(used) | Cause::Hurt(used, _) => task(id) && region(used),
-            Cause::Team(other) | Cause::Mount(other) => task(id) && task(other),
+            Cause::TaskGroup(other) | Cause::Mount(other) => task(id) && task(other),
             Cause::Crashed(_) | Cause::Error(_) | Cause::Quota(_) | Cause::Processor(_) => task(id),
         });
         domain
@@ -319,10 +320,10 @@ impl Rack {
     /// The volume, if these deaths would leave some page of it with no copy that can be reached.
     fn unavailable_after(&self, seeds: &Seeds, id: RegionId) -> Option<Casualty> {
         let info = self.state.regions.get(&id).filter(|info| info.shelf == Shelf::Volume)?;
-        let dies = |part: PartId| seeds.parts.keys().any(|life| life.part == part);
+        let dies = |part: PartId| seeds.parts.keys().any(|incarnation| incarnation.part == part);
         let mut groups = self.view().regions[&id].extents.iter().map(|extent| &self.view().groups[&extent.group]);
         let group = groups.find(|group| present(&self.state, group).all(dies))?;
-        let holders = self.names(group.members.iter().map(|life| life.part)).join(" or ");
+        let holders = self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" or ");
         let cause = format!("it has no other copy, so its users wait or get errors until {holders} returns");
         Some(Casualty { name: info.name.clone(), tenant: info.tenant.clone(), cause })
     }

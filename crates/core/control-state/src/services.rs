@@ -273,7 +273,7 @@ impl Rack {
             name: service.name.clone(),
             tenant: service.tenant.clone(),
             launch: service.launch.clone(),
-            processor: self.view().life(part).expect("it is available"),
+            processor: self.view().incarnation(part).expect("it is available"),
             user: self.user_on(service, part).expect("it was chosen for having one"),
             attempt: service.attempt,
             backoff: service.streak.checked_sub(1).map_or(Duration::ZERO, doubled),

@@ -25,7 +25,7 @@ pub(crate) struct State {
     pub removed: BTreeSet<String>,
     /// Tasks that have not failed.
     pub tasks: BTreeMap<TaskId, TaskInfo>,
-    pub last_team: TeamId,
+    pub last_task_group: TaskGroupId,
     pub services: Services,
     pub regions: BTreeMap<RegionId, RegionInfo>,
     pub spec: Spec,
@@ -41,7 +41,7 @@ pub(crate) struct State {
     pub leaps: u32,
     #[serde(deserialize_with = "stored::since_5")]
     pub pins: Pins,
-    /// The last boot that asked to replace each blade's present life.
+    /// The last boot that asked to replace each blade's present incarnation.
     #[serde(deserialize_with = "stored::since_5")]
     pub claimants: BTreeMap<PartId, Boot>,
     #[serde(deserialize_with = "stored::since_5")]
@@ -166,7 +166,7 @@ impl State {
             last_part: PartId(0),
             removed: BTreeSet::new(),
             tasks: BTreeMap::new(),
-            last_team: TeamId(0),
+            last_task_group: TaskGroupId(0),
             services: Services::default(),
             regions: BTreeMap::new(),
             spec: fatewire_spec::builtin(),

@@ -111,7 +111,7 @@ pub struct PartStatus {
     pub rack: RackId,
     /// Where it stands.
     pub state: PartHealth,
-    /// Its present or last life.
+    /// Its present or last incarnation.
     pub epoch: Epoch,
     /// Its machine.
     pub host: String,

@@ -86,20 +86,20 @@ impl Story {
     /// Tells `domain` in the names of `state`. What has gone from `state` since the domain was computed is left out.
     pub fn of(state: &State, seeds: &Seeds, domain: &Domain) -> Self {
         let mut story = Self::default();
-        for (life, verdict) in &seeds.parts {
+        for (incarnation, verdict) in &seeds.parts {
             let link = story.chain.push(
-                state.part_title(life.part),
+                state.part_title(incarnation.part),
                 format!("died ({})", one_line(&verdict.to_string())),
                 None,
             );
-            story.parts.insert(life.part, link);
+            story.parts.insert(incarnation.part, link);
         }
         // A link needs the one that it leads to, so the domain is walked outwards from its first deaths.
         let mut follows = BTreeMap::<_, Vec<_>>::new();
         for (id, cause) in &domain.failed {
             let leader = match cause {
                 Cause::Broken(region) if domain.broken.contains_key(region) => Some(Node::Region(*region)),
-                Cause::Team(other) | Cause::Mount(other) if domain.failed.contains_key(other) => {
+                Cause::TaskGroup(other) | Cause::Mount(other) if domain.failed.contains_key(other) => {
                     Some(Node::Task(*other))
                 }
                 _ => None,
@@ -164,7 +164,7 @@ impl Story {
                     None => (format!("uses the file system of {title}, which went down"), None),
                 }
             }
-            Cause::Team(other) => {
+            Cause::TaskGroup(other) => {
                 (format!("is in a group with {}", task_title(state, *other)), self.tasks.get(other).copied())
             }
         };

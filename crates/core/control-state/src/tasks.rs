@@ -31,7 +31,7 @@ impl Rack {
         self.check_processor(processor)?;
         check_name("tenant", &tenant)?;
         let name = self.task_name(&tenant, name)?;
-        let team = group.as_ref().map(|group| self.team(&tenant, group)).transpose()?;
+        let task_group = group.as_ref().map(|group| self.task_group(&tenant, group)).transpose()?;
         let class = self.class_named(class)?;
         let mut info = TaskInfo { name, tenant, class, group, kind, private: None, local_bytes, pid, mounted: false };
         self.check_table(Table::Admission, &info.tenant, 1)?;
@@ -47,8 +47,8 @@ impl Rack {
 
         let task = TaskId(self.next_id());
         let (name, mitigation) = (info.name.clone(), self.state.class(&info.class).mitigation);
-        self.state.last_team = self.state.last_team.max(team.unwrap_or_default());
-        let row = TaskRow { processor: processor.part, team, state: TaskState::Running, mounts: Vec::new() };
+        self.state.last_task_group = self.state.last_task_group.max(task_group.unwrap_or_default());
+        let row = TaskRow { processor: processor.part, task_group, state: TaskState::Running, mounts: Vec::new() };
         self.put_task(task, Some(row), Some(info));
         attempt.into_iter().for_each(|service| self.adopt_task(service, task));
         let private = private.map(|(region, plan)| self.add_private(task, region, plan));
@@ -61,7 +61,7 @@ impl Rack {
 
     pub(crate) fn check_processor(&self, processor: Incarnation) -> Step {
         match self.view().alive(processor).filter(|row| row.kind == PartKind::Processor) {
-            None => Err(Refusal::Fenced("this life of the processor blade was declared dead".to_owned())),
+            None => Err(Refusal::Fenced("this incarnation of the processor blade was declared dead".to_owned())),
             Some(row) if row.drained => invalid(format!("{} is drained and takes no new tasks; use another", row.name)),
             Some(row) if row.state != PartState::Live || self.contests_part(processor.part) => {
                 Err(Refusal::Busy(format!("{} is being declared dead", row.name)))
@@ -86,15 +86,15 @@ impl Rack {
         }
     }
 
-    /// The team of a declared group, or the next unused one.
-    fn team(&self, tenant: &str, group: &str) -> Step<TeamId> {
+    /// The task group of a declared group, or the next unused one.
+    fn task_group(&self, tenant: &str, group: &str) -> Step<TaskGroupId> {
         check_name("group", group)?;
-        match self.index.teams.get(tenant, group) {
-            Some(team) if self.contests_team(team) => {
+        match self.index.task_groups.get(tenant, group) {
+            Some(task_group) if self.contests_task_group(task_group) => {
                 Err(Refusal::Busy(format!("group {group} is being declared dead")))
             }
-            Some(team) => Ok(team),
-            None => Ok(TeamId(self.state.last_team.0 + 1)),
+            Some(task_group) => Ok(task_group),
+            None => Ok(TaskGroupId(self.state.last_task_group.0 + 1)),
         }
     }
 

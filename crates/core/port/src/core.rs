@@ -1,6 +1,6 @@
 //! A port's logic, with no I/O.
 
-use crate::gate::{Cell, Gate, Pass, State};
+use crate::control_page::{Cell, ControlPage, Pass, State};
 use crate::links::Links;
 use crate::marks::Marks;
 use crate::op::{Completion, Error, Op};
@@ -116,9 +116,9 @@ impl Slot {
 /// The state machine of one port.
 ///
 /// Give it requests with [`Core::submit`] and its links' events with [`Core::handle`]. Call [`Core::tick`] after
-/// those, whenever the gate may have changed, and by the time that it last returned.
+/// those, whenever the control page may have changed, and by the time that it last returned.
 pub struct Core {
-    gate: Gate,
+    control_page: ControlPage,
     options: Options,
     mappings: BTreeMap<MapId, Mapping>,
     /// Made as needed, and reused newest first, which keeps blades' retry records few.
@@ -140,9 +140,9 @@ pub struct Core {
 
 impl Core {
     /// A port with no mappings and no links.
-    pub fn new(now: Time, gate: Gate, options: Options) -> Self {
+    pub fn new(now: Time, control_page: ControlPage, options: Options) -> Self {
         Self {
-            gate,
+            control_page,
             options,
             mappings: BTreeMap::new(),
             slots: Vec::new(),
@@ -162,9 +162,9 @@ impl Core {
     pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
         if self.mappings.get(&attachment.mapping).is_none_or(|known| known.attached != attachment.extents) {
             self.check_open()?;
-            let cell = self.gate.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
+            let cell = self.control_page.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
             let (attached, extents) = (attachment.extents.clone(), attachment.extents.clone());
-            let marks = self.gate.marks(attachment.mapping).map(Arc::new);
+            let marks = self.control_page.marks(attachment.mapping).map(Arc::new);
             // The processor blade speaks for a volume by its marks, so no request may pass them by.
             if attachment.durable && marks.is_none() {
                 return Err(unmapped(attachment.mapping));
@@ -200,7 +200,7 @@ impl Core {
         SLOTS_PER_PORT - self.outstanding()
     }
 
-    /// Why requests wait, once one has waited for a second. The gate gets the same text, for `status`.
+    /// Why requests wait, once one has waited for a second. The control page gets the same text, for `status`.
     pub fn waiting(&self) -> Option<&str> {
         self.waiting.as_deref()
     }
@@ -243,7 +243,7 @@ impl Core {
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
         let (before, generation) =
-            marks.as_ref().map_or_else(|| (Mark(0), self.gate.touch(*cell).0), |it| it.get(extent));
+            marks.as_ref().map_or_else(|| (Mark(0), self.control_page.touch(*cell).0), |it| it.get(extent));
         let marking = marks.clone().map(|marks| Marking { marks, extent, before });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
@@ -259,7 +259,7 @@ impl Core {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
         }
-        self.follow_reign(now, io);
+        self.follow_switch_epoch(now, io);
         self.send(now, index, io);
         Ok(())
     }
@@ -290,7 +290,7 @@ impl Core {
     pub fn tick<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, mut done: impl FnMut(Completion<'_>)) -> Time {
         if let Err(error) = self.check_open() {
             // Closing links is teardown, which must not get ahead of other tasks' notices.
-            let teardown = Some(self.gate.teardown()).filter(|at| now < *at);
+            let teardown = Some(self.control_page.teardown()).filter(|at| now < *at);
             if teardown.is_none() {
                 self.links.retarget(None, io);
             }
@@ -302,12 +302,12 @@ impl Core {
             self.publish(None);
             return teardown.unwrap_or(Time::NEVER);
         }
-        self.follow_reign(now, io);
+        self.follow_switch_epoch(now, io);
         if now >= self.next_review || self.waiting.is_some() && self.outstanding() == 0 {
             self.review(now, io, &mut done);
         }
         let mut next = if self.outstanding() == 0 { Time::NEVER } else { self.next_review.max(self.needs_review_at) };
-        if self.any_unsent && self.gate.state() == State::Open {
+        if self.any_unsent && self.control_page.state() == State::Open {
             self.any_unsent = false;
             for index in 0..self.slots.len() {
                 if self.slots[index].stage == Stage::Unsent {
@@ -323,19 +323,23 @@ impl Core {
 
     #[inline]
     fn check_open(&self) -> Result<(), Error> {
-        match self.gate.state() {
+        match self.control_page.state() {
             State::Open | State::Held(_) => Ok(()),
-            State::Failed => Err(Error::Failed(self.gate.cause())),
+            State::Failed => Err(Error::Failed(self.control_page.cause())),
             State::Ended => Err(Error::Ended),
         }
     }
 
-    /// Leaves a switch as soon as the gate names another, without waiting for its links to fail.
+    /// Leaves a switch as soon as the control page names another, without waiting for its links to fail.
     #[inline]
-    fn follow_reign<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>) {
-        if self.links.switch().map(|switch| switch.reign).unwrap_or_default() != self.gate.reign() {
+    fn follow_switch_epoch<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>) {
+        if self.links.switch().map(|switch| switch.switch_epoch).unwrap_or_default() != self.control_page.switch_epoch()
+        {
             self.replaced = self.links.switch().map(|switch| (now, switch.name.clone()));
-            self.links.retarget(self.gate.switch().filter(|switch| switch.reign == self.gate.reign()), io);
+            self.links.retarget(
+                self.control_page.switch().filter(|switch| switch.switch_epoch == self.control_page.switch_epoch()),
+                io,
+            );
             self.unsend(|_| true);
         }
     }
@@ -372,10 +376,10 @@ impl Core {
         frame: &'a [u8],
         io: &mut impl Io<Mail>,
     ) -> Result<Option<Completion<'a>>, Malformed> {
-        let Some(reign) = self.links.switch().map(|switch| switch.reign) else { return Ok(None) };
+        let Some(switch_epoch) = self.links.switch().map(|switch| switch.switch_epoch) else { return Ok(None) };
         let Some(greeted) = self.links.greeted(link) else { return Ok(None) };
         if !*greeted {
-            *greeted = decode::<Greeting>(frame)?.switch == reign;
+            *greeted = decode::<Greeting>(frame)?.switch == switch_epoch;
             return if *greeted { Ok(None) } else { Err(Malformed) };
         }
         let (reply, body) = Reply::parse(frame)?;
@@ -410,7 +414,7 @@ impl Core {
                 slot.reason = Some(text());
                 return Ok(None);
             }
-            // A fence is final, whichever switch tells of it. The gate may know more of the cause.
+            // A fence is final, whichever switch tells of it. The control page may know more of the cause.
             Status::Fenced => {
                 let error = self.check_open().err().unwrap_or_else(|| Error::Failed(text()));
                 return Ok(Some(self.complete(now, index, Err(error))));
@@ -427,14 +431,14 @@ impl Core {
         // An answer that is known to come too late will be dropped, and its mark may be of a history that was lost.
         if let Some(Marking { marks, extent, before }) = &slot.marking
             && edge != Edge::NONE
-            && self.gate.reign() == reign
+            && self.control_page.switch_epoch() == switch_epoch
         {
             marks.raise(*extent, mark, *before);
         }
-        if self.gate.pass(slot.cell, Generation(reply.generation.get()), edge, reign) == Pass::Deliver {
+        if self.control_page.pass(slot.cell, Generation(reply.generation.get()), edge, switch_epoch) == Pass::Deliver {
             return Ok(Some(self.complete(now, index, result)));
         }
-        // The answer is dropped. The tick asks again if the gate reopens, and a write is not applied twice.
+        // The answer is dropped. The tick asks again if the control page reopens, and a write is not applied twice.
         (slot.stage, self.any_unsent) = (Stage::Unsent, true);
         Ok(None)
     }
@@ -492,7 +496,7 @@ impl Core {
     /// Writes a reason each time, since another port of the task may have cleared it.
     fn publish(&mut self, waiting: Option<String>) {
         if waiting.is_some() || self.waiting.is_some() {
-            self.gate.set_waiting(waiting.as_deref().unwrap_or_default());
+            self.control_page.set_waiting(waiting.as_deref().unwrap_or_default());
             self.waiting = waiting;
         }
     }
@@ -502,7 +506,7 @@ impl Core {
     }
 
     fn reason(&self, slot: &Slot) -> String {
-        match (&slot.reason, self.gate.state(), self.links.switch()) {
+        match (&slot.reason, self.control_page.state(), self.links.switch()) {
             (Some(reason), ..) => reason.clone(),
             (_, State::Held(_), _) => "the task is held until the controller decides on a suspected failure; \
                 which part is at fault is not known here, and `fatewire status` names it"

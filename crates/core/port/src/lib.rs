@@ -3,8 +3,8 @@
 //! A [`Port`] belongs to one thread. It takes [`Op`]s without blocking, and later hands back one [`Completion`] for
 //! each. Failovers, lost links and holds show only as delay. [`Core`] is the same logic with no I/O.
 
+pub mod control_page;
 mod core;
-pub mod gate;
 mod links;
 mod marks;
 mod op;

@@ -4,8 +4,8 @@
 //! the switch a descriptor. So a port starts with one link, and a pipeline earns its own by taking a good share of the
 //! port's requests. Traffic that is spread thin stays on one link, where it travels in batches.
 
+use crate::control_page::Switch;
 use crate::core::Options;
-use crate::gate::Switch;
 use fatewire_wire::{Endpoint, Io, Lane, LinkId, PipelineId, Time};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use std::time::Duration;
 /// The pause before a redial is a quarter of the trouble's age, within these bounds.
 const REDIAL: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(250);
 
-/// The least pause once nothing listens there. The next switch will be elsewhere, and the gate announces it.
+/// The least pause once nothing listens there. The next switch will be elsewhere, and the control page announces it.
 const REDIAL_REFUSED: Duration = Duration::from_millis(20);
 
 /// A link that has been unused for this long gives way to a pipeline in demand.
@@ -33,7 +33,7 @@ struct Link {
     used: Time,
 }
 
-/// A port's links, all to the switch of one reign.
+/// A port's links, all to the switch of one switch epoch.
 #[derive(Default)]
 pub struct Links {
     switch: Option<Switch>,

@@ -1,14 +1,14 @@
 //! Marks: how far a task has been told that each extent of a volume has come.
 //!
 //! A switch and every copy can be lost at once. The marks then show whether the disks have all that anyone has seen.
-//! Like the [gate](crate::gate), they are memory that the processor blade shares, so they can be read while the task is
-//! paused and after it has ended. They rely on the gate's two orders as well: a port raises a mark and *then* passes the
-//! gate, and the processor writes the reign and *then* reads the marks.
+//! Like the [control page](crate::control_page), they are memory that the processor blade shares, so they can be read while the task is
+//! paused and after it has ended. They rely on the control page's two orders as well: a port raises a mark and *then* passes the
+//! control page, and the processor writes the switch epoch and *then* reads the marks.
 //!
-//! The marks of the volumes that a task is admitted with follow its gate, in the same file. A volume that it maps later
+//! The marks of the volumes that a task is admitted with follow its control page, in the same file. A volume that it maps later
 //! comes with a file of its own.
 
-use crate::gate::Words;
+use crate::control_page::Words;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::Generation;
 use fatewire_wire::page::Mark;
@@ -37,7 +37,7 @@ impl Marks {
 
     /// Marks for one process, as in the simulator.
     pub fn on_heap(extents: usize) -> Self {
-        Self::within(crate::gate::on_heap(words(extents)), 0)
+        Self::within(crate::control_page::on_heap(words(extents)), 0)
     }
 
     /// New marks, and the descriptor to pass to their task.
@@ -51,7 +51,7 @@ impl Marks {
         Ok(Self::within(Arc::new(SharedWords::open(file, words(extents))?), 0))
     }
 
-    /// An extent's mark, and the generation for its writes: see [`fatewire_wire::ledger::Gap`].
+    /// An extent's mark, and the generation for its writes: see [`fatewire_wire::retry_table::Gap`].
     #[inline]
     pub fn get(&self, extent: usize) -> (Mark, Generation) {
         let generation = self.word(words(extent) + 1).load(SeqCst).try_into().unwrap_or(u32::MAX);

@@ -36,12 +36,12 @@ impl<'a> Op<'a> {
     }
 }
 
-/// How one request ended. Act on it at once: the gate was checked just before it was handed over.
+/// How one request ended. Act on it at once: the control page was checked just before it was handed over.
 #[derive(Debug)]
 pub struct Completion<'a> {
     /// As given with the request.
     pub token: u64,
-    /// A time after the answer arrived and before the gate was checked.
+    /// A time after the answer arrived and before the control page was checked.
     pub at: Time,
     /// A read's page (empty for a hole), a probe's bitmap, or nothing.
     pub result: Result<&'a [u8], Error>,

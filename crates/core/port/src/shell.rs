@@ -1,6 +1,6 @@
 //! A port on real sockets.
 
-use crate::gate::{Bell, Gate};
+use crate::control_page::{ControlPage, Doorbell};
 use crate::{Completion, Core, Error, Op, Options};
 use fatewire_net::{Driver, Interest, Mailbox, Ticket, now};
 use fatewire_wire::command::Attachment;
@@ -10,8 +10,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The token of the gate's bell, above any of the owner's.
-const BELL: u64 = 1 << 62;
+/// The token of the control page's doorbell, above any of the owner's.
+const DOORBELL: u64 = 1 << 62;
 
 /// A scattered port with more requests in flight sleeps at once. Each yield would put it a whole slice behind its
 /// core's lane, which other ports keep busy. A port's own lane runs dry without it, and so gives the core back.
@@ -24,7 +24,7 @@ const POLLED_REQUESTS_MAX: usize = 64;
 pub struct Port {
     core: Core,
     driver: Driver,
-    bell: Arc<dyn Bell>,
+    doorbell: Arc<dyn Doorbell>,
     ready: Vec<fatewire_net::Ready>,
     next_tick: Time,
     spin: Duration,
@@ -33,11 +33,17 @@ pub struct Port {
 impl Port {
     /// Port `index` of the task that holds `ticket`. No two ports of a task may have one index at the same time.
     /// It dials when it gets its first request.
-    pub fn new(gate: Gate, bell: Arc<dyn Bell>, ticket: &[u8], index: u16, options: Options) -> io::Result<Self> {
+    pub fn new(
+        control_page: ControlPage,
+        doorbell: Arc<dyn Doorbell>,
+        ticket: &[u8],
+        index: u16,
+        options: Options,
+    ) -> io::Result<Self> {
         let driver = Driver::new(&Ticket::from_bytes(ticket).map_err(io::Error::other)?.port(index))?;
-        driver.watch(bell.as_fd(), BELL, Interest::Changes)?;
-        let (spin, core) = (options.spin, Core::new(now(), gate, options));
-        Ok(Self { core, driver, bell, ready: Vec::new(), next_tick: Time::NEVER, spin })
+        driver.watch(doorbell.as_fd(), DOORBELL, Interest::Changes)?;
+        let (spin, core) = (options.spin, Core::new(now(), control_page, options));
+        Ok(Self { core, driver, doorbell, ready: Vec::new(), next_tick: Time::NEVER, spin })
     }
 
     /// See [`Core::attach`].
@@ -110,8 +116,8 @@ impl Port {
             }
         });
         self.ready = driver.take_ready();
-        if self.ready.extract_if(.., |ready| ready.token == BELL).count() > 0 {
-            self.bell.answer();
+        if self.ready.extract_if(.., |ready| ready.token == DOORBELL).count() > 0 {
+            self.doorbell.answer();
         }
         self.next_tick = core.tick(now(), driver, &mut done);
         driver.send_queued();

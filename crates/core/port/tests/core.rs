@@ -1,6 +1,6 @@
 //! The port's state machine against a scripted switch.
 
-use fatewire_port::gate::{Cell, Gate, State, Switch};
+use fatewire_port::control_page::{Cell, ControlPage, State, Switch};
 use fatewire_port::{Core, Error, Marks, Op, Options, split};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
@@ -37,7 +37,7 @@ impl Io<()> for Wires {
 
 struct Scene {
     now: Time,
-    gate: Gate,
+    control_page: ControlPage,
     port: Core,
     io: Wires,
     done: Vec<(u64, Result<Vec<u8>, Error>)>,
@@ -51,9 +51,9 @@ fn extents() -> Vec<Extent> {
 
 impl Scene {
     fn new(options: Options) -> Self {
-        let (gate, now) = (Gate::on_heap(&[]), Time(1000));
-        gate.assign(CELL);
-        let mut port = Core::new(now, gate.clone(), options);
+        let (control_page, now) = (ControlPage::on_heap(&[]), Time(1000));
+        control_page.assign(CELL);
+        let mut port = Core::new(now, control_page.clone(), options);
         let attachment = Attachment {
             mapping: CELL.mapping,
             region: RegionId(4),
@@ -62,7 +62,7 @@ impl Scene {
             extents: extents(),
         };
         port.attach(&attachment).unwrap();
-        let scene = Self { now, gate, port, io: Wires::default(), done: Vec::new() };
+        let scene = Self { now, control_page, port, io: Wires::default(), done: Vec::new() };
         scene.crown(1);
         scene
     }
@@ -75,9 +75,9 @@ impl Scene {
         scene
     }
 
-    fn crown(&self, reign: u32) {
-        let (name, address) = (format!("s{reign}"), ([127, 0, 0, 1], 1).into());
-        self.gate.set_switch(&Switch { reign: SwitchEpoch(reign), name, address });
+    fn crown(&self, switch_epoch: u32) {
+        let (name, address) = (format!("s{switch_epoch}"), ([127, 0, 0, 1], 1).into());
+        self.control_page.set_switch(&Switch { switch_epoch: SwitchEpoch(switch_epoch), name, address });
     }
 
     fn submit(&mut self, token: u64, op: Op<'_>) -> Result<(), Error> {
@@ -94,9 +94,9 @@ impl Scene {
         self.port.tick(self.now, &mut self.io, |done| self.done.push((done.token, done.result.map(<[u8]>::to_vec))))
     }
 
-    fn greet(&mut self, reign: u32) {
+    fn greet(&mut self, switch_epoch: u32) {
         let link = LinkId(self.io.dialled.len() as u64);
-        self.event(Event::Frame(link, &encode(&Greeting { switch: SwitchEpoch(reign) })));
+        self.event(Event::Frame(link, &encode(&Greeting { switch: SwitchEpoch(switch_epoch) })));
     }
 
     /// Answers the frame that was sent `nth`.
@@ -126,7 +126,7 @@ fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_fr
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
     let volume = Attachment { mapping, region, bytes: 30 << 12, durable: true, extents };
     assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its marks");
-    scene.gate.keep_marks(CELL.mapping, marks.clone());
+    scene.control_page.keep_marks(CELL.mapping, marks.clone());
     scene.port.attach(&volume).unwrap();
     let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::at(7));
 
@@ -143,7 +143,7 @@ fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_fr
 }
 
 #[test]
-fn a_write_keeps_its_name_through_a_retry_a_lost_link_and_a_new_reign() {
+fn a_write_keeps_its_name_through_a_retry_a_lost_link_and_a_new_switch_epoch() {
     let mut scene = Scene::writing(Options::default());
     scene.answer(0, Status::Retry, b"");
     scene.event(Event::Closed { link: LinkId(1), refused: false });
@@ -166,12 +166,12 @@ fn an_answer_from_a_deposed_switch_is_recorded_and_withheld() {
     scene.crown(2);
     scene.answer(0, Status::Ok, b"");
     scene.pass(0);
-    assert_eq!((scene.done.len(), scene.gate.touch(CELL).1), (0, Edge::WROTE));
+    assert_eq!((scene.done.len(), scene.control_page.touch(CELL).1), (0, Edge::WROTE));
     scene.assert_sent_alike_on(&[1, 2]);
 }
 
 #[test]
-fn a_link_to_another_reign_answers_nothing() {
+fn a_link_to_another_switch_epoch_answers_nothing() {
     let mut scene = Scene::new(Options::default());
     scene.submit(1, WRITE).unwrap();
     scene.greet(2);
@@ -183,23 +183,23 @@ fn a_link_to_another_reign_answers_nothing() {
 fn a_hold_keeps_answers_until_it_ends_one_way_or_the_other() {
     for fails in [false, true] {
         let mut scene = Scene::writing(Options::default());
-        scene.gate.set_state(State::Held(1));
+        scene.control_page.set_state(State::Held(1));
         scene.answer(0, Status::Ok, b"");
         scene.pass(1500);
-        assert!(scene.done.is_empty() && scene.gate.waiting().unwrap().contains("held"));
+        assert!(scene.done.is_empty() && scene.control_page.waiting().unwrap().contains("held"));
         if fails {
-            scene.gate.fail("m0 died");
+            scene.control_page.fail("m0 died");
             scene.pass(0);
             assert_eq!(scene.done, [(1, Err(Error::Failed("m0 died".into())))]);
             assert_eq!(scene.submit(2, WRITE), Err(Error::Failed("m0 died".into())));
         } else {
-            scene.gate.set_state(State::Open);
+            scene.control_page.set_state(State::Open);
             scene.pass(0);
             scene.answer(1, Status::Ok, b"");
             scene.pass(0);
             assert_eq!(scene.done, [(1, Ok(vec![]))]);
         }
-        assert_eq!(scene.gate.waiting(), None);
+        assert_eq!(scene.control_page.waiting(), None);
     }
 }
 

@@ -5,7 +5,7 @@ use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
 use crate::resize::Sizing;
 use crate::task::{Stage, Task};
-use fatewire_port::gate::{Gauge, MAPPINGS_PER_TASK_MAX, State};
+use fatewire_port::control_page::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::domain::Cause;
@@ -116,7 +116,7 @@ impl<H: Host> Processor<H> {
         Ok(())
     }
 
-    /// Checks a client's first call, and returns this life. `Busy` and `Fenced` say that another processor may do better.
+    /// Checks a client's first call, and returns this incarnation. `Busy` and `Fenced` say that another processor may do better.
     fn greet(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<Incarnation, Refusal> {
         let name = &self.name;
         self.host.authenticate(client, tenant, credential).map_err(Refusal::Invalid)?;
@@ -188,8 +188,8 @@ impl<H: Host> Processor<H> {
             // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
             return self.ends.add(now, (id, TaskEnd::Confirmed));
         }
-        let gate = match self.host.new_gate(client, &admission.maps) {
-            Ok(gate) => gate,
+        let control_page = match self.host.new_control_page(client, &admission.maps) {
+            Ok(control_page) => control_page,
             Err(reason) => {
                 self.ends.add(now, (id, TaskEnd::Confirmed));
                 return self.answer(client, Err(Refusal::Fenced(reason)));
@@ -203,8 +203,8 @@ impl<H: Host> Processor<H> {
             kind: asked.kind,
             grace: admission.mitigation.grace,
             fails_on: admission.mitigation.fails_on,
-            sizing: Sizing::new(&gate, asked.local_bytes, admission.cap),
-            gate,
+            sizing: Sizing::new(&control_page, asked.local_bytes, admission.cap),
+            control_page,
             cells: Vec::new(),
             has_private: admission.private.is_some(),
             stage: Stage::Running,
@@ -218,12 +218,12 @@ impl<H: Host> Processor<H> {
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
         for attachment in &admission.maps {
-            if let Some(marks) = task.gate.marks(attachment.mapping) {
+            if let Some(marks) = task.control_page.marks(attachment.mapping) {
                 self.volumes.attach(&task.tenant, attachment, marks);
             }
         }
-        self.link.switch().into_iter().for_each(|switch| task.gate.set_switch(switch));
-        task.gate.set_lease(self.lease);
+        self.link.switch().into_iter().for_each(|switch| task.control_page.set_switch(switch));
+        task.control_page.set_lease(self.lease);
         self.tasks.insert(id, task);
         self.clients.insert(client, id);
         if let Some(cause) = failure {
@@ -264,10 +264,10 @@ impl<H: Host> Processor<H> {
         task.client.into_iter().for_each(|client| self.answer(client, answer.clone()));
     }
 
-    /// Ends a running task, or fails it if its class counts this status as a failure. At an end its gate shuts first,
+    /// Ends a running task, or fails it if its class counts this status as a failure. At an end its control page shuts first,
     /// since its edges are about to go.
     pub(crate) fn close(&mut self, now: Time, id: TaskId, status: i32) {
-        if self.tasks[&id].gate.gauge(Gauge::Pid).load(Relaxed) == 0 {
+        if self.tasks[&id].control_page.gauge(Gauge::Pid).load(Relaxed) == 0 {
             self.services.task_closed_early(id, status);
         }
         let task = self.task(id);
@@ -280,7 +280,7 @@ impl<H: Host> Processor<H> {
             self.crashes.add(now, (id, Cause::Error(cause)));
         } else if task.stage == Stage::Running {
             task.stage = Stage::Closing;
-            task.gate.set_state(State::Ended);
+            task.control_page.set_state(State::Ended);
             self.unfrozen.remove(&id);
             self.to_ring.push(id);
             self.services.task_ended(id, self.shutdown.is_some());

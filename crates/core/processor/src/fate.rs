@@ -1,11 +1,11 @@
 //! Holds, notices and leases: what the switch and the controller do to tasks.
 //!
-//! Each of them writes every gate first, and only then wakes anyone, because a woken task may take this core.
+//! Each of them writes every control page first, and only then wakes anyone, because a woken task may take this core.
 
 use crate::Processor;
 use crate::host::{Host, Signal};
 use crate::task::{Stage, Task};
-use fatewire_port::gate::State;
+use fatewire_port::control_page::State;
 use fatewire_wire::local::FromProcessor;
 use fatewire_wire::{TaskId, Time};
 use std::collections::BTreeSet;
@@ -41,14 +41,14 @@ impl<H: Host> Processor<H> {
         self.link.owe_confirmation(serial);
     }
 
-    /// A library task is not woken: its ports find the gate shut if they have anything to hand over.
+    /// A library task is not woken: its ports find the control page shut if they have anything to hand over.
     pub(crate) fn hold(&mut self, now: Time, id: TaskId) {
         let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
         else {
             return;
         };
         task.holds = task.holds.wrapping_add(1);
-        task.gate.set_state(State::Held(task.holds));
+        task.control_page.set_state(State::Held(task.holds));
         if task.runs_program() && task.client.is_some() {
             self.unfrozen.insert(id);
             self.to_ring.push(id);
@@ -60,8 +60,8 @@ impl<H: Host> Processor<H> {
         self.unfrozen.remove(&id);
         if let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
         {
-            task.gate.set_lease(self.lease);
-            task.gate.set_state(State::Open);
+            task.control_page.set_lease(self.lease);
+            task.control_page.set_state(State::Open);
             task.chase = None;
             self.to_ring.push(id);
         }
@@ -94,8 +94,8 @@ impl<H: Host> Processor<H> {
         if let Some(shutdown) = self.shutdown.as_mut().filter(|_| task.obeyed_stop()) {
             shutdown.note_kill(&task.name, &format!("it failed while it was stopping: {cause}"));
         }
-        task.gate.set_teardown(teardown);
-        task.gate.fail(&cause);
+        task.control_page.set_teardown(teardown);
+        task.control_page.fail(&cause);
         self.notified.extend([&task.name, " "]);
         (task.stage, task.forgotten) = (Stage::Failed(cause), false);
         self.unfrozen.remove(&id);
@@ -128,12 +128,12 @@ impl<H: Host> Processor<H> {
         let lapsed = self.lease < now + length / 2;
         self.lease = self.lease.max(asked.min(now) + length);
         for (id, task) in self.tasks.iter().filter(|(id, task)| task.runs_program() && !self.held.contains(id)) {
-            task.gate.set_lease(self.lease);
+            task.control_page.set_lease(self.lease);
             self.to_ring.extend(lapsed.then_some(id));
         }
     }
 
-    /// This life is over, and with it every task.
+    /// This incarnation is over, and with it every task.
     pub(crate) fn fail_all(&mut self, now: Time) {
         let cause = format!("its processor blade {} was declared dead", self.name);
         self.notify_all(now, self.tasks.keys().map(|id| (*id, cause.clone())).collect());
@@ -143,7 +143,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Wakes the tasks whose gates have changed.
+    /// Wakes the tasks whose control pages have changed.
     pub(crate) fn ring(&mut self) {
         for client in self.to_ring.drain(..).filter_map(|id| self.tasks.get(&id)?.client) {
             self.host.send(client, FromProcessor::Ring);

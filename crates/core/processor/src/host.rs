@@ -1,7 +1,7 @@
 //! What a processor blade needs from the machine that its tasks run on.
 
 use fatewire_port::Marks;
-use fatewire_port::gate::Gate;
+use fatewire_port::control_page::ControlPage;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::processor::{Answer, LogRange};
@@ -62,8 +62,8 @@ pub trait Host {
     /// Checks that the client may act as `tenant`, or says in one line why not.
     fn authenticate(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<(), String>;
 
-    /// Makes the gate of a task that was admitted with `maps`. It goes to the client with its welcome.
-    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String>;
+    /// Makes the control page of a task that was admitted with `maps`. It goes to the client with its welcome.
+    fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String>;
 
     /// Makes marks for so many extents, which go to the client with its next answer.
     fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String>;

@@ -12,7 +12,7 @@ use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
 use crate::volumes::Volumes;
-use fatewire_port::gate::Switch;
+use fatewire_port::control_page::Switch;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, TaskEnd};
 use fatewire_wire::controller::RequestId;
@@ -42,7 +42,7 @@ pub(crate) enum Errand {
     ReserveLocal(TaskId),
 }
 
-/// One life of a processor blade.
+/// One incarnation of a processor blade.
 pub struct Processor<H> {
     pub(crate) host: H,
     pub(crate) name: String,
@@ -193,14 +193,14 @@ impl<H: Host> Processor<H> {
         self.notify_all(now, notices);
         self.uplink.forget_tasks();
 
-        let Some((active, row)) = self.uplink.view().reigning() else { return };
-        self.follow(Switch { reign: active.epoch, name: row.name.clone(), address: row.address }, io);
+        let Some((active, row)) = self.uplink.view().active_switch() else { return };
+        self.follow(Switch { switch_epoch: active.epoch, name: row.name.clone(), address: row.address }, io);
     }
 
-    /// Turns to a switch, if its reign is the latest that has been heard of.
+    /// Turns to a switch, if its switch epoch is the latest that has been heard of.
     pub(crate) fn follow(&mut self, switch: Switch, io: &mut impl Io<Local>) {
-        if self.link.switch().is_none_or(|known| known.reign < switch.reign) {
-            self.tasks.values().for_each(|task| task.gate.set_switch(&switch));
+        if self.link.switch().is_none_or(|known| known.switch_epoch < switch.switch_epoch) {
+            self.tasks.values().for_each(|task| task.control_page.set_switch(&switch));
             self.to_ring.extend(self.tasks.keys());
             self.link.follow(switch, io);
         }
@@ -274,7 +274,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// This life and its row, once the controller has told it both.
+    /// This incarnation and its row, once the controller has told it both.
     pub(crate) fn own_row(&self) -> Option<(Incarnation, &PartRow)> {
         self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?)))
     }

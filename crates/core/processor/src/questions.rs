@@ -3,7 +3,7 @@
 use crate::Processor;
 use crate::host::{Chore, Host, Local};
 use crate::task::{Stage, Task};
-use fatewire_port::gate::{Gauge, Switch};
+use fatewire_port::control_page::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Identity, Io, LinkId, TaskId, Time, encode};
@@ -37,14 +37,14 @@ impl<H: Host> Processor<H> {
             }
             Question::LastSignal if *asker == Identity::Operator => Answer::LastSignal(self.last_signal),
             Question::Follow { .. } if is_part(asker) && self.own_row().is_none() => Answer::Joining(self.boot),
-            Question::Follow { reign, address } if let Some(name) = self.switch_name(asker) => {
-                return self.follow(Switch { reign, name: name.into(), address }, io);
+            Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(asker) => {
+                return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
             }
-            Question::Told(reign, groups) if self.switch_name(asker).is_some() => match self.link.switch() {
-                Some(switch) if switch.reign >= reign => {
-                    Answer::Told(self.volumes.told(reign, &groups.into_iter().collect()))
+            Question::Told(switch_epoch, groups) if self.switch_name(asker).is_some() => match self.link.switch() {
+                Some(switch) if switch.switch_epoch >= switch_epoch => {
+                    Answer::Told(self.volumes.told(switch_epoch, &groups.into_iter().collect()))
                 }
-                _ => Answer::Refused("this processor blade has yet to hear of that reign".into()),
+                _ => Answer::Refused("this processor blade has yet to hear of that switch epoch".into()),
             },
             Question::Log(_) | Question::LastSignal | Question::Follow { .. } | Question::Told(..) => {
                 Answer::Refused("these credentials may not ask that".into())
@@ -96,14 +96,15 @@ impl<H: Host> Processor<H> {
                 )
             }))
         } else {
-            task.gate.waiting().map(|text| text.replace(char::is_control, " "))
+            task.control_page.waiting().map(|text| text.replace(char::is_control, " "))
         };
-        let program =
-            u32::try_from(task.gate.gauge(Gauge::Pid).load(Relaxed)).ok().filter(|_| task.stage == Stage::Running);
+        let program = u32::try_from(task.control_page.gauge(Gauge::Pid).load(Relaxed))
+            .ok()
+            .filter(|_| task.stage == Stage::Running);
         Some(Usage {
             task: id,
             pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
-            paging: task.sizing.amend(task.gate.paging()),
+            paging: task.sizing.amend(task.control_page.paging()),
             waiting,
         })
     }

@@ -7,7 +7,7 @@ use crate::calls::refusal_in;
 use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
-use fatewire_port::gate::Gate;
+use fatewire_port::control_page::ControlPage;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::processor::Answer;
@@ -33,14 +33,14 @@ pub(crate) struct Sizing {
 
 impl Sizing {
     /// For a task that asked for `asked_bytes`, and was admitted with that or with its service's `cap`.
-    pub fn new(gate: &Gate, asked_bytes: u64, cap: Option<Cap>) -> Self {
+    pub fn new(control_page: &ControlPage, asked_bytes: u64, cap: Option<Cap>) -> Self {
         let sizing = Self { cap, reserved_bytes: cap.map_or(asked_bytes, Cap::first_bytes), ..Self::default() };
-        sizing.publish(gate);
+        sizing.publish(control_page);
         sizing
     }
 
-    fn publish(&self, gate: &Gate) {
-        gate.set_cap(self.cap, self.reserved_bytes);
+    fn publish(&self, control_page: &ControlPage) {
+        control_page.set_cap(self.cap, self.reserved_bytes);
     }
 
     /// The task's own figures, with a change that its pager may not have seen yet.
@@ -73,7 +73,7 @@ impl<H: Host> Processor<H> {
         if task.stage == Stage::Running && !sizing.is_with_controller && !matches!(sizing.cap, Some(Cap::Fixed(_))) {
             // The command may take effect without an answer, so the task gives memory up first.
             (sizing.is_with_controller, sizing.reserved_bytes) = (true, sizing.reserved_bytes.min(bytes));
-            sizing.publish(&task.gate);
+            sizing.publish(&task.control_page);
             self.propose(now, Command::ReserveLocal { task: id, bytes }, Errand::ReserveLocal(id));
         }
     }
@@ -115,7 +115,7 @@ impl<H: Host> Processor<H> {
     fn finish_change(&mut self, now: Time, id: TaskId) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         task.sizing.is_with_controller = false;
-        task.sizing.publish(&task.gate);
+        task.sizing.publish(&task.control_page);
         let next = task.sizing.next.take();
         self.to_ring.push(id);
         if let Some(order) = next {

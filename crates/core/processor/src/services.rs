@@ -9,7 +9,7 @@ use crate::host::{Chore, Host};
 use crate::machine::Errand;
 use crate::questions::acts_for;
 use crate::task::Stage;
-use fatewire_port::gate::Gauge;
+use fatewire_port::control_page::Gauge;
 use fatewire_wire::command::{Command, NewTask};
 use fatewire_wire::service::{Ending, Progress, ServiceRow};
 use fatewire_wire::{Identity, ServiceId, TaskId, Time};
@@ -116,7 +116,9 @@ impl<H: Host> Processor<H> {
         match self.services.exits.iter().find(|(exited, tenant, _)| *exited == id && acts_for(asker, tenant)) {
             Some((.., status)) if UNSTARTED.contains(status) => Progress::Unstarted(*status),
             Some(_) => Progress::Started,
-            None if task.is_some_and(|task| task.gate.gauge(Gauge::Pid).load(Relaxed) != 0) => Progress::Started,
+            None if task.is_some_and(|task| task.control_page.gauge(Gauge::Pid).load(Relaxed) != 0) => {
+                Progress::Started
+            }
             None => Progress::Starting,
         }
     }

@@ -25,7 +25,7 @@ impl<H: Host> Processor<H> {
         task.stop_timeout = timeout.unwrap_or(task.stop_timeout).min(TIMEOUT_MAX);
         let (at, answer) = (now + task.stop_timeout, Answer::Stopping(task.stop_timeout));
         task.stop_at = Some(at);
-        task.gate.ask_stop();
+        task.control_page.ask_stop();
         self.tasks_due = self.tasks_due.min(at);
         self.to_ring.push(id);
         self.tell_stoppers(id, &answer);

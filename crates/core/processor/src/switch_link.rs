@@ -1,14 +1,14 @@
 //! The link to the active switch: the report, heartbeats, and the confirmation of holds.
 //!
-//! The switch takes a closed link for a death, so this end closes one only for a later reign or a malformed frame.
+//! The switch takes a closed link for a death, so this end closes one only for a later switch epoch or a malformed frame.
 
-use fatewire_port::gate::Switch;
+use fatewire_port::control_page::Switch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::{Endpoint, Incarnation, Io, Lane, LinkId, Time};
 use std::time::Duration;
 
-/// A switch may hear of its own reign, or of this life, a moment after we do. So the first redial is quick.
+/// A switch may hear of its own switch epoch, or of this incarnation, a moment after we do. So the first redial is quick.
 const REDIAL_FIRST: Duration = Duration::from_millis(1);
 const REDIAL_MAX: Duration = Duration::from_millis(50);
 
@@ -37,7 +37,7 @@ impl SwitchLink {
         self.link == Some(link)
     }
 
-    /// Leaves the old switch for this one. Every gate must name it by the next [`SwitchLink::tick`].
+    /// Leaves the old switch for this one. Every control page must name it by the next [`SwitchLink::tick`].
     pub fn follow<M>(&mut self, switch: Switch, io: &mut impl Io<M>) {
         self.link.into_iter().for_each(|link| io.close(link));
         *self = Self { switch: Some(switch), ..Self::default() };
@@ -86,7 +86,7 @@ impl SwitchLink {
             let link = *self.link.get_or_insert_with(|| {
                 let link =
                     io.dial(&Endpoint { name: switch.name.clone(), address: switch.address, lane: Lane::Control });
-                io.say(link, &ToSwitch::Report { processor, switch: switch.reign, touches: touches() });
+                io.say(link, &ToSwitch::Report { processor, switch: switch.switch_epoch, touches: touches() });
                 link
             });
             io.say(link, &ToSwitch::Beat(now, self.leased));

@@ -2,7 +2,7 @@
 
 use crate::host::{ClientId, Signal};
 use crate::resize::Sizing;
-use fatewire_port::gate::{Cell, Gate, MAPPINGS_PER_TASK_MAX};
+use fatewire_port::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::domain::{Edge, Touch};
@@ -32,8 +32,8 @@ pub(crate) struct Task {
     /// The time from its signal to SIGKILL.
     pub grace: Duration,
     pub fails_on: FailsOn,
-    pub gate: Gate,
-    /// The mapping in each cell of the gate.
+    pub control_page: ControlPage,
+    /// The mapping in each cell of the control page.
     pub cells: Vec<Option<MapId>>,
     /// It was admitted with a private region, so growing takes no further cell.
     pub has_private: bool,
@@ -80,7 +80,7 @@ impl Task {
             self.cells.len() - 1
         });
         self.cells[index] = Some(mapping);
-        self.gate.assign(Cell { index, mapping });
+        self.control_page.assign(Cell { index, mapping });
     }
 
     /// Frees a mapping's cell, and says whether it had one.
@@ -92,7 +92,7 @@ impl Task {
     pub fn touches(&self) -> impl Iterator<Item = Touch> {
         self.cells.iter().enumerate().filter_map(|(index, mapping)| {
             let mapping = (*mapping)?;
-            let (generation, edge) = self.gate.touch(Cell { index, mapping });
+            let (generation, edge) = self.control_page.touch(Cell { index, mapping });
             (edge != Edge::NONE).then_some(Touch { mapping, generation, edge })
         })
     }

@@ -47,12 +47,12 @@ impl Volumes {
         }
     }
 
-    /// Answers the switch of `reign`, which every gate must name by now.
-    pub fn told(&self, reign: SwitchEpoch, groups: &BTreeSet<GroupId>) -> Vec<Told> {
+    /// Answers the switch of `switch_epoch`, which every control page must name by now.
+    pub fn told(&self, switch_epoch: SwitchEpoch, groups: &BTreeSet<GroupId>) -> Vec<Told> {
         let kept = self.0.values().flat_map(|tenant| &tenant.marked);
         let all = kept.flat_map(|(&mapping, (extents, marks))| {
             extents.iter().enumerate().filter(|(_, group)| groups.contains(group)).map(move |(extent, &group)| {
-                marks.date(extent, Generation(reign.0));
+                marks.date(extent, Generation(switch_epoch.0));
                 Told { group, mapping, mark: marks.get(extent).0 }
             })
         });

@@ -37,7 +37,7 @@ pub(crate) enum Letter {
     // From a pipeline to the supervisor.
     Released(GroupId, Option<Box<Memory>>),
     Flushed(GroupId, Version),
-    /// The group's copies have crashed, and this reign has never served it. Answered by `Testimony`.
+    /// The group's copies have crashed, and this switch epoch has never served it. Answered by `Testimony`.
     Inquire(GroupId),
     Scrubbed(Scrubbed),
     /// What a replica remembers of who wrote the group.
@@ -61,10 +61,10 @@ pub(crate) struct Origin {
     pub port: PortId,
 }
 
-/// How to reach one life of one blade.
+/// How to reach one incarnation of one blade.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Holder {
-    pub life: Incarnation,
+    pub incarnation: Incarnation,
     pub boot: Boot,
     pub endpoint: Endpoint,
 }
@@ -76,8 +76,8 @@ pub(crate) struct Assignment {
     pub version: Version,
     /// The present lives of those members that are not dead. A restarted storage blade's differs from the row's.
     pub members: Vec<Holder>,
-    pub newcomer: Option<Holder>,
-    /// The last mapping that can have used the group before this reign.
+    pub rebuild_target: Option<Holder>,
+    /// The last mapping that can have used the group before this switch epoch.
     pub inherited: MapId,
     /// The supervisor has taken over, and waits to hear who wrote the group.
     pub wants_writers: bool,
@@ -85,7 +85,7 @@ pub(crate) struct Assignment {
     pub memory: Option<Box<Memory>>,
 }
 
-/// What the processor blades say was told of a group before this reign, through mappings that last and that have ended.
+/// What the processor blades say was told of a group before this switch epoch, through mappings that last and that have ended.
 #[derive(Debug)]
 pub(crate) struct Testimony {
     pub present: Vec<Told>,

@@ -123,7 +123,7 @@ pub(crate) struct Index {
 /// The tables of one switch.
 pub struct Tables {
     pub(crate) sizes: TableSizes,
-    reign: AtomicU32,
+    switch_epoch: AtomicU32,
     lease: AtomicU64,
     stamp: AtomicU64,
     /// Until this time, a large domain's tasks need the cores to freeze and to hear their notices.
@@ -147,7 +147,7 @@ impl Tables {
     pub fn new(sizes: TableSizes) -> Arc<Self> {
         Arc::new(Self {
             sizes,
-            reign: AtomicU32::new(0),
+            switch_epoch: AtomicU32::new(0),
             lease: AtomicU64::new(0),
             stamp: AtomicU64::new(0),
             crowded_until: AtomicU64::new(0),
@@ -175,13 +175,13 @@ impl Tables {
         self.trouble.load().as_ref().map_or_else(|| reason.to_owned(), |trouble| format!("{reason}; {trouble}"))
     }
 
-    /// This switch's reign, once it has been promoted.
-    pub(crate) fn reign(&self) -> Option<SwitchEpoch> {
-        Some(SwitchEpoch(self.reign.load(SeqCst))).filter(|reign| reign.0 != 0)
+    /// This switch's switch epoch, once it has been promoted.
+    pub(crate) fn switch_epoch(&self) -> Option<SwitchEpoch> {
+        Some(SwitchEpoch(self.switch_epoch.load(SeqCst))).filter(|switch_epoch| switch_epoch.0 != 0)
     }
 
-    pub(crate) fn begin_reign(&self, reign: SwitchEpoch) {
-        self.reign.store(reign.0, SeqCst);
+    pub(crate) fn begin_switch_epoch(&self, switch_epoch: SwitchEpoch) {
+        self.switch_epoch.store(switch_epoch.0, SeqCst);
     }
 
     pub(crate) fn leased(&self, now: Time) -> bool {

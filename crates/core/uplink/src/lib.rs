@@ -27,7 +27,7 @@ const ELECTION_POLL: Duration = Duration::from_millis(25);
 /// What the controller has said.
 #[derive(Debug)]
 pub enum Heard {
-    /// This process is now that life of its part. Rows follow.
+    /// This process is now that incarnation of its part. Rows follow.
     Joined(Incarnation),
     /// [`Uplink::view`] has just taken this update. The first one holds every row.
     Update(Update),
@@ -35,11 +35,11 @@ pub enum Heard {
     Notices(Vec<(TaskId, String)>),
     /// How a command ended. [`Refusal::Busy`] has already been retried until the deadline.
     Outcome(RequestId, Outcome),
-    /// A majority granted the lease of this reign that was asked for at this time, or a later one.
+    /// A majority granted the lease of this switch epoch that was asked for at this time, or a later one.
     Lease(SwitchEpoch, Time),
     /// A replica has passed on this message from the part of this name.
     Relayed(String, ToSwitch),
-    /// This life has been declared dead. It follows the update that says so.
+    /// This incarnation has been declared dead. It follows the update that says so.
     Fenced,
     /// The controller will never let this process join, for this reason.
     Rejected(String),
@@ -53,8 +53,8 @@ struct Replica {
     heard_at: Time,
     /// Unlike `heard_at`, a new link does not set it.
     answered_at: Time,
-    /// The latest reign that this replica is known to have applied.
-    reign: SwitchEpoch,
+    /// The latest switch epoch that this replica is known to have applied.
+    switch_epoch: SwitchEpoch,
     granted: (SwitchEpoch, Time),
     /// The latest probe that it has answered.
     probed: Time,
@@ -102,7 +102,7 @@ impl Uplink {
             ping_at: Time(0),
             heard_at: Time(0),
             answered_at: Time(0),
-            reign: SwitchEpoch(0),
+            switch_epoch: SwitchEpoch(0),
             granted: Default::default(),
             probed: Time(0),
         };
@@ -135,7 +135,7 @@ impl Uplink {
         self.view.tasks.clear();
     }
 
-    /// This process's life, once it has joined.
+    /// This process's incarnation, once it has joined.
     pub fn me(&self) -> Option<Incarnation> {
         self.me
     }
@@ -188,8 +188,8 @@ impl Uplink {
     }
 
     /// Asks every replica for a lease that counts from `now`.
-    pub fn ask_lease<M>(&mut self, now: Time, reign: SwitchEpoch, io: &mut impl Io<M>) {
-        self.tell_all(&ToController::Lease(reign, now), io);
+    pub fn ask_lease<M>(&mut self, now: Time, switch_epoch: SwitchEpoch, io: &mut impl Io<M>) {
+        self.tell_all(&ToController::Lease(switch_epoch, now), io);
     }
 
     /// Tries every link at the next tick, for a part that needs news. An idle link to a host that lost power stays
@@ -200,9 +200,9 @@ impl Uplink {
         }
     }
 
-    /// Whether a majority has applied the promotion to `reign`, so that no earlier reign can get another lease.
-    pub fn majority_knows(&self, reign: SwitchEpoch) -> bool {
-        self.majority(|replica| replica.reign) >= reign
+    /// Whether a majority has applied the promotion to `switch_epoch`, so that no earlier switch epoch can get another lease.
+    pub fn majority_knows(&self, switch_epoch: SwitchEpoch) -> bool {
+        self.majority(|replica| replica.switch_epoch) >= switch_epoch
     }
 
     /// The greatest value that a majority has reached.
@@ -237,22 +237,22 @@ impl Uplink {
         (replica.heard_at, replica.answered_at) = (now, now);
         match message {
             FromController::Snapshot(ref view) => {
-                replica.reign = view.active.map_or(replica.reign, |active| active.epoch);
+                replica.switch_epoch = view.active.map_or(replica.switch_epoch, |active| active.epoch);
                 self.inbox.push_back(message);
             }
             FromController::Update(ref update) => {
                 for change in &update.changes {
                     if let Change::Active(active) = change {
-                        replica.reign = active.epoch;
+                        replica.switch_epoch = active.epoch;
                     }
                 }
                 self.inbox.push_back(message);
             }
-            FromController::Granted(reign, asked) => {
-                replica.granted = replica.granted.max((reign, asked));
-                let (majority_reign, since) = self.majority(|replica| replica.granted);
-                if majority_reign == reign {
-                    self.heard.push_back(Heard::Lease(reign, since));
+            FromController::Granted(switch_epoch, asked) => {
+                replica.granted = replica.granted.max((switch_epoch, asked));
+                let (majority_switch_epoch, since) = self.majority(|replica| replica.granted);
+                if majority_switch_epoch == switch_epoch {
+                    self.heard.push_back(Heard::Lease(switch_epoch, since));
                 }
             }
             FromController::Probed(asked) => {

@@ -4,14 +4,14 @@ use super::process;
 use crate::part::lock;
 use anyhow::bail;
 use fatewire_config::{Config, Part};
-use fatewire_controller::Client;
 use fatewire_control_state::status::{PartHealth, Status};
+use fatewire_controller::Client;
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-/// How long a command waits unless told otherwise. A part's last life may first have to be declared dead.
+/// How long a command waits unless told otherwise. A part's last incarnation may first have to be declared dead.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);

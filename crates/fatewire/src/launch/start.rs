@@ -14,7 +14,7 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Start parts whose processes have exited
 ///
-/// Each joins as a new life. This returns once they have, or says what they still wait for and leaves them to it.
+/// Each joins as a new incarnation. This returns once they have, or says what they still wait for and leaves them to it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire start r0-mem2

@@ -8,8 +8,8 @@ use crate::cli::{self, Global, TaskArgs};
 use anyhow::{Context, ensure};
 use fatewire_client::pipelined::Gauge;
 use fatewire_client::{Cause, Event, Options, Task, TaskKind};
-use fatewire_files::{Mounted, Remote};
 use fatewire_control_state::query::{Answer, Query};
+use fatewire_files::{Mounted, Remote};
 use guard::Guard;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::path::PathBuf;
@@ -91,7 +91,7 @@ pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> 
     keep(global, &args, true, |task| {
         std::env::set_current_dir("/")?;
         // This tells the processor blade that the attempt has started.
-        task.gate().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
+        task.control_page().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
         Ok(())
     })
 }

@@ -3,10 +3,10 @@
 use crate::cli::{Global, complain};
 use anyhow::{Context, bail};
 use fatewire_config::Config;
-use fatewire_controller::Client;
-use fatewire_net::{Connection, Credentials};
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_control_state::status::{PartStatus, Role, Status};
+use fatewire_controller::Client;
+use fatewire_net::{Connection, Credentials};
 use fatewire_wire::command::Command;
 use fatewire_wire::switch::{Question, ToSwitch};
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};

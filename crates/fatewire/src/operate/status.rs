@@ -6,8 +6,10 @@ use super::region::region_table;
 use super::table::{cell, sections, some_of, table, word};
 use crate::cli::Global;
 use crate::units::show_size;
+use fatewire_control_state::status::{
+    PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus,
+};
 use fatewire_net::now;
-use fatewire_control_state::status::{PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus};
 use std::time::Duration;
 
 /// How long the controller and the switches have to answer. With the processor blades' share, it stays under a second.

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Pid};
 use std::fs::File;
 
-/// Takes the part's lock for the rest of this process's life.
+/// Takes the part's lock for the rest of this process's incarnation.
 pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
     let path = folder.lock(part);
     let file = File::options().read(true).append(true).create(true).open(&path);

@@ -21,7 +21,7 @@ use std::process::Command;
 pub struct Args {
     /// The part
     name: String,
-    /// This process was the part's last life, and still holds its lock
+    /// This process was the part's last incarnation, and still holds its lock
     #[arg(long, hide = true)]
     rejoin: bool,
 }
@@ -50,7 +50,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         Exit::Stopped => Ok(()),
         Exit::Failed(reason) => bail!(reason),
         Exit::Fenced => {
-            // A new image keeps the pid and the lock, and nothing else of the old life. Going through /proc
+            // A new image keeps the pid and the lock, and nothing else of the old incarnation. Going through /proc
             // still works after an upgrade has replaced the file.
             let error = command("/proc/self/exe".as_ref(), &config, &part.name).arg("--rejoin").exec();
             Err(error).context("cannot start afresh")
@@ -65,7 +65,7 @@ pub fn command(program: &std::path::Path, config: &Config, name: &str) -> Comman
     command
 }
 
-/// Runs one life of the part.
+/// Runs one incarnation of the part.
 fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let folder = config.folder.clone();
     let emulator = Emulator::new(&part.name, move || agent::spawn(&folder));

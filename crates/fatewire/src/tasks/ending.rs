@@ -3,8 +3,8 @@
 use crate::cli::{self, Global};
 use anyhow::bail;
 use fatewire_client::{Cause, Error, Event, Task};
-use fatewire_pager::{Ending, Exit};
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
+use fatewire_pager::{Ending, Exit};
 use fatewire_wire::class::FailsOn;
 use std::time::{Duration, Instant};
 

@@ -3,8 +3,8 @@
 use crate::harness::{Cluster, PATIENCE, wait_for, wait_until};
 use fatewire_client::{Event, Options, Task};
 use fatewire_config::Config;
-use fatewire_controller::{Client, LOG_FILE, RackReport};
 use fatewire_control_state::status::{PartHealth, RegionHealth, Role, TaskHealth};
+use fatewire_controller::{Client, LOG_FILE, RackReport};
 use fatewire_wire::command::{Command, NewRegion, Quota};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};
@@ -145,7 +145,7 @@ fn lose_the_leader(step: Step, for_good: bool) {
     }
     cluster.kill("r0-mem2");
     if step == Step::BetweenHoldAndNotice {
-        wait_until("the hold", || victim.gate().state() != fatewire_port::gate::State::Open);
+        wait_until("the hold", || victim.control_page().state() != fatewire_port::control_page::State::Open);
         lose();
     }
     let cause = wait_for("the notice", || match notices.next(Some(PATIENCE))? {

@@ -4,8 +4,8 @@ use crate::harness::{Cluster, PATIENCE, alone, output, wait_for, wait_until};
 use crate::witness::Witness;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Outcome};
-use fatewire_port::gate::{Gate, State};
 use fatewire_control_state::status::{PartHealth, RegionHealth, Role};
+use fatewire_port::control_page::{ControlPage, State};
 use fatewire_wire::view::PartKind;
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
@@ -80,18 +80,20 @@ fn processor_dies_between_two_replicas(then: Then) {
     assert_eq!(writer.perform(region, writer.fresh_write()).outcome, Outcome::Done);
 
     cluster.pause(behind);
-    let (write, gate) = (writer.fresh_write(), writer.task.gate().clone());
+    let (write, control_page) = (writer.fresh_write(), writer.task.control_page().clone());
     let writing = std::thread::spawn(move || (writer.perform(region, write).outcome, writer.await_notice()));
     // The switch names each replica that has yet to apply the write.
     let owes = |why: String| why.contains(behind) && !why.contains(ahead);
-    wait_until("the write to reach one replica", || gate.waiting().is_some_and(owes));
+    wait_until("the write to reach one replica", || control_page.waiting().is_some_and(owes));
     cluster.kill("r0-proc0");
     assert_eq!(writing.join().unwrap().0, Outcome::Failed);
     cluster.wait_part("r0-proc0", PartHealth::Dead);
 
-    let gate = reader.task.gate().clone();
+    let control_page = reader.task.control_page().clone();
     let reading = std::thread::spawn(move || (reader.read(region), reader));
-    wait_until("the read to wait for the second replica", || gate.waiting().is_some_and(|why| why.contains(behind)));
+    wait_until("the read to wait for the second replica", || {
+        control_page.waiting().is_some_and(|why| why.contains(behind))
+    });
     match then {
         Then::Nothing => {}
         Then::TheSwitchDies => cluster.kill(&cluster.with_role(Role::Active).name),
@@ -141,7 +143,7 @@ fn a_processor_dies_between_two_replicas_and_then_the_one_without_the_write_does
 struct Chain {
     witness: Arc<Witness>,
     load: Vec<JoinHandle<()>>,
-    last_gate: Gate,
+    last_control_page: ControlPage,
 }
 
 const CHAIN: [&str; 3] = ["first", "second", "third"];
@@ -157,8 +159,8 @@ impl Chain {
             witness.task(cluster, "second", Class::MIRRORED, "r0-proc1", &[middle, end]),
             witness.task(cluster, "third", Class::MIRRORED, "r0-proc2", &[end, source]),
         ];
-        let last_gate = actors[3].task.gate().clone();
-        Self { witness, load: actors.map(|actor| actor.keep_busy()).into(), last_gate }
+        let last_control_page = actors[3].task.control_page().clone();
+        Self { witness, load: actors.map(|actor| actor.keep_busy()).into(), last_control_page }
     }
 
     fn judge(self, cluster: &Cluster) -> Vec<String> {
@@ -211,7 +213,7 @@ fn a_paused_processor_s_task_keeps_writing_after_its_domain_is_torn_down() {
 
     witness.excuse("r0-proc0");
     pause_until_dead(&cluster, "r0-proc0");
-    assert_eq!(ghost.task.gate().state(), State::Open, "only the switch stands in its way");
+    assert_eq!(ghost.task.control_page().state(), State::Open, "only the switch stands in its way");
     assert_eq!(ghost.perform(quiet, ghost.fresh_write()).outcome, Outcome::Failed);
     ghost.queue(quiet, ghost.fresh_write());
     resume_and_rejoin(&cluster, "r0-proc0");
@@ -230,16 +232,16 @@ fn lose_between_hold_and_notice(role: Role, killed: bool) {
     let stopped: Vec<_> = cluster.parts(PartKind::Controller).into_iter().filter(|name| *name != victim).collect();
     stopped.iter().for_each(|replica| cluster.pause(replica));
     cluster.kill("r0-mem0");
-    wait_until("the end of the chain to be held", || matches!(chain.last_gate.state(), State::Held(_)));
+    wait_until("the end of the chain to be held", || matches!(chain.last_control_page.state(), State::Held(_)));
     if killed {
         cluster.kill(&victim)
     } else {
         cluster.pause(&victim)
     }
-    assert!(matches!(chain.last_gate.state(), State::Held(_)), "a notice got ahead of the fault");
+    assert!(matches!(chain.last_control_page.state(), State::Held(_)), "a notice got ahead of the fault");
     stopped.iter().for_each(|replica| cluster.resume(replica));
 
-    wait_until("the last notice", || chain.last_gate.state() == State::Failed);
+    wait_until("the last notice", || chain.last_control_page.state() == State::Failed);
     cluster.wait_region("r0", RegionHealth::Healthy);
     if killed {
         cluster.start(&victim)

@@ -4,8 +4,8 @@ use crate::harness::{Background, Cluster, FATEWIRE, PATIENCE, output, signal, wa
 use crate::tenant::{SMALL, build};
 use fatewire_client::{Options, Task};
 use fatewire_config::Config;
-use fatewire_net::Connection;
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
+use fatewire_net::Connection;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::{Endpoint, Lane};

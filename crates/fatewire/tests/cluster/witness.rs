@@ -140,7 +140,7 @@ impl Actor {
         let _ = port.attach(attachment).and_then(|()| port.submit(0, attachment.mapping, op));
     }
 
-    /// Writes the buffer to the socket, without a look at the gate.
+    /// Writes the buffer to the socket, without a look at the control page.
     pub fn send(&mut self) {
         self.port.pipelined().flush();
     }

@@ -244,20 +244,20 @@ static void timing_out(int call, int unused) {
     }
 }
 
-static void ring_bell(int fd) { MUST(!eventfd_write(fd, 1)); }
+static void ring_doorbell(int fd) { MUST(!eventfd_write(fd, 1)); }
 
 /* It waits for two completions. `ready` of them are there at once, and the second comes only if `is_timed` is not set. */
 static void ring(int ready, int is_timed) {
     struct io_uring_params ring = {.flags = IORING_SETUP_SINGLE_ISSUER};
-    int fd = syscall(SYS_io_uring_setup, 2, &ring), bell = eventfd(0, 0), count = 2 * ready;
+    int fd = syscall(SYS_io_uring_setup, 2, &ring), doorbell = eventfd(0, 0), count = 2 * ready;
     unsigned *queues = mmap(NULL, PAGE, RW, MAP_SHARED, fd, IORING_OFF_SQ_RING);
     struct io_uring_sqe *requests = mmap(NULL, PAGE, RW, MAP_SHARED, fd, IORING_OFF_SQES);
     struct io_uring_getevents_arg more = {.ts = is_timed ? (uintptr_t)&limit : 0};
     MUST(fd >= 0);
-    requests[1] = (struct io_uring_sqe){.opcode = IORING_OP_POLL_ADD, .fd = bell, .poll32_events = POLLIN};
+    requests[1] = (struct io_uring_sqe){.opcode = IORING_OP_POLL_ADD, .fd = doorbell, .poll32_events = POLLIN};
     queues[ring.sq_off.array / 4 + 1] = 1;
     __atomic_store_n(&queues[ring.sq_off.tail / 4], count, __ATOMIC_RELEASE);
-    if (!is_timed) later(ring_bell, bell);
+    if (!is_timed) later(ring_doorbell, doorbell);
     begin();
     long result = syscall(SYS_io_uring_enter, fd, count, 2, IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG, &more, sizeof more);
     if (is_timed) check_timeout(result, ready ? count : -1, ETIME);
@@ -270,7 +270,7 @@ static void events(int ready, int is_timed) {
     struct iocb at_once = {.aio_data = 1, .aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = eventfd(1, 0), .aio_buf = POLLIN};
     struct iocb slow = {.aio_data = 2, .aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = eventfd(0, 0), .aio_buf = POLLIN};
     MUST(!syscall(SYS_io_setup, 2, &context) && syscall(SYS_io_submit, context, 1 + ready, (struct iocb *[]){&slow, &at_once}) > 0);
-    if (!is_timed) later(ring_bell, slow.aio_fildes);
+    if (!is_timed) later(ring_doorbell, slow.aio_fildes);
     begin();
     long result = syscall(SYS_io_getevents, context, 2, 2, results, is_timed ? &limit : NULL);
     if (is_timed) check_timeout(result, ready, 0);

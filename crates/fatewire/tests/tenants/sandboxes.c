@@ -123,14 +123,14 @@ static void *wait_for_all(void *reaped) {
 
 static void wait_in_threads(void) {
     pthread_t threads[3];
-    int reaped = 0, gate[2];
-    MUST(!pipe(gate));
+    int reaped = 0, control_page[2];
+    MUST(!pipe(control_page));
     for (int i = 0; i < 3; i++) {
-        if (fork() == 0) close(gate[1]), MUST(read(gate[0], &reaped, 1) == 0), grow(), _exit(0);
+        if (fork() == 0) close(control_page[1]), MUST(read(control_page[0], &reaped, 1) == 0), grow(), _exit(0);
     }
     for (int i = 0; i < 3; i++) MUST(!pthread_create(&threads[i], NULL, wait_for_all, &reaped));
     grow();
-    close(gate[1]);
+    close(control_page[1]);
     for (int i = 0; i < 3; i++) MUST(!pthread_join(threads[i], NULL));
     MUST(reaped == 3);
     /* With the signal ignored, a wait lasts until the last child has gone. */
@@ -377,14 +377,14 @@ static void each_call_is_forbidden_in_turn(void) {
 
 /* Keeps as many children as it can get, up to a number, and then checks them all. It has the given MiB itself. */
 static void many_children(void) {
-    int gate[2], count = 0;
+    int control_page[2], count = 0;
     size_t bytes = atoi(words[3]) * MIB;
     char *memory = grow_by(bytes);
-    MUST(!pipe(gate));
+    MUST(!pipe(control_page));
     for (pid_t child; count < atoi(words[2]) && (child = fork()) >= 0; count++) {
-        if (child == 0) close(gate[1]), MUST(read(gate[0], gate, 1) == 0), verify(memory, MIB), _exit(0);
+        if (child == 0) close(control_page[1]), MUST(read(control_page[0], control_page, 1) == 0), verify(memory, MIB), _exit(0);
     }
-    printf("%d children\n", count), close(gate[1]);
+    printf("%d children\n", count), close(control_page[1]);
     for (int status; count--;) MUST(wait(&status) > 0 && !status);
 }
 

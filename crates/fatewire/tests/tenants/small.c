@@ -90,20 +90,20 @@ static void a_reservation_that_is_made_writable_is_capped(void) {
 
 static void many_small_processes_are_capped_together(void) {
     enum { CHILDREN = 96, EACH = 512 << 10 };
-    int ready[2], gate[2];
+    int ready[2], control_page[2];
     size_t *local = mmap(NULL, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     char byte;
-    MUST(!pipe(ready) && !pipe(gate));
+    MUST(!pipe(ready) && !pipe(control_page));
     for (int i = 0; i < CHILDREN; i++) {
         if (fork() == 0) {
             char *memory = fill(map(EACH, 0), EACH);
-            MUST(write(ready[1], "", 1) == 1 && !close(gate[1]) && !read(gate[0], &byte, 1));
+            MUST(write(ready[1], "", 1) == 1 && !close(control_page[1]) && !read(control_page[0], &byte, 1));
             __atomic_add_fetch(local, local_bytes(memory, EACH), __ATOMIC_RELAXED);
             _exit(0);
         }
         MUST(read(ready[0], &byte, 1) == 1);
     }
-    close(gate[1]);
+    close(control_page[1]);
     for (int i = 0, status; i < CHILDREN; i++) MUST(wait(&status) > 0 && !status);
     MUST(*local <= CAP + CAP / 8);
 }

@@ -240,7 +240,7 @@ impl Config {
         part.data_dir.clone().unwrap_or_else(|| self.folder.data(&part.name))
     }
 
-    /// What this process says to become the next life of `part`, once it listens at `bound`.
+    /// What this process says to become the next incarnation of `part`, once it listens at `bound`.
     pub fn join(&self, part: &Part, bound: SocketAddr) -> Join {
         let overcommits = part.kind == PartKind::Processor && part.capacity == 0;
         Join {

@@ -7,8 +7,8 @@ mod status;
 use crate::calls::{self, Call, Clocks};
 use crate::roster::Reports;
 use fatewire_config::Config;
-use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_control_state::query::{Answer, Description, Event as RackEvent, Query};
+use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
@@ -56,7 +56,7 @@ type Heard<T> = Vec<Result<T, Unreached>>;
 enum News<'a> {
     /// The body of the answer to the call with this serial.
     Answer(u64, &'a [u8]),
-    /// An earlier life of the replica may have accepted the link, so the call is worth sending again.
+    /// An earlier incarnation of the replica may have accepted the link, so the call is worth sending again.
     LinkEnded,
     Unreached(Unreached),
 }

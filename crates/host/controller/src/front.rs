@@ -1,13 +1,13 @@
 //! The state machine that owns a replica's links: feeds of rows, switch leases, and routing for all else.
 //!
 //! It runs on a thread of its own and never waits for Raft, a disk or a query, so leases are granted promptly. It
-//! sends an update and stops granting the reign which that update ends in one step, which is what makes a lease safe.
+//! sends an update and stops granting the switch epoch which that update ends in one step, which is what makes a lease safe.
 
 mod feed;
 
 use crate::calls::CALL_TAG;
 use crate::raft::ReplicaId;
-use fatewire_control_state::Ruling;
+use fatewire_control_state::EarlyVerdict;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::machine::Exit;
@@ -27,7 +27,7 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
 /// Parts ping every second, so one that has said nothing for this long is out of reach.
 const PART_SILENCE: Duration = Duration::from_millis(1500);
 
-/// A full rack's rows take about half this long to send, so a late ruling waits for one rack's at most.
+/// A full rack's rows take about half this long to send, so a late early verdict waits for one rack's at most.
 const LULLS_APART: Duration = Duration::from_millis(4);
 /// Unanswered calls on an operator's or a tenant's link. One more closes it.
 const CALLS_MAX: usize = 64;
@@ -40,7 +40,7 @@ pub enum Mail {
     /// The next update of a rack whose rows have been posted.
     Update(RackId, Update),
     /// What is certain of a command whose update is still being worked out, and whether this replica took it.
-    Ruling(RackId, Ruling, bool),
+    EarlyVerdict(RackId, EarlyVerdict, bool),
     /// A frame for a client.
     Send(LinkId, Vec<u8>),
     /// A client sent something that is not allowed.
@@ -156,15 +156,15 @@ impl<B: Backend> Front<B> {
             (ToController::Subscribe(interest), Some(rack)) => {
                 self.feeds.entry(rack).or_default().subscribe(link, interest, io);
             }
-            (ToController::Lease(reign, asked), Some(rack)) => {
+            (ToController::Lease(switch_epoch, asked), Some(rack)) => {
                 let feed = self.feeds.entry(rack).or_default();
-                if feed.reign() == Some(reign) {
-                    feed.granted = Some((reign, now));
-                    io.say(link, &FromController::Granted(reign, asked));
+                if feed.switch_epoch() == Some(switch_epoch) {
+                    feed.granted = Some((switch_epoch, now));
+                    io.say(link, &FromController::Granted(switch_epoch, asked));
                 }
             }
             (ToController::Probe(asked), Some(rack)) => {
-                if self.feeds.get(&rack).and_then(Feed::reign).is_some() {
+                if self.feeds.get(&rack).and_then(Feed::switch_epoch).is_some() {
                     io.say(link, &FromController::Probed(asked));
                 }
             }
@@ -242,11 +242,11 @@ impl<B: Backend> Front<B> {
         match mail {
             Mail::Rows(rack, view) => self.feeds.entry(rack).or_default().replace(*view, io),
             Mail::Update(rack, update) => self.feeds.entry(rack).or_default().update(update, io),
-            Mail::Ruling(rack, ruling, leads) => {
-                if ruling.declared.is_some() {
+            Mail::EarlyVerdict(rack, early_verdict, leads) => {
+                if early_verdict.declared.is_some() {
                     self.put_off_others(rack, now + feed::LULL);
                 }
-                self.feeds.entry(rack).or_default().rule(now, ruling, leads, io);
+                self.feeds.entry(rack).or_default().rule(now, early_verdict, leads, io);
             }
             Mail::Send(link, frame) => {
                 let Some(client) = self.clients.get_mut(&link) else { return };

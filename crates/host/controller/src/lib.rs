@@ -71,7 +71,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit
     // Only workers park, so the threads that answer queries and build snapshots stay ordinary.
     thread_local!(static URGENT: () = fatewire_net::run_urgently());
     builder.on_thread_unpark(|| URGENT.with(|()| ()));
-    // A core is left to the front and the network, so that a ruling does not wait while other racks' rows are applied.
+    // A core is left to the front and the network, so that an early verdict does not wait while other racks' rows are applied.
     let spare = std::thread::available_parallelism()?.get() - 1;
     let workers = config.racks().len().min(spare).clamp(1, WORKERS_MAX);
     let runtime = builder.worker_threads(workers).thread_name("raft").enable_all().build()?;

@@ -9,9 +9,9 @@ use crate::raft::group::{Group, HEARTBEAT, NotLeader, Waiter};
 use crate::raft::peers::Peers;
 use crate::{Error, LOG_FILE, Reading, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
-use fatewire_net::Credentials;
 use fatewire_control_state::query::{Answer, Description, Query};
 use fatewire_control_state::{Rack, Settings};
+use fatewire_net::Credentials;
 use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, RequestId};
 use fatewire_wire::domain::Seeds;
@@ -127,7 +127,7 @@ impl Replica {
         }
     }
 
-    /// Joins the rack, so that this life has an epoch, and then does what the rack asks of a leader.
+    /// Joins the rack, so that this incarnation has an epoch, and then does what the rack asks of a leader.
     async fn tend(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
         let me = self.credentials.identity();
         let id = |serial| RequestId { client: self.join.boot.0, serial };

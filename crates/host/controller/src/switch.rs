@@ -11,7 +11,7 @@ pub const PATIENCE: Duration = Duration::from_millis(700);
 
 /// Where the active switch listens, if one is alive.
 pub fn active(view: &View) -> Option<Endpoint> {
-    view.reigning().map(|(_, row)| row.endpoint(Lane::Control))
+    view.active_switch().map(|(_, row)| row.endpoint(Lane::Control))
 }
 
 /// The switch's answer, if there is a switch and it answers in time.

@@ -1,7 +1,7 @@
 //! Adds to a status what only processor blades know: their tasks' processes, memory and stalls.
 
-use fatewire_net::{Credentials, Driver, now};
 use fatewire_control_state::status::{PartHealth, Status};
+use fatewire_net::{Credentials, Driver, now};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::{Endpoint, Event, Io, Lane, RackId, TaskId, decode};
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! The file in which a blade's will waits for its next life. Having none is always safe, so no failure here is fatal.
+//! The file in which a blade's will waits for its next incarnation. Having none is always safe, so no failure here is fatal.
 
 use fatewire_blade::Will;
 use std::fs::{self, File};
@@ -21,7 +21,7 @@ pub fn leave_will(data_dir: &Path, will: &Will) {
     }
 }
 
-/// Takes the will out of the blade's folder, so that only one life inherits it.
+/// Takes the will out of the blade's folder, so that only one incarnation inherits it.
 pub fn take_will(data_dir: &Path) -> Will {
     let path = data_dir.join(FILE);
     let bytes = fs::read(&path);

@@ -56,7 +56,7 @@ impl Trial {
         Self { rng: SmallRng::seed_from_u64(seed), disk: FakeDisk::default(), limits, allowed, seq: 0 }
     }
 
-    /// One life of the blade: it opens the store, checks what came back, and works until `steps` or a failure.
+    /// One incarnation of the blade: it opens the store, checks what came back, and works until `steps` or a failure.
     fn live(&mut self, steps: u32) -> Result<Vec<DiskPages<FakeFile>>, StoreError> {
         let store = self.disk.open(self.limits)?;
         let mut copies = (0..GROUPS).map(|group| store.open(GroupId(group), PAGES)).collect::<Result<Vec<_>, _>>()?;
@@ -149,11 +149,11 @@ impl Trial {
 fn a_copy_comes_back_as_a_commit_left_it_no_earlier_than_its_last_sync() {
     for seed in 0..300 {
         let mut trial = Trial::new(seed);
-        for life in 0..8 {
+        for incarnation in 0..8 {
             // The fuse stops the blade inside any write or sync, be it of a commit, a checkpoint or a recovery.
             let (fuse, steps) = (trial.rng.random_range(0..800) >> trial.rng.random_range(0..6), 150);
             trial.disk.pages.fail_after(Some(fuse));
-            println!("seed {seed}, life {life}: {:?}", trial.live(steps).err());
+            println!("seed {seed}, incarnation {incarnation}: {:?}", trial.live(steps).err());
             if trial.rng.random() {
                 trial.disk.cut_power(trial.rng.random());
             }

@@ -2,10 +2,10 @@
 //!
 //! The listener may attach rings to any bytes that it sends on a Unix socket. The dialler then moves its output to
 //! them, and the listener follows once it sees that. Each says in the rings how many bytes it had sent until then, so
-//! the stream stays whole. From there a byte on the socket is only a bell for a peer that sleeps, and the socket's end
+//! the stream stays whole. From there a byte on the socket is only a doorbell for a peer that sleeps, and the socket's end
 //! is still the link's end. A dialler that cannot map the rings never moves, and neither does its listener.
 //!
-//! An eventfd comes with the rings, as a cheaper bell for the listener. The listener only watches it, and never reads or
+//! An eventfd comes with the rings, as a cheaper doorbell for the listener. The listener only watches it, and never reads or
 //! writes it, because a dialler could make either call block.
 
 use crate::error::LinkError;
@@ -23,7 +23,7 @@ pub struct Carrier {
     pub socket: LinkSocket,
     /// The peer is a listener that has proved itself, and may yet offer rings.
     pub takes_rings: bool,
-    /// The last write went to a ring whose reader needed no bell. Any other write may have woken a thread.
+    /// The last write went to a ring whose reader needed no doorbell. Any other write may have woken a thread.
     pub peer_was_awake: bool,
     /// The stream's bytes that have gone over the socket.
     sent: u64,
@@ -35,7 +35,7 @@ struct Shared {
     rings: Rings,
     /// Their descriptor, until it has been sent.
     offer: Option<OwnedFd>,
-    listener_bell: OwnedFd,
+    listener_doorbell: OwnedFd,
     dialled: bool,
     sending: bool,
     receiving: bool,
@@ -58,14 +58,14 @@ fn receive(socket: &LinkSocket, buffer: &mut [u8]) -> Result<usize, LinkError> {
 
 impl Shared {
     /// Wakes the peer if it sleeps, and returns whether it did.
-    fn ring_bell(&self, socket: &Socket) -> bool {
-        let asleep = self.rings.claim_bell();
+    fn ring_doorbell(&self, socket: &Socket) -> bool {
+        let asleep = self.rings.claim_doorbell();
         // The listener finds out that the dialler has moved only when it reads the socket.
         if asleep && self.dialled && self.receiving {
             // A 64-bit count does not overflow.
-            let _ = rustix::io::write(&self.listener_bell, &1_u64.to_ne_bytes());
+            let _ = rustix::io::write(&self.listener_doorbell, &1_u64.to_ne_bytes());
         } else if asleep {
-            // A full socket has bells enough, and the next read reports one that has ended.
+            // A full socket has doorbells enough, and the next read reports one that has ended.
             let _ = send(socket, &[0], SendFlags::NOSIGNAL);
         }
         asleep
@@ -77,20 +77,26 @@ impl Carrier {
         Self { socket, takes_rings: false, peer_was_awake: false, sent: 0, received: 0, shared: None }
     }
 
-    /// Makes rings, which go to the peer with the next output. `poller` reports their bell with `token`.
+    /// Makes rings, which go to the peer with the next output. `poller` reports their doorbell with `token`.
     pub fn offer_rings(&mut self, poller: &OwnedFd, token: u64) -> io::Result<()> {
         let (rings, file) = Rings::create()?;
-        let listener_bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        epoll::add(poller, &listener_bell, EventData::new_u64(token), EventFlags::IN | EventFlags::ET)?;
+        let listener_doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        epoll::add(poller, &listener_doorbell, EventData::new_u64(token), EventFlags::IN | EventFlags::ET)?;
         let offer = Some(file);
-        self.shared =
-            Some(Box::new(Shared { rings, offer, listener_bell, dialled: false, sending: false, receiving: false }));
+        self.shared = Some(Box::new(Shared {
+            rings,
+            offer,
+            listener_doorbell,
+            dialled: false,
+            sending: false,
+            receiving: false,
+        }));
         Ok(())
     }
 
-    /// The bell that [`Carrier::offer_rings`] has given to a poller.
-    pub fn watched_bell(&self) -> Option<&OwnedFd> {
-        self.shared.as_ref().filter(|shared| !shared.dialled).map(|shared| &shared.listener_bell)
+    /// The doorbell that [`Carrier::offer_rings`] has given to a poller.
+    pub fn watched_doorbell(&self) -> Option<&OwnedFd> {
+        self.shared.as_ref().filter(|shared| !shared.dialled).map(|shared| &shared.listener_doorbell)
     }
 
     /// The rings, once both directions use them.
@@ -113,21 +119,21 @@ impl Carrier {
         let Some(shared @ Shared { receiving: true, .. }) = self.shared.as_deref_mut() else {
             return self.read_socket(buffer);
         };
-        let bells = if signalled { receive(&self.socket, &mut [0; 64]) } else { Ok(0) };
+        let doorbells = if signalled { receive(&self.socket, &mut [0; 64]) } else { Ok(0) };
         let count = shared.rings.take(buffer)?;
         if count == 0 {
             // The socket's end is reported again and again, so it can wait until the ring is empty.
-            return bells.map(|_| 0);
+            return doorbells.map(|_| 0);
         }
         if shared.rings.peer_is_blocked() {
-            shared.ring_bell(&self.socket);
+            shared.ring_doorbell(&self.socket);
         }
         Ok(count)
     }
 
     fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
         let mut count = if self.takes_rings { self.read_offer(buffer)? } else { receive(&self.socket, buffer)? };
-        // This is looked at after the read, since the peer announces its move before it rings any bell.
+        // This is looked at after the read, since the peer announces its move before it rings any doorbell.
         if let Some(shared) = &mut self.shared
             && let Some(moved) = shared.rings.peer_moved()
         {
@@ -149,14 +155,14 @@ impl Carrier {
             Some((message, _)) if message.bytes == 0 => return Err(LinkError::Ended),
             Some((message, files)) => (message.bytes, files),
         };
-        if let Ok([file, listener_bell]) = <[OwnedFd; 2]>::try_from(files)
+        if let Ok([file, listener_doorbell]) = <[OwnedFd; 2]>::try_from(files)
             && let Ok(rings) = Rings::open(file)
         {
             rings.announce_move(self.sent);
             self.shared = Some(Box::new(Shared {
                 rings,
                 offer: None,
-                listener_bell,
+                listener_doorbell,
                 dialled: true,
                 sending: true,
                 receiving: false,
@@ -178,14 +184,15 @@ impl Carrier {
         match self.shared.as_deref_mut() {
             Some(shared @ Shared { sending: true, .. }) => {
                 let count = shared.rings.put(bytes)?;
-                self.peer_was_awake = !shared.ring_bell(&self.socket);
+                self.peer_was_awake = !shared.ring_doorbell(&self.socket);
                 return Ok(count);
             }
             _ if bytes.is_empty() => return Ok(0),
             // The kernel limits descriptors in flight. If it refuses this one, the offer waits for the next output.
-            Some(Shared { offer: offer @ Some(_), listener_bell, .. }) => {
+            Some(Shared { offer: offer @ Some(_), listener_doorbell, .. }) => {
                 count =
-                    packet::send_with(&self.socket, bytes, offer.iter().chain([&*listener_bell]).map(AsFd::as_fd)).ok();
+                    packet::send_with(&self.socket, bytes, offer.iter().chain([&*listener_doorbell]).map(AsFd::as_fd))
+                        .ok();
                 offer.take_if(|_| count.is_some());
             }
             _ => {}

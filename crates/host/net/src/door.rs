@@ -99,7 +99,7 @@ impl Door {
             if let Some((socket, _)) = &listener.local {
                 epoll::add(&poller, socket, EventData::new_u64(LOCAL_LISTENER), one)?;
             }
-            epoll::add(&poller, door.stop.bell(), EventData::new_u64(STOP), EventFlags::IN)?;
+            epoll::add(&poller, door.stop.doorbell(), EventData::new_u64(STOP), EventFlags::IN)?;
             let keeper = Keeper {
                 listener: listener.clone(),
                 poller,

@@ -22,11 +22,11 @@ mod polled;
 mod precedence;
 mod queue;
 mod ring;
-mod roll_call;
 mod seats;
 mod serve;
 mod socket;
 mod spare;
+mod stall_probe;
 mod stream;
 mod tls;
 
@@ -36,10 +36,10 @@ pub use door::Listener;
 pub use driver::{Driver, Interest, Ready};
 pub use error::LinkError;
 pub use mail::Mailbox;
-pub use roll_call::Visitor;
 pub use serve::{
     Options, hasten, raise_descriptor_limit, reserve_descriptors, run_favoured, run_ordinarily, run_urgently, serve,
 };
+pub use stall_probe::Visitor;
 
 use fatewire_wire::Time;
 use rustix::time::{ClockId, clock_gettime};

@@ -24,7 +24,7 @@ struct Shared<Mail> {
     post: Mutex<Post<Mail>>,
     filled: AtomicBool,
     asleep: AtomicBool,
-    bell: OwnedFd,
+    doorbell: OwnedFd,
 }
 
 /// Reaches a [`crate::Driver`] from any thread. It has no bound of its own: senders keep within their credits.
@@ -38,8 +38,8 @@ impl<Mail> Clone for Mailbox<Mail> {
 
 impl<Mail> Mailbox<Mail> {
     pub(crate) fn new() -> io::Result<Self> {
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self(Arc::new(Shared { post: Mutex::default(), filled: false.into(), asleep: true.into(), bell })))
+        let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self(Arc::new(Shared { post: Mutex::default(), filled: false.into(), asleep: true.into(), doorbell })))
     }
 
     /// Delivers `mail` as an event, in order.
@@ -53,7 +53,7 @@ impl<Mail> Mailbox<Mail> {
         // The receiver sets `asleep` and then reads `filled`, so one side sees the other.
         self.0.filled.store(true, SeqCst);
         if self.0.asleep.load(SeqCst) && self.0.asleep.swap(false, SeqCst) {
-            rustix::io::write(&self.0.bell, &1u64.to_ne_bytes()).expect("a 64-bit count does not overflow");
+            rustix::io::write(&self.0.doorbell, &1u64.to_ne_bytes()).expect("a 64-bit count does not overflow");
         }
     }
 
@@ -68,8 +68,8 @@ impl<Mail> Mailbox<Mail> {
     }
 
     /// Rings once for each sleep. It is watched by edge, and so never read.
-    pub(crate) fn bell(&self) -> &OwnedFd {
-        &self.0.bell
+    pub(crate) fn doorbell(&self) -> &OwnedFd {
+        &self.0.doorbell
     }
 
     #[inline]

@@ -23,7 +23,7 @@ pub struct Polled {
     pub links: Vec<LinkId>,
     /// Accepted links that have been offered rings.
     offered: Vec<LinkId>,
-    /// Peers must ring the bell.
+    /// Peers must ring the doorbell.
     asleep: bool,
     pub next_trim: Option<Time>,
 }
@@ -92,7 +92,7 @@ impl Polled {
         self.rings(links).any(|(_, rings)| rings.has_input() || rings.is_unblocked())
     }
 
-    /// Asks for bells, and returns whether there is work that none will announce.
+    /// Asks for doorbells, and returns whether there is work that none will announce.
     pub fn sleep(&mut self, links: &Table<Link>) -> bool {
         self.asleep = true;
         self.rings(links).for_each(|(_, rings)| rings.set_awake(false));
@@ -104,7 +104,7 @@ impl Polled {
         self.asleep
     }
 
-    /// Spares the peers their bells.
+    /// Spares the peers their doorbells.
     #[inline]
     pub fn wake(&mut self, links: &Table<Link>) {
         if std::mem::take(&mut self.asleep) {

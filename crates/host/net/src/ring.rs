@@ -34,7 +34,7 @@ enum Word {
     Front = 1,
     /// The bytes that it has taken from the peer's.
     Taken = 16,
-    /// Zero while it needs the bell to notice anything. The peer sets it as it rings, so one sleep costs one bell.
+    /// Zero while it needs the doorbell to notice anything. The peer sets it as it rings, so one sleep costs one doorbell.
     Awake = 32,
     /// It has more to write than there was room for.
     Blocked = 33,
@@ -213,7 +213,7 @@ impl Rings {
         self.peers(Word::Blocked).load(SeqCst) != 0
     }
 
-    /// A sleeper clears this and *then* looks for work. Its peer makes work and *then* calls [`Rings::claim_bell`].
+    /// A sleeper clears this and *then* looks for work. Its peer makes work and *then* calls [`Rings::claim_doorbell`].
     /// So one of them sees the other.
     pub fn set_awake(&self, awake: bool) {
         self.own(Word::Awake).store(awake.into(), SeqCst);
@@ -221,7 +221,7 @@ impl Rings {
 
     /// Whether the caller must wake the peer.
     #[inline]
-    pub fn claim_bell(&self) -> bool {
+    pub fn claim_doorbell(&self) -> bool {
         let awake = self.peers(Word::Awake);
         awake.load(SeqCst) == 0 && awake.swap(1, SeqCst) == 0
     }
@@ -315,10 +315,10 @@ mod tests {
     }
 
     #[test]
-    fn one_sleep_takes_one_bell() {
+    fn one_sleep_takes_one_doorbell() {
         let (near, far) = pair();
-        assert!(near.claim_bell() && !near.claim_bell());
+        assert!(near.claim_doorbell() && !near.claim_doorbell());
         far.set_awake(false);
-        assert!(near.claim_bell() && !near.claim_bell());
+        assert!(near.claim_doorbell() && !near.claim_doorbell());
     }
 }

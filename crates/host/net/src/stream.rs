@@ -224,8 +224,8 @@ impl Stream {
     /// Closing would not do while a forked child still shares the socket.
     pub fn deregister(&self, poller: &OwnedFd) {
         epoll::delete(poller, self.socket()).expect("the socket is registered");
-        if let Some(bell) = self.carrier.watched_bell() {
-            epoll::delete(poller, bell).expect("the bell is registered");
+        if let Some(doorbell) = self.carrier.watched_doorbell() {
+            epoll::delete(poller, doorbell).expect("the doorbell is registered");
         }
     }
 

@@ -6,7 +6,7 @@ pub mod boost;
 pub mod folder;
 pub mod inherit;
 pub mod kernel;
-pub mod lifeline;
+pub mod liveness_link;
 pub mod mount;
 pub mod packet;
 pub mod priority;

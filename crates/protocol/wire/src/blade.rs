@@ -2,8 +2,8 @@
 //!
 //! The switch dials, and starts each link with [`ToBlade::Claim`]. Pages are counted from the start of their extent.
 
-use crate::ledger::Ledger;
 use crate::machine::CONTROL_TAG;
+use crate::retry_table::RetryTable;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -23,7 +23,7 @@ pub const DIGEST_PAGES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Tag {
-    /// An [`Apply`] whose body goes at byte `arg` of the page. With no body it only adds to the ledger.
+    /// An [`Apply`] whose body goes at byte `arg` of the page. With no body it only adds to the retry table.
     Write = 1,
     /// An [`Apply`] that turns `arg` pages into holes.
     Discard,
@@ -134,10 +134,10 @@ pub struct Call {
     pub serial: u64,
 }
 
-/// An earlier life of a storage blade, which left a copy with nothing lost.
+/// An earlier incarnation of a storage blade, which left a copy with nothing lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forebear {
-    /// Which life.
+    /// Which incarnation.
     pub epoch: Epoch,
     /// The rows of the last `Open` that it got for the copy.
     pub opened: Version,
@@ -147,28 +147,28 @@ pub struct Forebear {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum ToBlade<'a> {
-    /// Names the process that the switch expects, and its own reign, after which the blade refuses all earlier reigns.
-    /// A standby claims reign zero, and may only ping.
+    /// Names the process that the switch expects, and its own switch epoch, after which the blade refuses all earlier switch epochs.
+    /// A standby claims switch epoch zero, and may only ping.
     Claim { boot: Boot, switch: SwitchEpoch },
     /// Answered by [`FromBlade::Pong`].
     Ping,
     /// On the control lane. Answered by [`FromBlade::Pong`], after which the link only shows when the blade dies.
-    Lifeline,
+    LivenessLink,
     /// On the control lane. Answered by [`FromBlade::Groups`].
     List,
     /// On the control lane. Frees copies, except any that was opened with rows newer than `version`.
     Drop { groups: Vec<GroupId>, version: Version },
-    /// These tasks and mappings have ended, so their entries in the ledger can go.
+    /// These tasks and mappings have ended, so their entries in the retry table can go.
     Forget { group: GroupId, tasks: Vec<TaskId>, mappings: Vec<MapId> },
     /// Makes this link the only one that the copy listens to, creating it if need be. Answered by `Opened`.
     Open { call: Call, pages: u32, version: Version },
     /// Asks for what a copy at `seq` lacks. Answered by `Patch`.
     Tail { call: Call, seq: u64 },
-    /// Takes a patch, a position and a ledger in one durable step. Answered by `Done`.
+    /// Takes a patch, a position and a retry table in one durable step. Answered by `Done`.
     Adopt {
         call: Call,
         position: Position,
-        ledger: Ledger,
+        retry_table: RetryTable,
         #[serde(borrow)]
         patch: Patch<'a>,
     },
@@ -194,8 +194,8 @@ pub enum FromBlade<'a> {
     Groups(Vec<GroupId>),
     /// Its store has failed, and it is about to exit.
     Failed(String),
-    /// Where the copy stands. All of that is durable. It has the writes and the ledger that its `forebears` left.
-    Opened { call: Call, position: Position, ledger: Ledger, forebears: Vec<Forebear> },
+    /// Where the copy stands. All of that is durable. It has the writes and the retry table that its `forebears` left.
+    Opened { call: Call, position: Position, retry_table: RetryTable, forebears: Vec<Forebear> },
     /// The patch covers pages up to `end`; a next chunk from there to `next_end` would be about full.
     Patch {
         call: Call,

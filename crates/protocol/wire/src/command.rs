@@ -14,14 +14,14 @@ use crate::*;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
-/// A process that wants to become a part's next life.
+/// A process that wants to become a part's next incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
     /// The part's name.
     pub name: String,
     /// What it is.
     pub kind: PartKind,
-    /// Joining again with the same boot changes nothing, and never revives a dead life.
+    /// Joining again with the same boot changes nothing, and never revives a dead incarnation.
     pub boot: Boot,
     /// The machine that it runs on.
     pub host: String,
@@ -272,16 +272,16 @@ fn read_ends<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(TaskId, T
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Command {
-    /// Answers [`Reply::Joined`]. While an earlier life of a blade has not been declared dead, this condemns it and is
-    /// refused as [`Refusal::Busy`]. A switch or controller replica has no domain, so its earlier life ends at once.
+    /// Answers [`Reply::Joined`]. While an earlier incarnation of a blade has not been declared dead, this condemns it and is
+    /// refused as [`Refusal::Busy`]. A switch or controller replica has no domain, so its earlier incarnation ends at once.
     Join(Join),
-    /// A live standby takes over from reign `replacing` (zero for none), whose switch is declared dead.
-    /// Unless `urgent`, the leader refuses this while it is itself granting that reign leases.
+    /// A live standby takes over from switch epoch `replacing` (zero for none), whose switch is declared dead.
+    /// Unless `urgent`, the leader refuses this while it is itself granting that switch epoch leases.
     Promote { switch: Incarnation, replacing: SwitchEpoch, urgent: bool },
     /// Ends a domain, or is refused as [`Refusal::Stale`].
     Declare { switch: SwitchEpoch, proposal: Proposal },
-    /// The newcomer of the group at `epoch` is whole, and for a volume durable up to `floor`. It becomes a member,
-    /// in place of an earlier life of itself, and of absent or draining members that are no longer needed.
+    /// The rebuild target of the group at `epoch` is whole, and for a volume durable up to `floor`. It becomes a member,
+    /// in place of an earlier incarnation of itself, and of absent or draining members that are no longer needed.
     /// `copied` counts the pages of data that it was sent.
     Whole {
         switch: SwitchEpoch,
@@ -347,7 +347,7 @@ pub enum Command {
     Undrain(String),
     /// Forgets a part that is dead or drained, and holds nothing.
     Remove(String),
-    /// The operator's verdict on the part's life at `epoch`.
+    /// The operator's verdict on the part's incarnation at `epoch`.
     DeclareDead { part: String, epoch: Epoch },
     /// Moves a mirror group, after which the rack leaves that side of its region's placement alone.
     Move { group: GroupId, to: Destination },
@@ -391,7 +391,7 @@ pub enum Command {
 pub enum Reply {
     /// It took effect, in this version or an earlier one.
     Done(Version),
-    /// The life that was granted.
+    /// The incarnation that was granted.
     Joined(Incarnation),
     /// The new task.
     Admitted(Admission),
@@ -421,7 +421,7 @@ pub enum Refusal {
     /// It was computed from rows older than this version.
     #[error("the rack's configuration changed; try again")]
     Stale(Version),
-    /// The sender's life or reign is over.
+    /// The sender's incarnation or switch epoch is over.
     #[error("{0}")]
     Fenced(String),
     /// The same command may succeed in a moment.

@@ -68,7 +68,7 @@ pub enum ToController {
     /// Asks the leader to commit a command.
     Propose(RequestId, Command),
     /// The active switch asks this replica alone for a lease. It is granted only by a replica that has caught up, and in
-    /// whose applied rows that reign is the active one and alive. Otherwise there is no answer.
+    /// whose applied rows that switch epoch is the active one and alive. Otherwise there is no answer.
     Lease(SwitchEpoch, Time),
     /// Answered by [`FromController::Pong`].
     Ping,

@@ -83,7 +83,7 @@ pub enum Cause {
     /// It depends on this region, which had a copy on this dead blade.
     Hurt(RegionId, PartId),
     /// This task of its declared group failed.
-    Team(TaskId),
+    TaskGroup(TaskId),
     /// It ended in this way, which its class counts as a failure.
     Error(String),
     /// It uses the file system of this mount, which failed or was stopped with its processor blade.
@@ -104,7 +104,7 @@ pub enum Break {
 /// The deaths that a domain grows from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seeds {
-    /// Dead parts. A life that has been declared already counts for nothing.
+    /// Dead parts. An incarnation that has been declared already counts for nothing.
     pub parts: BTreeMap<Incarnation, Verdict>,
     /// Tasks that failed by themselves.
     pub tasks: BTreeMap<TaskId, Cause>,
@@ -125,11 +125,13 @@ impl Domain {
     /// Computes the domain of `seeds`. `edge` tells what was done through a mapping, and is asked only where it matters.
     pub fn of(view: &View, seeds: &Seeds, edge: impl FnMut(MapId, &MappingRow) -> Edge) -> Self {
         let mut search = Search::new(view, edge);
-        let dead = |life: &Incarnation| seeds.parts.contains_key(life) && view.alive(*life).is_some();
+        let dead =
+            |incarnation: &Incarnation| seeds.parts.contains_key(incarnation) && view.alive(*incarnation).is_some();
         for (id, cause) in &seeds.tasks {
             search.fail(*id, cause.clone());
         }
-        let dead_parts: BTreeSet<_> = seeds.parts.keys().filter(|life| dead(life)).map(|life| life.part).collect();
+        let dead_parts: BTreeSet<_> =
+            seeds.parts.keys().filter(|incarnation| dead(incarnation)).map(|incarnation| incarnation.part).collect();
         if !dead_parts.is_empty() {
             for (id, task) in view.tasks.iter().filter(|(_, task)| dead_parts.contains(&task.processor)) {
                 search.fail(*id, Cause::Processor(task.processor));
@@ -167,7 +169,7 @@ enum Step {
 /// What the walk needs of a task.
 struct Member {
     id: TaskId,
-    team: Option<TeamId>,
+    task_group: Option<TaskGroupId>,
     can_fail: bool,
     cause: Option<Cause>,
 }
@@ -183,7 +185,7 @@ struct Search<'a, F> {
     /// The mappings that can taint.
     by_task: Vec<(MapId, MappingRow)>,
     by_region: Vec<(MapId, MappingRow)>,
-    teams: BTreeMap<TeamId, Vec<TaskId>>,
+    task_groups: BTreeMap<TaskGroupId, Vec<TaskId>>,
     /// The tasks that use each mount.
     users: BTreeMap<TaskId, Vec<TaskId>>,
     /// Regions that taint has reached. One that is lost as well still passes it on.
@@ -210,15 +212,20 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
             for mount in &row.mounts {
                 users.entry(*mount).or_default().push(*id);
             }
-            Member { id: *id, team: row.team, can_fail: !matches!(row.state, TaskState::Failed(_)), cause: None }
+            Member {
+                id: *id,
+                task_group: row.task_group,
+                can_fail: !matches!(row.state, TaskState::Failed(_)),
+                cause: None,
+            }
         };
         let tasks: Vec<_> = view.tasks.iter().map(member).collect();
-        let mut teams = BTreeMap::<_, Vec<_>>::new();
-        for (team, id) in tasks.iter().filter_map(|task| Some((task.team?, task.id))) {
-            teams.entry(team).or_default().push(id);
+        let mut task_groups = BTreeMap::<_, Vec<_>>::new();
+        for (task_group, id) in tasks.iter().filter_map(|task| Some((task.task_group?, task.id))) {
+            task_groups.entry(task_group).or_default().push(id);
         }
         let (tainted, queue, domain) = Default::default();
-        Self { view, edge, tasks, by_task, by_region, teams, users, tainted, queue, domain }
+        Self { view, edge, tasks, by_task, by_region, task_groups, users, tainted, queue, domain }
     }
 
     fn fail(&mut self, id: TaskId, cause: Cause) {
@@ -259,15 +266,15 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
     }
 
     fn spread_from(&mut self, member: usize) {
-        let Member { id: task, team, .. } = self.tasks[member];
+        let Member { id: task, task_group, .. } = self.tasks[member];
         for index in span(&self.by_task, |row| row.task, task) {
             let (id, row) = self.by_task[index];
             if (self.edge)(id, &row).meets(Edge::WROTE) {
                 self.taint(row.region, Break::Tainted(task));
             }
         }
-        for other in team.and_then(|team| self.teams.remove(&team)).unwrap_or_default() {
-            self.fail(other, Cause::Team(task));
+        for other in task_group.and_then(|task_group| self.task_groups.remove(&task_group)).unwrap_or_default() {
+            self.fail(other, Cause::TaskGroup(task));
         }
         for user in self.users.remove(&task).unwrap_or_default() {
             self.fail(user, Cause::Mount(task));

@@ -25,9 +25,9 @@ ids! {
     RackId(u16);
     /// A part of one rack. It stays the same across restarts.
     PartId(u16);
-    /// Which life of a part, or which configuration of a mirror group. It starts at 1.
+    /// Which incarnation of a part, or which configuration of a mirror group. It starts at 1.
     Epoch(u32);
-    /// Which reign of a rack's active switch. It rises with every promotion.
+    /// Which switch epoch of a rack's active switch. It rises with every promotion.
     SwitchEpoch(u32);
     /// A point in a rack's committed history.
     Version(u64);
@@ -38,7 +38,7 @@ ids! {
     /// A detached task, across its restarts.
     ServiceId(u64);
     /// A declared group of tasks, which fail together.
-    TeamId(u64);
+    TaskGroupId(u64);
     /// A region or a volume.
     RegionId(u64);
     /// One task's attachment to one region.
@@ -60,7 +60,7 @@ impl TenantId {
     }
 }
 
-/// One life of one part.
+/// One incarnation of one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The part.

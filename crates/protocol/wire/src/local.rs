@@ -1,7 +1,7 @@
 //! Messages between a task and its processor blade, one to a packet on a Unix socket.
 //!
 //! A task sends one [`Call`] at a time and gets one [`FromProcessor::Answer`] to each. Whatever else it must know
-//! is in its gate, and [`FromProcessor::Ring`] only tells it to look. A connection that ends without
+//! is in its control page, and [`FromProcessor::Ring`] only tells it to look. A connection that ends without
 //! [`Call::Close`] is a crash.
 
 use crate::command::{Admission, Attachment, NewTask, Refusal};
@@ -39,7 +39,7 @@ pub enum FromTask {
         /// The timeout for every task, in place of its class's.
         timeout: Option<Duration>,
     },
-    /// A pager whose cap is automatic wants room for this many bytes. The gate shows what it gets.
+    /// A pager whose cap is automatic wants room for this many bytes. The control page shows what it gets.
     ReserveLocal(u64),
 }
 
@@ -86,7 +86,7 @@ pub enum Call {
 pub enum FromProcessor {
     /// How its call ended.
     Answer(Result<Answer, Refusal>),
-    /// The gate has changed.
+    /// The control page has changed.
     Ring,
     /// A region that it maps has broken, and its class lets it live.
     Advice(String),
@@ -101,9 +101,9 @@ pub enum FromProcessor {
 /// What a call yields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The task has been admitted. The packet carries the descriptor of its gate, with its volumes' marks.
+    /// The task has been admitted. The packet carries the descriptor of its control page, with its volumes' marks.
     Welcome(Box<Welcome>),
-    /// The mapping as it is now. It has a cell in the gate. For a volume, the packet carries the descriptor of its
+    /// The mapping as it is now. It has a cell in the control page. For a volume, the packet carries the descriptor of its
     /// marks. If the processor blade had no room for those, the task must not use the mapping.
     Attached(Attachment),
     /// Where the service went.

@@ -81,7 +81,7 @@ pub trait Io<Mail> {
 
     /// Sends what is queued on an accepted link, and then keeps it only so that it closes the moment this process dies,
     /// sooner than its other links may. The machine has no more use for it.
-    fn lifeline(&mut self, _: LinkId) {}
+    fn liveness_link(&mut self, _: LinkId) {}
 
     /// The bytes that are queued on a link, and that the kernel has yet to take.
     fn queued(&self, _: LinkId) -> usize {
@@ -134,7 +134,7 @@ pub trait Machine {
 }
 
 /// A way to find out whether every core of this host can run a thread.
-pub trait RollCall {
+pub trait StallProbe {
     /// Asks every core, and does not wait.
     fn begin(&self);
 
@@ -145,7 +145,7 @@ pub trait RollCall {
 /// Why a part's process ends.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exit {
-    /// This life was declared dead. The part starts afresh and joins again.
+    /// This incarnation was declared dead. The part starts afresh and joins again.
     Fenced,
     /// It was asked to stop, and has.
     Stopped,

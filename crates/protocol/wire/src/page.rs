@@ -5,7 +5,7 @@
 //!
 //! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
 //! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
-//! A reset forgets those names, and so does a volume's [gap](crate::ledger::Gap). So a request also says which generation
+//! A reset forgets those names, and so does a volume's [gap](crate::retry_table::Gap). So a request also says which generation
 //! its port knew: see [`Request::predates`].
 
 use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, SwitchEpoch};
@@ -28,7 +28,7 @@ pub const PORT_FRAME_BYTES_MAX: usize = size_of::<Request>() + PAGE_SIZE;
 /// The first frame from a pipeline, as a control message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Greeting {
-    /// The reign that every reply on this link belongs to.
+    /// The switch epoch that every reply on this link belongs to.
     pub switch: SwitchEpoch,
 }
 
@@ -116,7 +116,7 @@ pub enum Status {
     Corrupt,
     /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
     /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
-    /// From a volume it tells of a [gap](crate::ledger::Gap), and the reply's mark is the end of that gap.
+    /// From a volume it tells of a [gap](crate::retry_table::Gap), and the reply's mark is the end of that gap.
     Outdated,
     /// Not final: the request is crossing to the pipeline that owns its extent, in case the port has not heard of a
     /// move. The body is that pipeline's number, in two bytes with the lower first.
@@ -178,7 +178,8 @@ impl Mark {
 
     /// The same while one of `members` is away. That one may have further writes, which the answer does not show.
     pub fn short_handed(seq: u64, members: &[Incarnation]) -> Self {
-        let numbers = members.iter().flat_map(|life| [u64::from(life.part.0), u64::from(life.epoch.0)]);
+        let numbers =
+            members.iter().flat_map(|incarnation| [u64::from(incarnation.part.0), u64::from(incarnation.epoch.0)]);
         Self(Self::at(seq).0 + 1 + numbers.fold(0, |digest, it| (digest * 257 + it) % (Self::ANY_MEMBERS - 2)))
     }
 

@@ -29,13 +29,13 @@ pub enum Question {
     LastSignal,
     /// From an active switch that has had no report. Answered by the report, or by `Joining` if it cannot make one yet.
     Follow {
-        /// Its reign.
-        reign: SwitchEpoch,
+        /// Its switch epoch.
+        switch_epoch: SwitchEpoch,
         /// Where it listens.
         address: SocketAddr,
     },
-    /// From the switch of this reign: how far did earlier ones say that these groups had come? Answered by `Told`, or
-    /// refused until no task can get another answer from them. Later writes to them carry the reign as their generation.
+    /// From the switch of this switch epoch: how far did earlier ones say that these groups had come? Answered by `Told`, or
+    /// refused until no task can get another answer from them. Later writes to them carry the switch epoch as their generation.
     Told(SwitchEpoch, Vec<GroupId>),
     /// From the standby, which wants to know whether it hears this processor. Answered by `Pong`.
     Ping,

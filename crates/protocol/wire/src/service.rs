@@ -72,7 +72,7 @@ pub struct ServiceRow {
     pub tenant: String,
     /// What to run.
     pub launch: Arc<Launch>,
-    /// The life that is to run it.
+    /// The incarnation that is to run it.
     pub processor: Incarnation,
     /// Whom to run it as.
     pub user: User,

@@ -9,9 +9,9 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum ToSwitch {
-    /// A processor blade reports to the switch of reign `switch`, on every new link. Before it collects `touches`,
-    /// it makes its tasks' ports refuse answers from any other reign. A switch that has yet to hear of that
-    /// reign or that life closes the link, and the processor dials again within milliseconds.
+    /// A processor blade reports to the switch of switch epoch `switch`, on every new link. Before it collects `touches`,
+    /// it makes its tasks' ports refuse answers from any other switch epoch. A switch that has yet to hear of that
+    /// switch epoch or that incarnation closes the link, and the processor dials again within milliseconds.
     Report { processor: Incarnation, switch: SwitchEpoch, touches: Vec<Touch> },
     /// A processor's heartbeat: the time on its own clock, and that of the last heartbeat that a lease has answered.
     Beat(Time, Time),
@@ -21,11 +21,11 @@ pub enum ToSwitch {
     Renew(Renewal),
     /// The standby echoes a request that it grants.
     Grant { switch: SwitchEpoch, asked: Time },
-    /// The standby answers a [`Renewal`] of this reign that was relayed or reports trouble, by the way that it came.
+    /// The standby answers a [`Renewal`] of this switch epoch that was relayed or reports trouble, by the way that it came.
     /// It has no opinion until it has had time to ask every part.
     Opinion(SwitchEpoch, Option<Opinion>),
     /// From the standby. It is echoed, after which the link only shows when the active switch dies.
-    Lifeline,
+    LivenessLink,
     /// From a controller replica or an operator. Answered with an [`Answer`].
     Ask(Question),
 }
@@ -33,7 +33,7 @@ pub enum ToSwitch {
 /// The active switch's request for a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
-    /// Its reign.
+    /// Its switch epoch.
     pub switch: SwitchEpoch,
     /// The time on its clock.
     pub asked: Time,
@@ -80,7 +80,7 @@ pub enum ToProcessor {
     Notice(Vec<(TaskId, String)>),
     /// A region that these surviving tasks map has broken, as the text says.
     Advise { tasks: Vec<TaskId>, text: String },
-    /// This life of the processor has been declared dead.
+    /// This incarnation of the processor has been declared dead.
     Fenced,
 }
 

@@ -1,8 +1,8 @@
 //! The small pieces of logic in this crate. The domain fixpoint is held against an independent oracle in the simulator.
 
 use crate::blade::{Apply, Inbound, Outbound, Tag};
-use crate::ledger::Ledger;
 use crate::page::{Op, Reply, Request};
+use crate::retry_table::RetryTable;
 use crate::view::{Extent, TaskRow, TaskState, View};
 use crate::*;
 use zerocopy::IntoBytes;
@@ -28,40 +28,40 @@ fn write(slot: u16, serial: u64) -> Apply {
 
 #[test]
 fn a_write_that_was_passed_by_a_later_one_is_not_taken_for_applied() {
-    let mut ledger = Ledger::default();
-    ledger.record(&write(3, 11));
-    assert!(ledger.has(PORT, 3, 11));
-    assert!(!ledger.has(PORT, 2, 10));
-    assert!(!ledger.has(PORT, 3, 12));
-    assert!(!ledger.has(PortId { index: 0, ..PORT }, 3, 11));
+    let mut retry_table = RetryTable::default();
+    retry_table.record(&write(3, 11));
+    assert!(retry_table.has(PORT, 3, 11));
+    assert!(!retry_table.has(PORT, 2, 10));
+    assert!(!retry_table.has(PORT, 3, 12));
+    assert!(!retry_table.has(PortId { index: 0, ..PORT }, 3, 11));
 }
 
 #[test]
 fn a_revoked_write_applies_again_and_its_predecessor_does_not() {
-    let mut ledger = Ledger::default();
-    ledger.record(&write(0, 4));
-    ledger.record(&write(0, 5));
-    ledger.revoke(PORT, 0, 5);
-    assert!(ledger.has(PORT, 0, 4) && !ledger.has(PORT, 0, 5));
-    ledger.forget(&[PORT.task], &[MapId(9)]);
-    assert_eq!(ledger, Ledger::default());
+    let mut retry_table = RetryTable::default();
+    retry_table.record(&write(0, 4));
+    retry_table.record(&write(0, 5));
+    retry_table.revoke(PORT, 0, 5);
+    assert!(retry_table.has(PORT, 0, 4) && !retry_table.has(PORT, 0, 5));
+    retry_table.forget(&[PORT.task], &[MapId(9)]);
+    assert_eq!(retry_table, RetryTable::default());
 }
 
 #[test]
-fn a_full_ledger_fits_a_frame_serves_its_own_writers_and_has_room_again_when_a_task_ends() {
-    let (mut ledger, huge) = (Ledger::default(), u64::MAX / 2);
+fn a_full_retry_table_fits_a_frame_serves_its_own_writers_and_has_room_again_when_a_task_ends() {
+    let (mut retry_table, huge) = (RetryTable::default(), u64::MAX / 2);
     let port = |number: u64| PortId { task: TaskId(huge + number), index: 1 };
     for (number, slot) in (0..30_000).flat_map(|number| (0..256).map(move |slot| (number, slot))) {
-        if ledger.has_room(port(number), slot) {
-            ledger.record(&Apply { task: port(number).task.0.into(), ..write(slot, u64::MAX - 1) });
+        if retry_table.has_room(port(number), slot) {
+            retry_table.record(&Apply { task: port(number).task.0.into(), ..write(slot, u64::MAX - 1) });
         }
     }
-    let frame = encode(&ledger);
+    let frame = encode(&retry_table);
     assert!((32 << 20..48 << 20).contains(&frame.len()), "{} bytes", frame.len());
-    assert!(decode::<Ledger>(&frame).unwrap() == ledger);
-    assert!(ledger.has_room(port(0), 255) && !ledger.has_room(port(30_000), 0));
-    ledger.forget(&[port(0).task], &[]);
-    assert!(ledger.has_room(port(30_000), 0));
+    assert!(decode::<RetryTable>(&frame).unwrap() == retry_table);
+    assert!(retry_table.has_room(port(0), 255) && !retry_table.has_room(port(30_000), 0));
+    retry_table.forget(&[port(0).task], &[]);
+    assert!(retry_table.has_room(port(30_000), 0));
 }
 
 #[test]
@@ -75,7 +75,8 @@ fn a_page_is_found_in_its_extent_and_nowhere_past_the_end() {
 #[test]
 fn a_diff_turns_one_view_into_the_other() {
     let view = |version, tasks: &[(u64, u16)]| {
-        let row = |part| TaskRow { processor: PartId(part), team: None, state: TaskState::Running, mounts: Vec::new() };
+        let row =
+            |part| TaskRow { processor: PartId(part), task_group: None, state: TaskState::Running, mounts: Vec::new() };
         let tasks = tasks.iter().map(|(id, part)| (TaskId(*id), row(*part))).collect();
         View { version: Version(version), last_id: version, tasks, ..View::default() }
     };

@@ -61,7 +61,7 @@ pub enum PartState {
     Dead,
 }
 
-/// A part's present or last life.
+/// A part's present or last incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartRow {
     /// Unique in the fleet.
@@ -82,12 +82,12 @@ pub struct PartRow {
     pub detect: Detect,
 }
 
-/// The switch that may serve, for as long as that life of it is not dead.
+/// The switch that may serve, for as long as that incarnation of it is not dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Active {
-    /// The promoted life.
+    /// The promoted incarnation.
     pub switch: Incarnation,
-    /// Its reign.
+    /// Its switch epoch.
     pub epoch: SwitchEpoch,
     /// How often the switches' leases have changed between short and long. A promotion keeps the count.
     #[serde(deserialize_with = "crate::stored::since_5")]
@@ -118,7 +118,7 @@ pub struct TaskRow {
     /// The processor blade, which is not dead.
     pub processor: PartId,
     /// Its declared group.
-    pub team: Option<TeamId>,
+    pub task_group: Option<TaskGroupId>,
     /// Where it stands.
     pub state: TaskState,
     /// The mounts on which its program has opened a file. Some may have ended since.
@@ -212,13 +212,13 @@ pub struct GroupRow {
     pub epoch: Epoch,
     /// The copies that its class asks for.
     pub replicas: u8,
-    /// The whole copies, each with the life in which it was last known to be current.
+    /// The whole copies, each with the incarnation in which it was last known to be current.
     ///
     /// A memory blade leaves when it is declared dead. A storage blade stays, since its disk holds every
     /// acknowledged flush, until [`crate::command::Command::Settle`] or `Whole` drops it.
     pub members: Vec<Incarnation>,
     /// The copy being built. Cleared when that blade dies.
-    pub newcomer: Option<Incarnation>,
+    pub rebuild_target: Option<Incarnation>,
     /// Storage blades that were dropped from `members`, and keep their data until the group is whole again.
     pub former: Vec<PartId>,
     /// For a volume: a position known to be durable, below which no copy may win. It starts at zero.
@@ -230,7 +230,7 @@ pub struct GroupRow {
 impl GroupRow {
     /// Every copy that has been placed, whole or not.
     pub fn copies(&self) -> impl Iterator<Item = Incarnation> {
-        self.members.iter().copied().chain(self.newcomer)
+        self.members.iter().copied().chain(self.rebuild_target)
     }
 }
 
@@ -401,19 +401,19 @@ impl View {
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }
 
-    /// The part's row, if that life of it has not been declared dead.
-    pub fn alive(&self, life: Incarnation) -> Option<&PartRow> {
-        self.parts.get(&life.part).filter(|row| row.epoch == life.epoch && row.state != PartState::Dead)
+    /// The part's row, if that incarnation of it has not been declared dead.
+    pub fn alive(&self, incarnation: Incarnation) -> Option<&PartRow> {
+        self.parts.get(&incarnation.part).filter(|row| row.epoch == incarnation.epoch && row.state != PartState::Dead)
     }
 
-    /// The part's present life, unless it is dead.
-    pub fn life(&self, part: PartId) -> Option<Incarnation> {
+    /// The part's present incarnation, unless it is dead.
+    pub fn incarnation(&self, part: PartId) -> Option<Incarnation> {
         let row = self.parts.get(&part).filter(|row| row.state != PartState::Dead)?;
         Some(Incarnation { part, epoch: row.epoch })
     }
 
     /// The active switch and its row, unless it is dead.
-    pub fn reigning(&self) -> Option<(Active, &PartRow)> {
+    pub fn active_switch(&self) -> Option<(Active, &PartRow)> {
         let active = self.active?;
         Some((active, self.alive(active.switch)?))
     }

@@ -1,4 +1,4 @@
-//! The switch changes: retries, levelling, leases and the old reign.
+//! The switch changes: retries, levelling, leases and the old switch epoch.
 
 use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
@@ -237,8 +237,8 @@ fn a_processor_that_has_not_heard_that_it_joined_lives_until_it_falls_silent() {
         it.await_death(it.p0);
         it.rig.run_for(SECOND);
         it.lift(&crash);
-        let lives = |rig: &Rig| rig.view().life(rig.view().part_named("proc0").unwrap().0).is_some();
-        it.rig.require("a second life", lives);
+        let lives = |rig: &Rig| rig.view().incarnation(rig.view().part_named("proc0").unwrap().0).is_some();
+        it.rig.require("a second incarnation", lives);
         it.fault(Fault::Cut(it.controllers(), vec![it.p0]));
         it.rig.run_for(25 * SECOND);
         assert!(lives(&it.rig));

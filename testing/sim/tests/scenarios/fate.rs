@@ -94,16 +94,16 @@ fn hold_up_the_proposal(it: &mut Scene) {
 fn a_first_touch_waits_while_the_region_s_fate_is_open() {
     for taints in [false, true] {
         play_on(Class::TAINTED, false, |it| {
-            let newcomer = it.rig.start_task(process(it));
+            let rebuild_target = it.rig.start_task(process(it));
             it.complete(it.t0, Write, 0);
-            it.answered(newcomer);
+            it.answered(rebuild_target);
             if taints {
                 it.rig.crash_task(it.t0)
             } else {
                 _ = it.fault(Fault::DeclareDead(it.a))
             }
             hold_up_the_proposal(it);
-            it.stuck(newcomer, Read, 0);
+            it.stuck(rebuild_target, Read, 0);
         });
     }
 }
@@ -235,7 +235,7 @@ fn survivors_do_not_go_on_when_the_declaration_is_refused() {
         it.fault(Fault::Crash(it.a));
         it.stuck(it.t0, Write, 0);
         it.rig.run_for(5 * SECOND);
-        assert!(!it.rig.task_idle(it.t0), "a write was answered with one copy, on no ruling");
+        assert!(!it.rig.task_idle(it.t0), "a write was answered with one copy, on no early verdict");
     });
 }
 

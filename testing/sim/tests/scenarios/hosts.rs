@@ -92,6 +92,6 @@ fn three_copies_on_two_hosts_need_one_move_to_reach_three() {
     rig.create(triple, vec![0], |wish| wish.on = on).unwrap();
     rig.require("the copies to move apart", |rig| rig.colocated_groups() == 0);
     let row = rig.view().groups.values().next().unwrap();
-    let blades: Vec<_> = row.members.iter().map(|life| &*rig.view().parts[&life.part].name).collect();
+    let blades: Vec<_> = row.members.iter().map(|incarnation| &*rig.view().parts[&incarnation.part].name).collect();
     assert_eq!(blades, ["mem1", "mem0", "mem2"]);
 }

@@ -1,4 +1,4 @@
-//! One switch: mirroring, the read gate, broken links and fences.
+//! One switch: mirroring, the read control page, broken links and fences.
 
 use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
@@ -154,7 +154,7 @@ fn a_dead_processor_s_queued_write_never_takes_effect() {
 
 /// The model leaves trimming out.
 #[test]
-fn a_live_task_s_retry_record_outlasts_a_sweep_of_the_ledger() {
+fn a_live_task_s_retry_record_outlasts_a_sweep_of_the_retry_table() {
     play(|it| {
         it.write_and_lose_the_answer();
         // The pipeline goes idle, so that its next round of housekeeping comes after all of these.

@@ -6,7 +6,7 @@ use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex, TaskWish};
 use fatewire_wire::command::NewRegion;
 
-/// The messages of a rebuild, after the one at which its newcomer joins. Some come once for each chunk.
+/// The messages of a rebuild, after the one at which its rebuild target joins. Some come once for each chunk.
 const STEPS: [&str; 8] = ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "Whole"];
 
 /// Fills the region, crashes B, and runs until C has been told to join and `steps` more have been taken.
@@ -35,7 +35,7 @@ fn with_either_lagging(script: impl Fn(&mut Scene, PartIndex, PartIndex)) {
 
 fn await_whole(it: &mut Scene) {
     it.rig.require("the rebuild", |rig| {
-        rig.view().groups.values().all(|row| row.newcomer.is_none() && row.members.len() == 2)
+        rig.view().groups.values().all(|row| row.rebuild_target.is_none() && row.members.len() == 2)
     });
 }
 
@@ -49,7 +49,7 @@ fn a_copied_page_never_overwrites_a_live_write() {
 }
 
 #[test]
-fn a_newcomer_answers_no_read_until_it_is_whole() {
+fn a_rebuild_target_answers_no_read_until_it_is_whole() {
     at_each_step(|it| {
         let slow = it.delay(it.a, it.s0);
         it.begin(it.t0, Read, PAGES - 1);
@@ -58,7 +58,7 @@ fn a_newcomer_answers_no_read_until_it_is_whole() {
 }
 
 #[test]
-fn from_the_mark_on_a_write_waits_for_the_newcomer() {
+fn from_the_mark_on_a_write_waits_for_the_rebuild_target() {
     at_each_step(|it| {
         it.delay(it.s0, it.c);
         it.stuck(it.t0, Write, 0);
@@ -68,7 +68,7 @@ fn from_the_mark_on_a_write_waits_for_the_newcomer() {
 }
 
 #[test]
-fn a_write_from_before_the_mark_reaches_the_newcomer() {
+fn a_write_from_before_the_mark_reaches_the_rebuild_target() {
     with_either_lagging(|it, lagging, other| {
         let slow = it.delay(it.s0, lagging);
         it.stuck(it.t0, Write, 0);
@@ -80,7 +80,7 @@ fn a_write_from_before_the_mark_reaches_the_newcomer() {
 }
 
 /// C becomes the only copy, and a new switch takes its retry records.
-fn rely_on_the_newcomer(it: &mut Scene) {
+fn rely_on_the_rebuild_target(it: &mut Scene) {
     await_whole(it);
     it.fault(Fault::Crash(it.a));
     it.fail_over();
@@ -88,25 +88,25 @@ fn rely_on_the_newcomer(it: &mut Scene) {
 }
 
 #[test]
-fn a_newcomer_gets_the_retry_records_from_before_its_mark() {
+fn a_rebuild_target_gets_the_retry_records_from_before_its_mark() {
     play(|it| {
         it.write_and_lose_the_answer();
         it.fault(Fault::Crash(it.b));
         it.await_death(it.b);
-        rely_on_the_newcomer(it);
+        rely_on_the_rebuild_target(it);
     });
 }
 
 #[test]
-fn a_write_during_a_rebuild_reaches_the_newcomer_with_its_record() {
+fn a_write_during_a_rebuild_reaches_the_rebuild_target_with_its_record() {
     at_each_step(|it| {
         it.write_and_lose_the_answer();
-        rely_on_the_newcomer(it);
+        rely_on_the_rebuild_target(it);
     });
 }
 
 #[test]
-fn a_failover_discards_a_write_that_only_the_newcomer_got() {
+fn a_failover_discards_a_write_that_only_the_rebuild_target_got() {
     at_each_step(|it| {
         it.delay(it.s0, it.a);
         it.stuck(it.t0, Write, 0);
@@ -145,7 +145,7 @@ fn a_write_that_a_later_one_has_passed_is_still_applied() {
 }
 
 #[test]
-fn a_newcomer_is_not_whole_while_a_member_is_short_of_its_mark() {
+fn a_rebuild_target_is_not_whole_while_a_member_is_short_of_its_mark() {
     with_either_lagging(|it, lagging, other| {
         it.delay(it.s0, lagging);
         it.write_and_lose_the_answer();
@@ -156,7 +156,7 @@ fn a_newcomer_is_not_whole_while_a_member_is_short_of_its_mark() {
 }
 
 #[test]
-fn a_group_does_not_go_on_without_a_newcomer_that_may_already_be_a_member() {
+fn a_group_does_not_go_on_without_a_rebuild_target_that_may_already_be_a_member() {
     play(|it| {
         rebuild(it, STEPS.len());
         it.fault(Fault::Cut(vec![it.s0], it.controllers()));
@@ -168,7 +168,7 @@ fn a_group_does_not_go_on_without_a_newcomer_that_may_already_be_a_member() {
 }
 
 #[test]
-fn a_newcomer_is_no_member_until_it_has_confirmed_its_seal() {
+fn a_rebuild_target_is_no_member_until_it_has_confirmed_its_seal() {
     play(|it| {
         rebuild(it, STEPS.len() - 1);
         it.delay(it.s0, it.c);

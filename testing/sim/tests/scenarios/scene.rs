@@ -145,7 +145,7 @@ impl Scene {
         self.rig.has_died(part)
     }
 
-    /// Waits until the part's first life has been declared dead.
+    /// Waits until the part's first incarnation has been declared dead.
     #[track_caller]
     pub fn await_death(&mut self, part: PartIndex) {
         self.rig.require("a declaration", |rig| rig.has_died(part));

@@ -101,7 +101,7 @@ impl Hold {
             errands.extend(runs);
             object.pager.errands_waiting.store(errands.len(), Relaxed);
             drop(errands);
-            ring(&object.pager.request_bell);
+            ring(&object.pager.request_doorbell);
             object.pager.make_room();
         }
         false

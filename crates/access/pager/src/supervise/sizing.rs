@@ -65,7 +65,7 @@ impl Sizing {
     ///
     /// While the task waits for the rack, its stall says nothing of its cap, which then stays as it is.
     pub fn tick(&mut self, task: &Task, tenant: &mut Tenant, waits_for_rack: bool) -> Duration {
-        let (resized, reserved) = task.gate().cap();
+        let (resized, reserved) = task.control_page().cap();
         let cap = resized.unwrap_or(self.first);
         let (bytes, next) = match cap {
             Cap::Fixed(bytes) => {

@@ -2,8 +2,8 @@
 //!
 //! Copies are *colocated* when they lie on fewer hosts than they could: fewer than there are copies, and fewer than the
 //! rack has hosts with blades of that kind. Dead and drained blades count towards the rack's hosts, so a group does not
-//! look healthy merely because the other host is away. A colocated group is degraded. It gets a newcomer on another
-//! host, as if it lacked a copy, and gives up one of the old copies only when the newcomer is whole.
+//! look healthy merely because the other host is away. A colocated group is degraded. It gets a rebuild target on another
+//! host, as if it lacked a copy, and gives up one of the old copies only when the rebuild target is whole.
 
 use crate::Rack;
 use crate::migrate::RULES_OF_PROTOCOL_2;

@@ -82,7 +82,7 @@ impl Ring<'_> {
 }
 
 fn blades_of(row: &GroupRow) -> Vec<PartId> {
-    row.copies().map(|life| life.part).collect()
+    row.copies().map(|incarnation| incarnation.part).collect()
 }
 
 impl Rack {

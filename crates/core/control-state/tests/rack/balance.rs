@@ -10,7 +10,7 @@ use fatewire_wire::*;
 /// Asks for the newest region to go this way.
 fn shift(rig: &Rig, way: Way) -> Command {
     let region = *rig.rack.view().regions.keys().last().unwrap();
-    Command::Balance { switch: rig.reign(), shift: Shift { region, neighbours: 90_000, way } }
+    Command::Balance { switch: rig.switch_epoch(), shift: Shift { region, neighbours: 90_000, way } }
 }
 
 fn newest(rig: &Rig) -> &[view::Extent] {
@@ -23,7 +23,7 @@ fn off_pipeline(rig: &Rig) -> Command {
 
 fn off_blade(rig: &Rig, to: &[&str]) -> Command {
     let from = rig.rack.view().groups[&newest(rig)[0].group].members[0].part;
-    shift(rig, Way::Blade { from, to: to.iter().map(|name| rig.life(name).part).collect() })
+    shift(rig, Way::Blade { from, to: to.iter().map(|name| rig.incarnation(name).part).collect() })
 }
 
 const ANY: [&str; 4] = ["m0", "m1", "m2", "m3"];
@@ -97,9 +97,9 @@ fn a_copy_does_not_move_to_its_mirror_s_host_or_into_the_room_for_rebuilding() {
     rig.create(NewRegion { bytes: 640 * GIB, ..region("filler", "unmirrored", &["m1"]) });
     rig.create(NewRegion { bytes: 64 * GIB, ..region("r", "mirrored", &[]) });
     let blades = rig.shown("r").blades;
-    let from = rig.life(blades.iter().find(|name| *name == "m0").expect("it has room")).part;
+    let from = rig.incarnation(blades.iter().find(|name| *name == "m0").expect("it has room")).part;
     for to in ["m1", "m2", "m3"] {
-        rig.refused(shift(&rig, Way::Blade { from, to: vec![rig.life(to).part] }), "none of those blades");
+        rig.refused(shift(&rig, Way::Blade { from, to: vec![rig.incarnation(to).part] }), "none of those blades");
     }
 }
 
@@ -108,20 +108,26 @@ fn a_copy_leaves_a_slow_disk_only_once_another_is_whole_and_never_while_it_is_th
     let mut rig = Rig::shaped(Shape::default());
     rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
     let off = |rig: &Rig, from: &str, to: &[&str]| {
-        shift(rig, Way::SlowDisk { from: rig.life(from).part, to: to.iter().map(|it| rig.life(it).part).collect() })
+        shift(
+            rig,
+            Way::SlowDisk {
+                from: rig.incarnation(from).part,
+                to: to.iter().map(|it| rig.incarnation(it).part).collect(),
+            },
+        )
     };
     rig.refused(off(&rig, "d0", &["d1"]), "no quicker blade");
     rig.ok(off(&rig, "d0", &["d1", "d2"]));
     let members = |rig: &Rig| rig.rack.view().groups[&newest(rig)[0].group].members.clone();
-    assert_eq!(members(&rig), ["d0", "d1"].map(|name| rig.life(name)));
+    assert_eq!(members(&rig), ["d0", "d1"].map(|name| rig.incarnation(name)));
     rig.finish_rebuilds();
-    assert_eq!(members(&rig), ["d1", "d2"].map(|name| rig.life(name)));
+    assert_eq!(members(&rig), ["d1", "d2"].map(|name| rig.incarnation(name)));
 
     rig.ok(off(&rig, "d1", &["d0"]));
     rig.kill(&["d2"]);
     rig.refused(off(&rig, "d1", &["d0"]), "cannot move now");
     rig.finish_rebuilds();
-    assert_eq!(members(&rig), ["d1", "d0"].map(|name| rig.life(name)), "the slow copy was the only current one");
+    assert_eq!(members(&rig), ["d1", "d0"].map(|name| rig.incarnation(name)), "the slow copy was the only current one");
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn nothing_enters_a_domain_between_a_stale_proposal_and_the_next() {
     let entries = [
         rig.adding(task("a", "complete", &["r"])),
         rig.adding(NewTask { group: Some("g".into()), ..task("b", "mirrored", &[]) }),
-        Command::AddTask { processor: rig.life("p1"), task: task("c", "mirrored", &[]) },
+        Command::AddTask { processor: rig.incarnation("p1"), task: task("c", "mirrored", &[]) },
         Command::Map { task: late.task, name: "elsewhere".into() },
         Command::Create(region("d", "mirrored", &["m0"])),
     ];
@@ -153,7 +153,7 @@ fn a_dead_processors_rows_go_at_once_and_its_group_mates_wait_for_their_notice()
     let mut rig = Rig::new();
     let grouped = |name| NewTask { group: Some("vm".into()), ..task(name, "mirrored", &[]) };
     let here = rig.add(grouped("here"));
-    rig.ok(Command::AddTask { processor: rig.life("p1"), task: grouped("there") });
+    rig.ok(Command::AddTask { processor: rig.incarnation("p1"), task: grouped("there") });
     rig.kill(&["p1"]);
     assert_eq!(rig.rack.view().tasks.keys().collect::<Vec<_>>(), [&here.task]);
     assert!(
@@ -161,14 +161,16 @@ fn a_dead_processors_rows_go_at_once_and_its_group_mates_wait_for_their_notice()
     );
     assert!(rig.status().tasks.iter().all(|task| task.state == TaskHealth::Failed));
     let fresh = rig.add(grouped("here"));
-    assert_ne!(rig.rack.view().tasks[&fresh.task].team, rig.rack.view().tasks[&here.task].team);
+    assert_ne!(rig.rack.view().tasks[&fresh.task].task_group, rig.rack.view().tasks[&here.task].task_group);
 }
 
 #[test]
 fn a_condemned_task_cannot_end_cleanly() {
     let mut rig = Rig::new();
     let id = rig.add(task("t", "mirrored", &[])).task;
-    rig.ok(Command::Condemn { tasks: vec![(id, Cause::Crashed("two\nlines".into())), (TaskId(999), Cause::Team(id))] });
+    rig.ok(Command::Condemn {
+        tasks: vec![(id, Cause::Crashed("two\nlines".into())), (TaskId(999), Cause::TaskGroup(id))],
+    });
     assert_eq!(rig.rack.view().tasks[&id].state, view::TaskState::Condemned(Cause::Crashed("two lines".into())));
     assert!(matches!(
         rig.refused(Command::EndTasks { tasks: vec![(id, TaskEnd::exited(0))] }, "declared"),

@@ -27,7 +27,7 @@ pub fn visited() -> (Rig, [MapId; 2]) {
 /// Whether every task would live, if these mappings were vouched for.
 pub fn spares(rig: &Rig, vouched: &[MapId]) -> bool {
     let mut rig = Rig::around(rig.rack.clone());
-    let (switch, view) = (rig.reign(), rig.rack.view());
+    let (switch, view) = (rig.switch_epoch(), rig.rack.view());
     let (&group, row) = view.groups.first_key_value().unwrap();
     let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 99, seq: 5 });
     let (last_mapping, vouched) = (MapId(view.last_id), vouched.to_vec());
@@ -37,7 +37,7 @@ pub fn spares(rig: &Rig, vouched: &[MapId]) -> bool {
 
 fn flush(rig: &mut Rig, through: Version) {
     let volumes = rig.rack.view().regions.keys().map(|volume| (*volume, through)).collect();
-    rig.ok(Command::Flushed { switch: rig.reign(), volumes });
+    rig.ok(Command::Flushed { switch: rig.switch_epoch(), volumes });
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn a_task_that_left_before_the_last_restart_was_judged_then() {
     let (mut rig, [stayer, _]) = visited();
     let (&group, row) = rig.rack.view().groups.first_key_value().unwrap();
     let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 50, seq: 5 });
-    rig.ok(Command::Settle { switch: rig.reign(), group, epoch, members, floor, lost_writes: Vec::new() });
+    rig.ok(Command::Settle { switch: rig.switch_epoch(), group, epoch, members, floor, lost_writes: Vec::new() });
     assert!(spares(&rig, &[stayer]));
     visit(&mut rig);
     assert!(!spares(&rig, &[stayer]));
@@ -68,7 +68,7 @@ fn a_task_that_a_restart_condemned_is_not_held_against_later_ones() {
     let (&group, row) = rig.rack.view().groups.first_key_value().unwrap();
     let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 50, seq: 5 });
     let task = rig.rack.view().mappings[&stayer].task;
-    rig.ok(Command::Settle { switch: rig.reign(), group, epoch, members, floor, lost_writes: vec![task] });
+    rig.ok(Command::Settle { switch: rig.switch_epoch(), group, epoch, members, floor, lost_writes: vec![task] });
     let now = rig.rack.view().version;
     flush(&mut rig, now);
     rig.crash(task);

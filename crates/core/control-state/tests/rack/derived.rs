@@ -17,7 +17,7 @@ fn ending(task: TaskId) -> Command {
 /// The survey that the switch would propose now.
 fn surveying(rig: &Rig) -> Command {
     let survey = Survey::of(rig.rack.view(), |id| rig.touches.iter().find(|touch| touch.mapping == id).copied());
-    Command::Survey { switch: rig.reign(), survey }
+    Command::Survey { switch: rig.switch_epoch(), survey }
 }
 
 fn writer(rig: &mut Rig, name: &str, region: &str) -> Admission {

@@ -40,7 +40,13 @@ fn counts(rig: &Rig) -> (u64, u64) {
 fn finish_moves(rig: &mut Rig) {
     while let Some((group, row)) = rig.rebuilding().pop() {
         assert!(rig.rack.view().groups.values().all(|row| row.members.len() == usize::from(row.replicas)));
-        rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default(), copied: 0 });
+        rig.ok(Command::Whole {
+            switch: rig.switch_epoch(),
+            group,
+            epoch: row.epoch,
+            floor: Position::default(),
+            copied: 0,
+        });
     }
 }
 
@@ -157,8 +163,11 @@ fn balancing_keeps_each_group_of_a_region_on_as_many_hosts() {
     let extents = rig.status().tasks[0].private.clone().unwrap().extents;
     assert_eq!(extents.iter().map(|it| it.blades.join(",")).collect::<Vec<_>>(), ["m0,m3,m1", "m0,m3,m4"]);
     let region = rig.rack.view().groups[&extents[0].group].region;
-    let way = Way::Blade { from: rig.life("m0").part, to: vec![rig.life("m5").part] };
-    rig.refused(Command::Balance { switch: rig.reign(), shift: Shift { region, neighbours: 1, way } }, "none of those");
+    let way = Way::Blade { from: rig.incarnation("m0").part, to: vec![rig.incarnation("m5").part] };
+    rig.refused(
+        Command::Balance { switch: rig.switch_epoch(), shift: Shift { region, neighbours: 1, way } },
+        "none of those",
+    );
 }
 
 #[test]
@@ -211,7 +220,13 @@ fn a_missing_copy_is_rebuilt_before_copies_are_separated() {
     rig.create(region("short", "mirrored", &["m2", "m3"]));
     rig.kill(&["m2"]);
     let (group, row) = rig.rebuilding().remove(0);
-    rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default(), copied: 0 });
+    rig.ok(Command::Whole {
+        switch: rig.switch_epoch(),
+        group,
+        epoch: row.epoch,
+        floor: Position::default(),
+        copied: 0,
+    });
     assert_eq!(rig.shown("short").extents[0].rebuilding_on.as_deref(), Some("m4"));
 }
 

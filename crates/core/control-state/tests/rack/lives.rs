@@ -11,11 +11,11 @@ use fatewire_wire::view::PartState;
 use fatewire_wire::*;
 
 fn promote(rig: &Rig, name: &str) -> Command {
-    Command::Promote { switch: rig.life(name), replacing: rig.reign(), urgent: true }
+    Command::Promote { switch: rig.incarnation(name), replacing: rig.switch_epoch(), urgent: true }
 }
 
 #[test]
-fn a_blade_rejoins_only_after_its_last_life_is_declared_and_no_old_process_comes_back() {
+fn a_blade_rejoins_only_after_its_last_incarnation_is_declared_and_no_old_process_comes_back() {
     let mut rig = Rig::new();
     let old = rig.joining("m9");
     let Reply::Joined(first) = rig.ok(Command::Join(old.clone())) else { panic!() };
@@ -44,21 +44,21 @@ fn the_last_request_of_a_dead_process_does_not_condemn_its_successor() {
     assert_eq!(state(&rig), PartState::Live);
 
     let restarted = rig.joining("m9");
-    rig.refused(Command::Join(restarted.clone()), "earlier life");
+    rig.refused(Command::Join(restarted.clone()), "earlier incarnation");
     rig.rack = decode(&encode(&rig.rack)).unwrap();
     assert!(matches!(rig.send(Command::Join(restarted)), Err(Refusal::Busy(_))));
     assert_eq!(state(&rig), PartState::Condemned(Verdict::Restarted));
 }
 
 #[test]
-fn a_promotion_ends_the_old_reign() {
+fn a_promotion_ends_the_old_switch_epoch() {
     let mut rig = Rig::new();
     let late = rig.declaring(rig.seeds(&["m0"]));
     rig.ok(promote(&rig, "s1"));
-    assert!(matches!(rig.refused(late, "reign 1"), Refusal::Fenced(_)));
+    assert!(matches!(rig.refused(late, "switch epoch 1"), Refusal::Fenced(_)));
     rig.refused(promote(&rig, "s0"), "declared dead");
     rig.join("s0").unwrap();
-    rig.refused(Command::Promote { switch: rig.life("s0"), replacing: SwitchEpoch(1), urgent: true }, "changed");
+    rig.refused(Command::Promote { switch: rig.incarnation("s0"), replacing: SwitchEpoch(1), urgent: true }, "changed");
     rig.refused(Command::Join(rig.joining("s2")), "2 switches");
 }
 
@@ -68,7 +68,7 @@ fn a_drained_switch_serves_only_when_no_other_can() {
     rig.ok(Command::Drain("s1".into()));
     rig.refused(Command::Drain("s0".into()), "other switch");
     rig.ok(Command::DeclareDead { part: "s0".into(), epoch: Epoch(1) });
-    assert!(rig.rack.view().reigning().is_none());
+    assert!(rig.rack.view().active_switch().is_none());
     rig.join("s0").unwrap();
     rig.refused(promote(&rig, "s1"), "drained");
     rig.ok(promote(&rig, "s0"));
@@ -76,7 +76,7 @@ fn a_drained_switch_serves_only_when_no_other_can() {
 }
 
 #[test]
-fn a_verdict_on_one_life_spares_the_next() {
+fn a_verdict_on_one_incarnation_spares_the_next() {
     let mut rig = Rig::new();
     rig.kill(&["m0"]);
     rig.join("m0").unwrap();
@@ -122,7 +122,7 @@ fn after_a_leap_nothing_is_granted_that_a_lost_log_could_have_granted() {
     rig.join("m0").unwrap();
     rig.join("s1").unwrap();
     rig.ok(promote(&rig, "s1"));
-    assert!(rig.life("m0").epoch.0 > 1_000_000 && rig.reign().0 > 1_000_000);
+    assert!(rig.incarnation("m0").epoch.0 > 1_000_000 && rig.switch_epoch().0 > 1_000_000);
     assert!(rig.add(task("t", "mirrored", &[])).task.0 > 1_000_000_000);
 }
 
@@ -138,7 +138,7 @@ fn status_is_not_healthy_while_the_switch_doubts_a_copy() {
     let doubting = |names: &[&str]| {
         Some(Health {
             serving: true,
-            suspects: names.iter().map(|name| rig.life(name).part).collect(),
+            suspects: names.iter().map(|name| rig.incarnation(name).part).collect(),
             ..Health::default()
         })
     };

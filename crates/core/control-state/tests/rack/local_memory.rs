@@ -19,7 +19,7 @@ fn rig(overcommits: bool) -> Rig {
 
 fn adding(rig: &Rig, on: &str, name: &str, mib: u64) -> Command {
     let task = NewTask { local_bytes: mib * MIB, ..task(name, "mirrored", &[]) };
-    Command::AddTask { processor: rig.life(on), task }
+    Command::AddTask { processor: rig.incarnation(on), task }
 }
 
 fn add(rig: &mut Rig, on: &str, name: &str, mib: u64) -> TaskId {
@@ -69,7 +69,11 @@ fn a_service_goes_where_there_is_room_and_a_restart_waits_for_some() {
     let detaching = |rig: &Rig, mib| {
         let (tenant, class) = (DEFAULT_TENANT.into(), Some("daemon".into()));
         let service = Box::new(NewService { tenant, class, local_bytes: mib * MIB, ..NewService::default() });
-        Command::AddService { processor: rig.life("p8"), caller: Account { uid: 1, gid: 1, groups: vec![] }, service }
+        Command::AddService {
+            processor: rig.incarnation("p8"),
+            caller: Account { uid: 1, gid: 1, groups: vec![] },
+            service,
+        }
     };
     let large = add(&mut rig, "p8", "large", 60);
     add(&mut rig, "p9", "small", 1);
@@ -82,5 +86,5 @@ fn a_service_goes_where_there_is_room_and_a_restart_waits_for_some() {
     rig.ok(Command::EndAttempts(vec![(placed.service, 0, Ending::Failed)]));
     assert!(rig.rack.view().services.is_empty());
     end(&mut rig, large);
-    assert_eq!(rig.rack.view().services[&placed.service].processor, rig.life("p8"));
+    assert_eq!(rig.rack.view().services[&placed.service].processor, rig.incarnation("p8"));
 }

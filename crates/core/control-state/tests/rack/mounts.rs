@@ -40,7 +40,7 @@ fn an_error_exit_is_clean_only_if_the_mount_outlives_it() {
         if task == late {
             rig.ok(Command::Condemn { tasks: vec![(mount, Cause::Crashed("SIGSEGV".into()))] });
         }
-        rig.ok(Command::Survey { switch: rig.reign(), survey: Survey::of(rig.rack.view(), |_| None) });
+        rig.ok(Command::Survey { switch: rig.switch_epoch(), survey: Survey::of(rig.rack.view(), |_| None) });
     }
     rig.crash(mount);
     assert!(!rig.rack.view().tasks.contains_key(&early) && rig.cause(late).is_some());

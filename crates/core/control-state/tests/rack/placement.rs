@@ -10,7 +10,12 @@ fn full_size() -> Shape {
 }
 
 fn links(rig: &Rig) -> BTreeSet<(PipelineId, PartId)> {
-    rig.rack.view().groups.values().flat_map(|row| row.copies().map(|life| (row.pipeline, life.part))).collect()
+    rig.rack
+        .view()
+        .groups
+        .values()
+        .flat_map(|row| row.copies().map(|incarnation| (row.pipeline, incarnation.part)))
+        .collect()
 }
 
 fn private(name: &str, private_pages: u64) -> NewTask {
@@ -49,7 +54,7 @@ fn grown(rig: &mut Rig, task: NewTask) -> Vec<Vec<PartId>> {
 }
 
 fn blades(rig: &Rig, group: GroupId) -> Vec<PartId> {
-    rig.rack.view().groups[&group].members.iter().map(|life| life.part).collect()
+    rig.rack.view().groups[&group].members.iter().map(|incarnation| incarnation.part).collect()
 }
 
 #[test]
@@ -59,7 +64,7 @@ fn no_blade_and_no_host_has_every_stripe_of_a_task_that_outlives_one() {
         let mut rig = Rig::shaped(Shape { memory, blades_per_host, pipelines, ..Shape::default() });
         for name in ["a", "b", "c"] {
             let stripes = grown(&mut rig, private(name, 4096));
-            let all: Vec<_> = (0..memory).map(|nth| rig.life(&format!("m{nth}")).part).collect();
+            let all: Vec<_> = (0..memory).map(|nth| rig.incarnation(&format!("m{nth}")).part).collect();
             for silent in all.chunks(if blades_per_host < memory { blades_per_host } else { 1 }) {
                 let is_clear = |blades: &Vec<PartId>| blades.iter().all(|blade| !silent.contains(blade));
                 assert!(stripes.iter().any(is_clear), "{memory} blades: {silent:?} has all of {stripes:?}");
@@ -93,7 +98,7 @@ fn a_death_gives_each_of_its_pipelines_one_new_link() {
     let mut rig = Rig::shaped(full_size());
     (0..320).for_each(|n| drop(rig.add(private(&format!("t{n}"), 1 << 16))));
     rig.kill(&["m0"]);
-    let targets: BTreeSet<_> = rig.rebuilding().into_iter().map(|(_, row)| row.newcomer).collect();
+    let targets: BTreeSet<_> = rig.rebuilding().into_iter().map(|(_, row)| row.rebuild_target).collect();
     assert_eq!(targets.len(), 4, "four pipelines rebuild to four blades at once");
     rig.finish_rebuilds();
     (320..640).for_each(|n| drop(rig.add(private(&format!("t{n}"), 1 << 16))));

@@ -108,7 +108,7 @@ fn a_tenant_sees_and_touches_only_its_own() {
     rig.refused(Command::Map { task: own, name: "secret".into() }, "has no region");
 
     let seeds = Seeds::default();
-    let failed = [(victim, Cause::Crashed(String::new())), (own, Cause::Team(victim))].into();
+    let failed = [(victim, Cause::Crashed(String::new())), (own, Cause::TaskGroup(victim))].into();
     assert_eq!(rig.rack.describe(&other, &seeds, &Domain { failed, ..Domain::default() }).tasks, []);
     let forbidden = [
         Command::Delete { name: named("secret"), durable: false },

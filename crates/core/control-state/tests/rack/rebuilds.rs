@@ -20,8 +20,8 @@ fn row(rig: &Rig, group: GroupId) -> GroupRow {
 }
 
 fn settling(rig: &Rig, group: GroupId, on: &[&str], lost_writes: Vec<TaskId>) -> Command {
-    let (members, floor) = (on.iter().map(|name| rig.life(name)).collect(), Position { term: 2, seq: 5 });
-    Command::Settle { switch: rig.reign(), group, epoch: row(rig, group).epoch, members, floor, lost_writes }
+    let (members, floor) = (on.iter().map(|name| rig.incarnation(name)).collect(), Position { term: 2, seq: 5 });
+    Command::Settle { switch: rig.switch_epoch(), group, epoch: row(rig, group).epoch, members, floor, lost_writes }
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn rebuilds_are_bounded_and_the_neediest_go_first() {
 }
 
 #[test]
-fn a_newcomer_that_dies_is_replaced_and_its_late_report_refused() {
+fn a_rebuild_target_that_dies_is_replaced_and_its_late_report_refused() {
     let mut rig = Rig::new();
     rig.create(region("r", "mirrored", &["m0", "m1"]));
     rig.kill(&["m0"]);
@@ -49,7 +49,13 @@ fn a_newcomer_that_dies_is_replaced_and_its_late_report_refused() {
     let victim = rig.shown("r").extents[0].rebuilding_on.clone().unwrap();
     rig.kill(&[&victim]);
     rig.refused(
-        Command::Whole { switch: rig.reign(), group, epoch: before.epoch, floor: Position::default(), copied: 0 },
+        Command::Whole {
+            switch: rig.switch_epoch(),
+            group,
+            epoch: before.epoch,
+            floor: Position::default(),
+            copied: 0,
+        },
         "changed",
     );
     rig.finish_rebuilds();
@@ -75,14 +81,20 @@ fn a_volume_waits_for_its_holder_and_takes_it_back() {
         rig.kill(&["d0"]);
         if settled {
             rig.ok(settling(&rig, group, &["d1"], Vec::new()));
-            assert_eq!(row(&rig, group).former, [rig.life("d0").part]);
+            assert_eq!(row(&rig, group).former, [rig.incarnation("d0").part]);
         }
         rig.ok(Command::Tick);
         assert_eq!((rig.rebuilding().len(), rig.shown("v").state), (0, RegionHealth::Degraded));
         rig.join("d0").unwrap();
-        assert_eq!((row(&rig, group).newcomer, rig.shown("v").state), (Some(rig.life("d0")), RegionHealth::Degraded));
+        assert_eq!(
+            (row(&rig, group).rebuild_target, rig.shown("v").state),
+            (Some(rig.incarnation("d0")), RegionHealth::Degraded)
+        );
         rig.finish_rebuilds();
-        assert_eq!((row(&rig, group).members, row(&rig, group).former), (vec![rig.life("d1"), rig.life("d0")], vec![]));
+        assert_eq!(
+            (row(&rig, group).members, row(&rig, group).former),
+            (vec![rig.incarnation("d1"), rig.incarnation("d0")], vec![])
+        );
     }
 }
 
@@ -91,7 +103,7 @@ fn a_volume_turns_to_a_third_blade_and_keeps_the_old_copy_until_it_is_whole() {
     let (mut rig, group) = with_volume();
     rig.kill(&["d0"]);
     rig.pass_time();
-    assert_eq!((row(&rig, group).newcomer, row(&rig, group).members.len()), (Some(rig.life("d2")), 2));
+    assert_eq!((row(&rig, group).rebuild_target, row(&rig, group).members.len()), (Some(rig.incarnation("d2")), 2));
     rig.refused(Command::Remove("d0".into()), "volume v");
     rig.finish_rebuilds();
     assert_eq!((rig.shown("v").state, rig.shown("v").blades.join(",")), (RegionHealth::Healthy, "d1,d2".into()));

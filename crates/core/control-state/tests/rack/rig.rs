@@ -91,7 +91,7 @@ impl Rig {
         for (letter, count) in [("s", 2), ("p", shape.processors), ("m", shape.memory), ("d", shape.storage)] {
             (0..count).for_each(|number| drop(rig.join(&format!("{letter}{number}")).unwrap()));
         }
-        rig.ok(Command::Promote { switch: rig.life("s0"), replacing: SwitchEpoch(0), urgent: false });
+        rig.ok(Command::Promote { switch: rig.incarnation("s0"), replacing: SwitchEpoch(0), urgent: false });
         rig
     }
 
@@ -105,7 +105,9 @@ impl Rig {
         self.serial += 1;
         let (id, mut notices) = (RequestId { client: 1, serial: self.serial }, Notices::new());
         let mut declared = None;
-        let hear = |ruling: fatewire_control_state::Ruling| (notices, declared) = (ruling.notices, ruling.declared);
+        let hear = |early_verdict: fatewire_control_state::EarlyVerdict| {
+            (notices, declared) = (early_verdict.notices, early_verdict.declared)
+        };
         let (outcome, update) = self.rack.apply_notifying(self.serial, id, sender, command, hear);
         assert!(declared.is_none_or(|(early, version)| early == id && outcome == Ok(Reply::Done(version))));
         for change in &update.changes {
@@ -170,12 +172,12 @@ impl Rig {
         self.send_as(&Identity::Part(name.to_owned()), Command::Join(self.joining(name)))
     }
 
-    pub fn life(&self, name: &str) -> Incarnation {
+    pub fn incarnation(&self, name: &str) -> Incarnation {
         let (part, row) = self.rack.view().part_named(name).unwrap();
         Incarnation { part, epoch: row.epoch }
     }
 
-    pub fn reign(&self) -> SwitchEpoch {
+    pub fn switch_epoch(&self) -> SwitchEpoch {
         self.rack.view().active.unwrap().epoch
     }
 
@@ -185,7 +187,7 @@ impl Rig {
     }
 
     pub fn adding(&self, task: NewTask) -> Command {
-        Command::AddTask { processor: self.life("p0"), task }
+        Command::AddTask { processor: self.incarnation("p0"), task }
     }
 
     #[track_caller]
@@ -200,7 +202,10 @@ impl Rig {
     }
 
     pub fn seeds(&self, parts: &[&str]) -> Seeds {
-        Seeds { parts: parts.iter().map(|name| (self.life(name), Verdict::LinkClosed)).collect(), ..Seeds::default() }
+        Seeds {
+            parts: parts.iter().map(|name| (self.incarnation(name), Verdict::LinkClosed)).collect(),
+            ..Seeds::default()
+        }
     }
 
     /// The declaration that the switch would propose now.
@@ -215,7 +220,7 @@ impl Rig {
         self.touches.iter().filter(current).for_each(|touch| *edges.entry(touch.mapping).or_insert(0) |= touch.edge.0);
         let held = Domain::of(view, &seeds, |id, _| Edge(edges.get(&id).copied().unwrap_or(0)));
         let proposal = Proposal { seeds, held, touches: self.touches.clone(), silent_for: Default::default() };
-        Command::Declare { switch: self.reign(), proposal }
+        Command::Declare { switch: self.switch_epoch(), proposal }
     }
 
     #[track_caller]
@@ -236,7 +241,7 @@ impl Rig {
     }
 
     pub fn rebuilding(&self) -> Vec<(GroupId, GroupRow)> {
-        let groups = self.rack.view().groups.iter().filter(|(_, row)| row.newcomer.is_some());
+        let groups = self.rack.view().groups.iter().filter(|(_, row)| row.rebuild_target.is_some());
         groups.map(|(id, row)| (*id, row.clone())).collect()
     }
 
@@ -244,7 +249,7 @@ impl Rig {
     pub fn finish_rebuilds(&mut self) {
         while let Some((group, row)) = self.rebuilding().pop() {
             self.ok(Command::Whole {
-                switch: self.reign(),
+                switch: self.switch_epoch(),
                 group,
                 epoch: row.epoch,
                 floor: Position::default(),

@@ -7,7 +7,7 @@ use fatewire_wire::*;
 
 fn detach(rig: &mut Rig, service: NewService) -> Outcome {
     let caller = Account { uid: 1000, gid: 1000, groups: Vec::new() };
-    rig.send(Command::AddService { processor: rig.life("p0"), caller, service: Box::new(service) })
+    rig.send(Command::AddService { processor: rig.incarnation("p0"), caller, service: Box::new(service) })
 }
 
 fn service(tenant: &str) -> NewService {

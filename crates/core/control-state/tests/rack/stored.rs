@@ -23,15 +23,15 @@ fn fixture(format: u32) -> (Vec<Command>, Rack) {
 
 /// One command of each kind.
 fn commands(spec: Spec) -> Vec<Command> {
-    let life = Incarnation { part: PartId(1), epoch: Epoch(2) };
+    let incarnation = Incarnation { part: PartId(1), epoch: Epoch(2) };
     let (switch, group, epoch, id, mapping) = (SwitchEpoch(3), GroupId(4), Epoch(5), TaskId(6), MapId(7));
     let (floor, region_id, name) = (Position { term: 8, seq: 9 }, RegionId(10), || "name".to_owned());
     let (kind, address) = (PartKind::Storage, ([127, 0, 0, 1], 11).into());
-    let failed = [(id, Cause::Hurt(region_id, life.part))].into();
+    let failed = [(id, Cause::Hurt(region_id, incarnation.part))].into();
     let proposal = Proposal {
-        seeds: Seeds { parts: [(life, Verdict::Operator)].into(), tasks: [(id, Cause::Quota(name()))].into() },
+        seeds: Seeds { parts: [(incarnation, Verdict::Operator)].into(), tasks: [(id, Cause::Quota(name()))].into() },
         held: Domain {
-            hurt: [(region_id, life.part)].into(),
+            hurt: [(region_id, incarnation.part)].into(),
             broken: [(region_id, Break::Tainted(id))].into(),
             failed,
         },
@@ -51,17 +51,17 @@ fn commands(spec: Spec) -> Vec<Command> {
             capacity: 16,
             overcommits: false,
         }),
-        Command::Promote { switch: life, replacing: switch, urgent: true },
+        Command::Promote { switch: incarnation, replacing: switch, urgent: true },
         Command::Declare { switch, proposal },
         Command::Whole { switch, group, epoch, floor, copied: 0 },
-        Command::Settle { switch, group, epoch, members: vec![life], floor, lost_writes: vec![id] },
-        Command::AddTask { processor: life, task: task("t", "process", &["r"]) },
+        Command::Settle { switch, group, epoch, members: vec![incarnation], floor, lost_writes: vec![id] },
+        Command::AddTask { processor: incarnation, task: task("t", "process", &["r"]) },
         Command::Map { task: id, name: name() },
         Command::Unmap { task: id, mapping },
         Command::Grow { task: id, pages: 17, lanes: 4 },
         Command::Condemn { tasks: vec![(id, Cause::Crashed(name()))] },
         Command::EndTasks { tasks: vec![(id, TaskEnd::exited(-1))] },
-        Command::AddService { processor: life, caller: Account { uid: 18, gid: 19, groups: vec![20] }, service },
+        Command::AddService { processor: incarnation, caller: Account { uid: 18, gid: 19, groups: vec![20] }, service },
         Command::EndAttempts(vec![(ServiceId(21), 22, Ending::FailedEarly)]),
         Command::RemoveService { tenant: "tenant".into(), name: name() },
         Command::SetUser { tenant: name(), user: None },
@@ -117,7 +117,7 @@ fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_claimants() {
 
     let mut rig = Rig::around(rack);
     let (region, [from, to]) =
-        (*rig.rack.view().regions.keys().last().unwrap(), ["m0", "m2"].map(|name| rig.life(name).part));
+        (*rig.rack.view().regions.keys().last().unwrap(), ["m0", "m2"].map(|name| rig.incarnation(name).part));
     rig.refused(shift(region, Way::Blade { from, to: vec![to] }), "placed");
     claim(&mut rig);
     assert_ne!(rig.rack.view().part_named("m3").unwrap().1.state, view::PartState::Live);

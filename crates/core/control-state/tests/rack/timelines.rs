@@ -61,7 +61,13 @@ fn a_rebuild_reports_the_data_that_it_copied() {
     rig.create(NewRegion { bytes: GIB, ..region("r", "mirrored", &["m0", "m1"]) });
     rig.kill(&["m0"]);
     let (group, row) = rig.rebuilding().pop().unwrap();
-    rig.ok(Command::Whole { switch: rig.reign(), group, epoch: row.epoch, floor: Position::default(), copied: 512 });
+    rig.ok(Command::Whole {
+        switch: rig.switch_epoch(),
+        group,
+        epoch: row.epoch,
+        floor: Position::default(),
+        copied: 512,
+    });
     let cause = rig.events(EventKind::Rebuilt).pop().unwrap().cause;
     assert_eq!(cause, "1 mirror group got a new copy, for which 2.0 MiB of data was copied");
 }

@@ -20,7 +20,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
     let (blade, class) = (*BLADES.choose(random)?, *CLASSES.choose(random)?);
     let part = *[blade, blade, blade, "p0", "p1"].choose(random)?;
     let (some_task, some_group) = (view.tasks.keys().choose(random).copied(), view.groups.iter().choose(random));
-    let (switch, floor) = (rig.reign(), Position::default());
+    let (switch, floor) = (rig.switch_epoch(), Position::default());
     Some(match random.random_range(0..24) {
         0 | 1 => {
             let (bytes, durable) = (random.random_range(1..3 * MIB), random.random_bool(0.3));
@@ -31,7 +31,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
         4..=6 => {
             let (group, private_pages) = (random.random_bool(0.3).then(|| "g".into()), random.random_range(0..300));
             let task = NewTask { name: None, group, private_pages, ..task("", class, &[]) };
-            Command::AddTask { processor: rig.life(["p0", "p1"].choose(random)?), task }
+            Command::AddTask { processor: rig.incarnation(["p0", "p1"].choose(random)?), task }
         }
         7 | 8 => Command::Map { task: some_task?, name },
         9 => Command::Grow { task: some_task?, pages: random.random_range(0..600), lanes: 4 },
@@ -44,7 +44,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
         }
         12 => rig.declaring(rig.seeds(&[part])),
         13 => rig.declaring(Seeds { tasks: [(some_task?, Cause::Crashed(String::new()))].into(), ..Seeds::default() }),
-        14..=16 if view.alive(rig.life(part)).is_none() => Command::Join(rig.joining(part)),
+        14..=16 if view.alive(rig.incarnation(part)).is_none() => Command::Join(rig.joining(part)),
         17 => [Command::Drain, Command::Undrain, Command::Undrain].choose(random)?(part.into()),
         18 | 19 => {
             let (group, row) = rig.rebuilding().choose(random)?.clone();
@@ -52,7 +52,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
         }
         20 => {
             let (group, row) = some_group?;
-            let members = row.members.iter().filter_map(|life| view.life(life.part)).collect();
+            let members = row.members.iter().filter_map(|incarnation| view.incarnation(incarnation.part)).collect();
             Command::Settle { switch, group: *group, epoch: row.epoch, members, floor, lost_writes: Vec::new() }
         }
         21 => {
@@ -75,17 +75,21 @@ fn check_rows(view: &View) {
     }
     assert_eq!(view.groups.len(), view.regions.values().map(|region| region.extents.len()).sum::<usize>());
     for group in view.groups.values() {
-        let parts: BTreeSet<_> = group.members.iter().map(|life| life.part).collect();
+        let parts: BTreeSet<_> = group.members.iter().map(|incarnation| incarnation.part).collect();
         assert!((1..=group.replicas.into()).contains(&parts.len()) && parts.len() == group.members.len(), "{group:?}");
-        assert!(group.floor.is_some() || group.members.iter().all(|life| view.alive(*life).is_some()));
-        assert!(group.newcomer.is_none_or(|life| view.alive(life).is_some() && !group.members.contains(&life)));
+        assert!(group.floor.is_some() || group.members.iter().all(|incarnation| view.alive(*incarnation).is_some()));
+        assert!(
+            group
+                .rebuild_target
+                .is_none_or(|incarnation| view.alive(incarnation).is_some() && !group.members.contains(&incarnation))
+        );
         assert!(group.former.iter().all(|part| !parts.contains(part)));
     }
     for mapping in view.mappings.values() {
         assert!(view.regions.contains_key(&mapping.region));
         assert!(!matches!(view.tasks[&mapping.task].state, TaskState::Failed(_)));
     }
-    assert!(view.tasks.values().all(|task| view.life(task.processor).is_some()));
+    assert!(view.tasks.values().all(|task| view.incarnation(task.processor).is_some()));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::favours::Favours;
 use crate::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
 use fatewire_port::Marks;
-use fatewire_port::gate::Gate;
+use fatewire_port::control_page::ControlPage;
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::untrusted;
@@ -24,7 +24,7 @@ use std::time::Duration;
 /// Connections that have no task, and await none. Beyond this the oldest is closed, so strangers lock nobody out.
 const STRANGERS_MAX: usize = 1024;
 
-/// Descriptors that are kept for links, and those that each client may need: its socket, its process, and its gate
+/// Descriptors that are kept for links, and those that each client may need: its socket, its process, and its control page
 /// or its channel for favours.
 const DESCRIPTORS_RESERVED: u64 = 256;
 const DESCRIPTORS_PER_CLIENT: u64 = 3;
@@ -38,7 +38,7 @@ struct Client {
     /// Signals go through this, so that they never reach a later process with the same pid. Before Linux 6.5
     /// there is none, and no `run` either, whose pagers are what needs chasing.
     process: Option<OwnedFd>,
-    /// Its gate or its latest marks, until that has been sent.
+    /// Its control page or its latest marks, until that has been sent.
     shared: Option<OwnedFd>,
     has_task: bool,
 }
@@ -188,8 +188,8 @@ impl Host for Clients {
         Ok(())
     }
 
-    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String> {
-        self.share(client, Gate::create(maps))
+    fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String> {
+        self.share(client, ControlPage::create(maps))
     }
 
     fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String> {

@@ -160,8 +160,8 @@ fn look_up(user: &User) -> io::Result<Account> {
     Ok(Account { uid: found.uid.into(), gid: found.gid.into(), groups: groups.into_iter().map(Into::into).collect() })
 }
 
-/// Reaps the attempts of this process's earlier life, and says whether any is left. They are the children of the main
-/// thread, and this life's are those of other threads.
+/// Reaps the attempts of this process's earlier incarnation, and says whether any is left. They are the children of the main
+/// thread, and this incarnation's are those of other threads.
 pub(super) fn reap_inherited() -> bool {
     let own_children = WaitOptions::from_bits_retain(nix::libc::__WNOTHREAD.cast_unsigned());
     process::wait(WaitOptions::NOHANG | own_children).is_ok()

@@ -55,7 +55,7 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
-/// Runs one life of the processor blade `name` on the calling thread.
+/// Runs one incarnation of the processor blade `name` on the calling thread.
 pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit, Error> {
     let (part, authority) = (config.part(name)?, config.authority()?);
     let links = Listener::bind(part.bind).map_err(|error| Error::Listen(part.bind.to_string(), error))?;
@@ -124,7 +124,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit
     }
 }
 
-/// Listens for any local user, in place of the socket of an earlier life.
+/// Listens for any local user, in place of the socket of an earlier incarnation.
 fn listen(path: &Path) -> io::Result<PacketListener> {
     fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
     let listener = socket::shortened(path, PacketListener::bind)?;

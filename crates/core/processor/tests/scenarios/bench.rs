@@ -1,7 +1,7 @@
 //! One processor between a scripted controller, a scripted switch and scripted clients.
 
 use fatewire_port::Marks;
-use fatewire_port::gate::Gate;
+use fatewire_port::control_page::ControlPage;
 use fatewire_processor::{ClientId, Host, Local, Processor, Signal};
 use fatewire_wire::command::*;
 use fatewire_wire::controller::{FromController, RequestId, ToController};
@@ -18,8 +18,8 @@ const SWITCH: Incarnation = Incarnation { part: PartId(2), epoch: Epoch(1) };
 
 #[derive(Default)]
 pub struct Machinery {
-    pub gates: BTreeMap<ClientId, Gate>,
-    /// Each message, with how many gates were still open when it was sent.
+    pub control_pages: BTreeMap<ClientId, ControlPage>,
+    /// Each message, with how many control pages were still open when it was sent.
     pub sent: Vec<(ClientId, FromProcessor, usize)>,
     pub signals: Vec<(ClientId, Signal)>,
 }
@@ -29,8 +29,8 @@ impl Host for Machinery {
         if credential == tenant.as_bytes() { Ok(()) } else { Err("wrong credential".into()) }
     }
 
-    fn new_gate(&mut self, client: ClientId, maps: &[Attachment]) -> Result<Gate, String> {
-        Ok(self.gates.entry(client).or_insert_with(|| Gate::on_heap(maps)).clone())
+    fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String> {
+        Ok(self.control_pages.entry(client).or_insert_with(|| ControlPage::on_heap(maps)).clone())
     }
 
     fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
@@ -46,7 +46,11 @@ impl Host for Machinery {
     }
 
     fn send(&mut self, client: ClientId, message: FromProcessor) {
-        let open = self.gates.values().filter(|gate| gate.state() == fatewire_port::gate::State::Open).count();
+        let open = self
+            .control_pages
+            .values()
+            .filter(|control_page| control_page.state() == fatewire_port::control_page::State::Open)
+            .count();
         self.sent.push((client, message, open));
     }
 
@@ -94,11 +98,11 @@ pub fn part(name: &str, kind: PartKind, state: PartState) -> Option<PartRow> {
 }
 
 pub fn task_row(id: u64, state: TaskState) -> Change {
-    Change::Task(TaskId(id), Some(TaskRow { processor: ME.part, team: None, state, mounts: Vec::new() }))
+    Change::Task(TaskId(id), Some(TaskRow { processor: ME.part, task_group: None, state, mounts: Vec::new() }))
 }
 
-pub fn promotion(reign: u32) -> Change {
-    Change::Active(Active { switch: SWITCH, epoch: SwitchEpoch(reign), lease_changes: 0 })
+pub fn promotion(switch_epoch: u32) -> Change {
+    Change::Active(Active { switch: SWITCH, epoch: SwitchEpoch(switch_epoch), lease_changes: 0 })
 }
 
 /// Task `id` has mapping `id + 1`.
@@ -117,7 +121,7 @@ pub fn admitted(id: u64) -> Outcome {
 }
 
 impl Bench {
-    /// A processor that has joined, and reported to the switch of reign one.
+    /// A processor that has joined, and reported to the switch of switch epoch one.
     pub fn new() -> Self {
         let (name, address) = (String::from("proc"), SocketAddr::from(([127, 0, 0, 1], 1)));
         let controller = Endpoint { name: "ctl".into(), address, lane: Lane::Control };
@@ -219,16 +223,16 @@ impl Bench {
     }
 
     /// Opens task `id` for client `id`.
-    pub fn open(&mut self, id: u64, kind: TaskKind) -> Gate {
+    pub fn open(&mut self, id: u64, kind: TaskKind) -> ControlPage {
         self.ask_to_open(id, kind, "ann");
         let (request, _) = self.proposal();
         self.settle(request, admitted(id));
         self.processor.host().sent.clear();
-        self.gate(id)
+        self.control_page(id)
     }
 
-    pub fn gate(&mut self, client: u64) -> Gate {
-        self.processor.host().gates[&ClientId(client)].clone()
+    pub fn control_page(&mut self, client: u64) -> ControlPage {
+        self.processor.host().control_pages[&ClientId(client)].clone()
     }
 
     /// What clients have been sent since the last look.

@@ -3,7 +3,7 @@
 mod bench;
 
 use bench::*;
-use fatewire_port::gate::{MAPPINGS_PER_TASK_MAX, Pass, State};
+use fatewire_port::control_page::{MAPPINGS_PER_TASK_MAX, Pass, State};
 use fatewire_processor::{ClientId, Signal};
 use fatewire_wire::command::TaskKind::{Library, Run};
 use fatewire_wire::command::{Admission, Attachment, Command, Refusal, Reply, TaskEnd};
@@ -49,15 +49,15 @@ fn a_hold_is_confirmed_only_once_every_program_is_frozen_for_that_hold() {
 }
 
 #[test]
-fn every_gate_shuts_before_anyone_is_woken_and_a_second_notice_changes_nothing() {
+fn every_control_page_shuts_before_anyone_is_woken_and_a_second_notice_changes_nothing() {
     let mut bench = Bench::new();
-    let gates = [10, 20, 30].map(|id| bench.open(id, Library));
+    let control_pages = [10, 20, 30].map(|id| bench.open(id, Library));
     bench.update([10, 20, 30].map(|id| task_row(id, TaskState::Failed("first".into()))).into());
     let open_at_each_ring: Vec<_> = bench.processor.host().sent.drain(..).map(|(.., open)| open).collect();
     assert_eq!(open_at_each_ring, [0, 0, 0]);
 
     bench.switch_says(&notice(&[10, 20, 30]));
-    assert_eq!((bench.heard(), gates[0].cause()), (vec![], "first".into()));
+    assert_eq!((bench.heard(), control_pages[0].cause()), (vec![], "first".into()));
     bench.pass(SECOND);
     assert_eq!(ended(&bench.proposal().1), [10, 20, 30], "one command confirms them all");
 }
@@ -72,7 +72,7 @@ fn a_hold_or_a_notice_that_overtakes_an_admission_still_reaches_the_task() {
     bench.switch_says(&notice(&[20]));
     bench.settle(requests[0].0, admitted(10));
     bench.settle(requests[1].0, admitted(20));
-    assert_eq!((bench.gate(10).state(), bench.gate(20).state()), (State::Held(1), State::Failed));
+    assert_eq!((bench.control_page(10).state(), bench.control_page(20).state()), (State::Held(1), State::Failed));
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_new_switch_hears_the_touches_of_a_crashed_task_and_the_old_one_is_shut_out(
     let touches = vec![Touch { mapping: MapId(11), generation: Generation(4), edge: Edge::WROTE }];
     assert_eq!(bench.reported()[0], ToSwitch::Report { processor: ME, switch: SwitchEpoch(2), touches });
     let cell = alive.cell(MapId(21)).unwrap();
-    assert_eq!(alive.pass(cell, Generation(0), Edge::READ, SwitchEpoch(1)), Pass::OtherReign);
+    assert_eq!(alive.pass(cell, Generation(0), Edge::READ, SwitchEpoch(1)), Pass::OtherSwitchEpoch);
     assert_eq!(bench.heard(), [(20, FromProcessor::Ring)]);
 }
 
@@ -124,9 +124,9 @@ fn a_client_that_leaves_during_its_admission_ends_cleanly() {
 #[test]
 fn a_close_without_a_majority_is_refused_in_time_and_recorded_later() {
     let mut bench = Bench::new();
-    let gate = bench.open(10, Library);
+    let control_page = bench.open(10, Library);
     bench.say(10, FromTask::Call(Call::Close(7)));
-    assert_eq!(gate.state(), State::Ended);
+    assert_eq!(control_page.state(), State::Ended);
     bench.pass(4 * SECOND);
     assert!(matches!(bench.heard().last(), Some((10, FromProcessor::Answer(Err(Refusal::NoMajority(_)))))));
     bench.vanish(10);
@@ -150,7 +150,7 @@ fn a_close_that_loses_to_a_declaration_says_so() {
 #[test]
 fn a_close_with_the_status_of_a_failure_cannot_be_taken_for_a_confirmed_notice() {
     let mut bench = Bench::new();
-    let _gates = [10, 20].map(|id| bench.open(id, Library));
+    let _control_pages = [10, 20].map(|id| bench.open(id, Library));
     bench.switch_says(&notice(&[20]));
     bench.say(10, FromTask::Call(Call::Close(123)));
     let tasks = vec![(TaskId(20), TaskEnd::Confirmed), (TaskId(10), TaskEnd::exited(123))];
@@ -180,7 +180,7 @@ fn a_task_that_fails_alone_may_exit_at_once_and_a_crowd_leaves_in_turn() {
     let crowd: Vec<_> = ids.iter().map(|id| bench.open(*id, Library)).collect();
     bench.switch_says(&notice(&[5]));
     bench.switch_says(&notice(&ids));
-    let waits: Vec<_> = crowd.iter().map(|gate| gate.teardown().since(bench.now)).collect();
+    let waits: Vec<_> = crowd.iter().map(|control_page| control_page.teardown().since(bench.now)).collect();
     assert_eq!(alone.teardown(), bench.now);
     assert!(waits[0] >= SECOND / 20 && waits.is_sorted_by(|one, next| one < next) && waits[1999] <= SECOND);
 }
@@ -199,9 +199,9 @@ fn a_few_tasks_make_way_for_those_of_processors_on_the_same_cores() {
     let mut bench = Bench::new();
     bench.processor.share_host(32, 4);
     let ids = [10, 20, 30, 40, 50, 60];
-    let gates = ids.map(|id| bench.open(id, Library));
+    let control_pages = ids.map(|id| bench.open(id, Library));
     bench.switch_says(&notice(&ids));
-    assert!(gates.iter().all(|gate| gate.teardown().since(bench.now) >= SECOND / 25));
+    assert!(control_pages.iter().all(|control_page| control_page.teardown().since(bench.now) >= SECOND / 25));
 }
 
 #[test]
@@ -217,21 +217,21 @@ fn crashes_gather_while_a_batch_is_with_the_controller() {
 #[test]
 fn a_lease_counts_from_the_beat_and_wakes_only_a_pager_that_may_have_frozen() {
     let mut bench = Bench::new();
-    let (gate, asked) = (bench.open(10, Run), bench.now);
+    let (control_page, asked) = (bench.open(10, Run), bench.now);
     bench.pass(SECOND / 10);
     bench.switch_says(&ToProcessor::Lease { asked, length: SECOND });
-    assert_eq!((gate.lease(), bench.heard()), (asked + SECOND, vec![(10, FromProcessor::Ring)]));
+    assert_eq!((control_page.lease(), bench.heard()), (asked + SECOND, vec![(10, FromProcessor::Ring)]));
     bench.switch_says(&ToProcessor::Lease { asked: bench.now, length: SECOND });
-    assert_eq!((gate.lease(), bench.heard()), (bench.now + SECOND, vec![]));
+    assert_eq!((control_page.lease(), bench.heard()), (bench.now + SECOND, vec![]));
 }
 
 #[test]
 fn a_processor_that_learns_of_its_death_tells_every_task_first() {
     let mut bench = Bench::new();
-    let gate = bench.open(10, Library);
+    let control_page = bench.open(10, Library);
     bench.update(vec![Change::Part(ME.part, part("proc", PartKind::Processor, PartState::Dead))]);
     assert_eq!((bench.processor.exit(), bench.heard()), (Some(Exit::Fenced), vec![(10, FromProcessor::Ring)]));
-    assert_eq!(gate.cause(), "its processor blade proc was declared dead");
+    assert_eq!(control_page.cause(), "its processor blade proc was declared dead");
 }
 
 #[test]
@@ -248,13 +248,13 @@ fn a_tenant_neither_opens_nor_sees_nor_stops_another_tenants_task() {
     let mut bench = Bench::new();
     bench.ask_to_open(5, Library, "bob");
     assert!(matches!(bench.heard()[..], [(5, FromProcessor::Answer(Err(Refusal::Invalid(_))))]));
-    let gate = bench.open(10, Library);
+    let control_page = bench.open(10, Library);
     for (link, tenant, visible, state) in [(LinkId(90), "bob", 0, State::Open), (LinkId(91), "ann", 1, State::Ended)] {
         bench.event(Event::Accepted(link, Identity::Tenant(tenant.into())));
         bench.event(Event::Frame(link, &encode(&Question::Tasks)));
         assert!(matches!(&bench.take(link)[..], [processor::Answer::Tasks(tasks)] if tasks.len() == visible));
         bench.event(Event::Frame(link, &encode(&Question::Stop(TaskId(10), None))));
-        assert_eq!(gate.state(), state);
+        assert_eq!(control_page.state(), state);
     }
     let (request, _) = bench.proposal();
     bench.settle(request, Ok(Reply::Done(Version(1))));
@@ -263,7 +263,7 @@ fn a_tenant_neither_opens_nor_sees_nor_stops_another_tenants_task() {
 }
 
 #[test]
-fn a_first_private_region_needs_a_cell_of_the_gate_like_any_mapping() {
+fn a_first_private_region_needs_a_cell_of_the_control_page_like_any_mapping() {
     let mut bench = Bench::new();
     let Ok(Reply::Admitted(admission)) = admitted(10) else { unreachable!() };
     let attachment = |id| Attachment { mapping: MapId(id), ..admission.private.clone().unwrap() };

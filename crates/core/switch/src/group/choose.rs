@@ -16,7 +16,7 @@ use fatewire_wire::{Incarnation, MapId, Position, Version};
 pub struct Remembered {
     pub confirmed: u64,
     pub flushed: u64,
-    /// Later writes are an earlier reign's. They are in no ledger that it has, so must not be sent again.
+    /// Later writes are an earlier switch epoch's. They are in no retry table that it has, so must not be sent again.
     pub sequenced: u64,
 }
 
@@ -49,7 +49,7 @@ pub fn choose(answers: &[Position], members: usize, floor: Position, remembered:
     let everyone = answers.len() == members;
     let never_served = floor == Position::default();
     let current = |best: &Position| *best >= floor && remembered.is_none_or(|past| best.seq >= past.flushed);
-    // A copy that is just what this switch served beats one with an earlier reign's writes, which it never confirmed.
+    // A copy that is just what this switch served beats one with an earlier switch epoch's writes, which it never confirmed.
     let served = |it: &Position| remembered.is_some_and(|past| (past.confirmed..=past.sequenced).contains(&it.seq));
     let Some(winner) = answers.iter().copied().filter(current).max_by_key(|it| (served(it), *it)) else {
         return Choice::Wait(if everyone { OUTDATED } else { ABSENT });

@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 /// What is known of the disks of members that are away.
 #[derive(Clone, Copy, Default)]
 pub enum Absentees {
-    /// They have been away for all of this reign, and may have more or less than the others.
+    /// They have been away for all of this switch epoch, and may have more or less than the others.
     #[default]
     Unknown,
     Level,
@@ -88,7 +88,7 @@ impl Group {
     pub(super) fn settled(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
         let settled = self.is_complete();
         if !settled {
-            let members = self.intact().map(|holder| holder.life).collect();
+            let members = self.intact().map(|holder| holder.incarnation).collect();
             self.commit(turn, Commit::Settle { members, floor: self.floor(), exposed: None });
         }
         settled

@@ -93,9 +93,9 @@ impl Group {
 
     /// Avoids the blades that any group of the pipeline has found late, so that no reader waits for each to find out.
     fn follow_avoidance(&mut self, turn: &Turn<'_, impl Io<Mail>>) {
-        for Replica { life, punctuality, .. } in &mut self.replicas {
+        for Replica { incarnation, punctuality, .. } in &mut self.replicas {
             if punctuality.health != Health::Silent {
-                let is_avoided = turn.shared.blades.is_avoided(*life, turn.now);
+                let is_avoided = turn.shared.blades.is_avoided(*incarnation, turn.now);
                 punctuality.health = if is_avoided { Health::Late } else { Health::Prompt };
             }
         }
@@ -110,13 +110,14 @@ impl Group {
     /// How each member of a volume has lagged since the last call. The source of a rebuild has reason to.
     pub(super) fn take_lags(&mut self) -> Vec<(Incarnation, Lag)> {
         let counts = self.durable() && self.rebuild.is_none();
-        let lags = self.replicas.iter_mut().map(|replica| (replica.life, std::mem::take(&mut replica.punctuality.lag)));
+        let lags =
+            self.replicas.iter_mut().map(|replica| (replica.incarnation, std::mem::take(&mut replica.punctuality.lag)));
         lags.filter(|_| counts).collect()
     }
 
     /// Notes that a replica has sent an answer, even one that nobody waits for any more.
     pub(super) fn heard(&mut self, from: Incarnation) {
-        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.life == from) {
+        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.incarnation == from) {
             replica.punctuality.answered();
         }
     }
@@ -132,14 +133,14 @@ impl Group {
         let present = Asked { ticket: turn.serial(), sequenced: stream.sequenced, syncing: stream.syncing };
         self.checks.asked = [last, present];
         for replica in &mut self.replicas {
-            let oldest_read = stream.oldest_read_at(replica.life);
+            let oldest_read = stream.oldest_read_at(replica.incarnation);
             let [owes, is_late] = [present, due].map(|asked| {
                 replica.applied < asked.sequenced
                     || replica.synced < asked.syncing
                     || oldest_read.is_some_and(|ticket| ticket < asked.ticket)
             });
             if replica.punctuality.judge(owes, is_late) {
-                turn.shared.blades.avoid(replica.life, turn.now + AVOIDANCE);
+                turn.shared.blades.avoid(replica.incarnation, turn.now + AVOIDANCE);
             }
         }
         self.follow_avoidance(turn);

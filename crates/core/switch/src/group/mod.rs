@@ -2,7 +2,7 @@
 //!
 //! A group has one way to recover. Whenever it may have lost step with a replica (a takeover, a broken link, a member
 //! gone) it *stops*, sends every request in flight back to its port, and *opens* again: it asks each replica where it
-//! stands, brings them level, and takes the ledger from the one furthest ahead. So the switch keeps no page data.
+//! stands, brings them level, and takes the retry table from the one furthest ahead. So the switch keeps no page data.
 //!
 //! - [`sequence`] is the page path of a group that serves.
 //! - [`backlog`] holds the requests that wait for it.
@@ -26,8 +26,8 @@ mod validate;
 use crate::mail::{Activity, Assignment, Commit, Holder, Letter, Mail, Report};
 use crate::pipeline::{Parked, ROUNDS_PER_EXCUSE, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
-use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::Status;
+use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, TenantId, Time, Version};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,8 +35,8 @@ use std::time::Duration;
 const REOPEN_DELAY_MIN: Duration = Duration::from_millis(1);
 const REOPEN_DELAY_MAX: Duration = Duration::from_millis(250);
 
-/// A ledger is swept for ended tasks once it has this many entries, and again whenever it has doubled.
-const LEDGER_SWEEP_MIN: usize = 64;
+/// A retry table is swept for ended tasks once it has this many entries, and again whenever it has doubled.
+const RETRY_TABLE_SWEEP_MIN: usize = 64;
 
 enum Phase {
     /// It opens at this time, or when its row changes.
@@ -49,7 +49,7 @@ enum Phase {
 
 /// A copy that gets every write.
 struct Replica {
-    life: Incarnation,
+    incarnation: Incarnation,
     link: LinkId,
     /// It is a member, so it may answer reads.
     whole: bool,
@@ -62,8 +62,8 @@ struct Replica {
 
 impl Replica {
     /// A replica that has all up to `seq` on its disk.
-    fn at(seq: u64, life: Incarnation, link: LinkId, whole: bool) -> Self {
-        Self { life, link, whole, applied: seq, synced: seq, operations: 0, punctuality: Default::default() }
+    fn at(seq: u64, incarnation: Incarnation, link: LinkId, whole: bool) -> Self {
+        Self { incarnation, link, whole, applied: seq, synced: seq, operations: 0, punctuality: Default::default() }
     }
 }
 
@@ -82,7 +82,7 @@ struct Past {
 
 /// All that a volume's group takes along to another pipeline.
 #[derive(Clone, Debug)]
-pub struct Memory(Past, Ledger);
+pub struct Memory(Past, RetryTable);
 
 pub struct Group {
     id: GroupId,
@@ -93,9 +93,9 @@ pub struct Group {
     term: u64,
     stream: sequence::Stream,
     checks: lateness::Checks,
-    ledger: Ledger,
+    retry_table: RetryTable,
     sweep_at: usize,
-    /// With none, a group that is not serving has not served in this reign.
+    /// With none, a group that is not serving has not served in this switch epoch.
     past: Option<Past>,
     /// The supervisor waits to hear this version, once this much is on every member's disk.
     departed: Option<(Version, u64)>,
@@ -116,7 +116,7 @@ pub struct Group {
 
 impl Group {
     pub fn new(id: GroupId, assignment: Assignment, memory: Option<Box<Memory>>) -> Self {
-        let (past, ledger) = memory.map(|memory| (Some(memory.0), memory.1)).unwrap_or_default();
+        let (past, retry_table) = memory.map(|memory| (Some(memory.0), memory.1)).unwrap_or_default();
         Self {
             id,
             assignment,
@@ -125,8 +125,8 @@ impl Group {
             term: 0,
             stream: sequence::Stream::default(),
             checks: lateness::Checks::default(),
-            ledger,
-            sweep_at: LEDGER_SWEEP_MIN,
+            retry_table,
+            sweep_at: RETRY_TABLE_SWEEP_MIN,
             past,
             departed: None,
             absentees: flush::Absentees::default(),
@@ -153,26 +153,28 @@ impl Group {
         self.assignment.row.tenant
     }
 
-    pub fn ledger_bytes(&self) -> usize {
-        self.ledger.bytes()
+    pub fn retry_table_bytes(&self) -> usize {
+        self.retry_table.bytes()
     }
 
     /// The blades that the group may need a link to.
     pub fn holders(&self) -> impl Iterator<Item = &Holder> {
-        self.assignment.members.iter().chain(&self.assignment.newcomer)
+        self.assignment.members.iter().chain(&self.assignment.rebuild_target)
     }
 
     /// The members that have not restarted since they were last current.
     fn intact(&self) -> impl Iterator<Item = &Holder> {
-        self.assignment.members.iter().filter(|holder| self.assignment.row.members.contains(&holder.life))
+        self.assignment.members.iter().filter(|holder| self.assignment.row.members.contains(&holder.incarnation))
     }
 
-    fn name_of(&self, life: Incarnation) -> &str {
-        self.holders().find(|holder| holder.life == life).map_or("a blade", |holder| &holder.endpoint.name)
+    fn name_of(&self, incarnation: Incarnation) -> &str {
+        self.holders()
+            .find(|holder| holder.incarnation == incarnation)
+            .map_or("a blade", |holder| &holder.endpoint.name)
     }
 
-    fn replica(&self, life: Incarnation) -> Option<&Replica> {
-        self.replicas.iter().find(|replica| replica.life == life)
+    fn replica(&self, incarnation: Incarnation) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.incarnation == incarnation)
     }
 
     /// Takes a new row, or news of a member's death or return.
@@ -184,10 +186,10 @@ impl Group {
         }
         self.committing = self.committing.filter(|epoch| *epoch == self.assignment.row.epoch);
         if self.serving() {
-            self.follow_newcomer(turn);
+            self.follow_rebuild_target(turn);
             let mut whole = self.replicas.iter().filter(|replica| replica.whole);
             let unchanged = whole.clone().count() == self.intact().count()
-                && whole.all(|replica| self.intact().any(|holder| holder.life == replica.life));
+                && whole.all(|replica| self.intact().any(|holder| holder.incarnation == replica.incarnation));
             if unchanged {
                 self.advance(turn);
                 return self.drive_rebuild(turn);
@@ -198,10 +200,10 @@ impl Group {
         self.open(turn);
     }
 
-    pub fn lost_link(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, life: Incarnation) {
+    pub fn lost_link(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, incarnation: Incarnation) {
         let needed = match &self.phase {
-            Phase::Serving => !self.lost_newcomer(turn, life) && self.replica(life).is_some(),
-            Phase::Opening(opening) => opening.involves(life),
+            Phase::Serving => !self.lost_rebuild_target(turn, incarnation) && self.replica(incarnation).is_some(),
+            Phase::Opening(opening) => opening.involves(incarnation),
             Phase::Stopped(_) | Phase::Committing => false,
         };
         if needed {
@@ -212,7 +214,7 @@ impl Group {
         }
     }
 
-    /// Sends back whatever is in flight. A port's next sending of a write finds out from the ledger whether it took.
+    /// Sends back whatever is in flight. A port's next sending of a write finds out from the retry table whether it took.
     fn stop(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, until: Time) {
         if self.serving() {
             self.past = Some(self.stream.past(MapId(turn.shared.tables.index().complete_through)));
@@ -222,7 +224,7 @@ impl Group {
         // Opening syncs every copy.
         self.departed = self.departed.map(|(version, _)| (version, 0));
         std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
-        self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.life, replica.operations));
+        self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.incarnation, replica.operations));
         (self.checks, self.transfers, self.rebuild) = Default::default();
         self.settle(&mut turn.shared.scheduler);
         self.restart_scrub();
@@ -233,7 +235,7 @@ impl Group {
         self.stop(turn, Time::NEVER);
         self.abandon_scrub(turn);
         let past = self.past.take().filter(|_| self.durable());
-        (self.backlog.drain().collect(), past.map(|past| Box::new(Memory(past, self.ledger))))
+        (self.backlog.drain().collect(), past.map(|past| Box::new(Memory(past, self.retry_table))))
     }
 
     pub fn wake(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
@@ -252,8 +254,8 @@ impl Group {
     pub fn answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, answer: FromBlade<'_>) {
         let Some(call) = answer.call() else { return };
         // Even from an abandoned opening: while one member is dead, every opening is abandoned until it is declared.
-        if let (FromBlade::Opened { ledger, .. }, true) = (&answer, self.assignment.wants_writers) {
-            turn.tell(Letter::Writers(self.id, ledger.writers().collect()));
+        if let (FromBlade::Opened { retry_table, .. }, true) = (&answer, self.assignment.wants_writers) {
+            turn.tell(Letter::Writers(self.id, retry_table.writers().collect()));
         }
         if matches!(&self.phase, Phase::Opening(opening) if opening.call == call) {
             self.opening_answered(turn, from, answer);
@@ -285,7 +287,7 @@ impl Group {
     /// Why requests wait.
     pub fn excuse(&self) -> String {
         let names = |lives: &mut dyn Iterator<Item = Incarnation>| {
-            lives.map(|life| self.name_of(life)).collect::<Vec<_>>().join(" and ")
+            lives.map(|incarnation| self.name_of(incarnation)).collect::<Vec<_>>().join(" and ")
         };
         let awaited = match &self.phase {
             _ if self.committing.is_some() => {
@@ -299,7 +301,7 @@ impl Group {
             },
             Phase::Serving => names(&mut self.awaited()),
             Phase::Stopped(_) | Phase::Committing => {
-                names(&mut self.assignment.members.iter().map(|holder| holder.life))
+                names(&mut self.assignment.members.iter().map(|holder| holder.incarnation))
             }
         };
         if awaited.is_empty() {
@@ -308,13 +310,13 @@ impl Group {
         format!("waiting for {awaited} to answer, or to be declared dead by the controller")
     }
 
-    /// Reports, explains a stall to those who wait, and trims the ledger. Returns whether the group has work.
+    /// Reports, explains a stall to those who wait, and trims the retry table. Returns whether the group has work.
     pub fn round(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: &mut Report) -> bool {
         let busy = !self.serving() || self.stream.callers().next().is_some() || self.transfers.call().is_some();
         self.stalled_rounds = if busy { self.stalled_rounds + 1 } else { 0 };
         let waiting = busy || self.rebuild.is_some() || self.scrub.is_some();
         for replica in self.replicas.iter_mut().filter(|replica| waiting || replica.operations > 0) {
-            turn.shared.blades.used(replica.life, std::mem::take(&mut replica.operations));
+            turn.shared.blades.used(replica.incarnation, std::mem::take(&mut replica.operations));
         }
         if self.requests > 0 || busy && self.serving() {
             let (requests, lags) = (std::mem::take(&mut self.requests), self.take_lags());
@@ -323,10 +325,10 @@ impl Group {
             self.stream.trim();
         }
         if let Phase::Opening(opening) = &self.phase {
-            opening.awaited().for_each(|life| turn.shared.blades.used(life, 0));
+            opening.awaited().for_each(|incarnation| turn.shared.blades.used(incarnation, 0));
         }
         if let Some(rebuild) = &self.rebuild {
-            turn.shared.blades.used(rebuild.newcomer, 0);
+            turn.shared.blades.used(rebuild.rebuild_target, 0);
             report.rebuilding.push((self.id, rebuild.next.start));
         }
         if self.stalled_rounds > 1 {
@@ -337,25 +339,25 @@ impl Group {
             report.stalled.push((self.id, excuse));
         }
         self.watch_scrub(turn);
-        if self.ledger.entries() >= self.sweep_at {
-            self.sweep_ledger(turn);
+        if self.retry_table.entries() >= self.sweep_at {
+            self.sweep_retry_table(turn);
         }
         waiting
     }
 
     /// A fenced task can send nothing again, and an ended mapping has no edge, so their entries can go.
-    pub fn sweep_ledger(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+    pub fn sweep_retry_table(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         if !self.serving() {
             return;
         }
         let index = turn.shared.tables.index();
         let ended = |id: u64, present: bool| !present && id <= index.complete_through;
-        let tasks: Vec<_> = self.ledger.tasks().filter(|id| ended(id.0, index.tasks.contains_key(id))).collect();
-        let writers = self.ledger.writers().map(|touch| touch.mapping);
+        let tasks: Vec<_> = self.retry_table.tasks().filter(|id| ended(id.0, index.tasks.contains_key(id))).collect();
+        let writers = self.retry_table.writers().map(|touch| touch.mapping);
         let mappings: Vec<_> = writers.filter(|id| ended(id.0, index.mappings.contains_key(id))).collect();
         drop(index);
-        self.ledger.forget(&tasks, &mappings);
-        self.sweep_at = LEDGER_SWEEP_MIN.max(2 * self.ledger.entries());
+        self.retry_table.forget(&tasks, &mappings);
+        self.sweep_at = RETRY_TABLE_SWEEP_MIN.max(2 * self.retry_table.entries());
         let forget = ToBlade::Forget { group: self.id, tasks, mappings };
         self.replicas.iter().for_each(|replica| turn.io.say(replica.link, &forget));
     }

@@ -1,9 +1,9 @@
-//! Opening a group: ask where each replica stands, bring them level, and take the ledger.
+//! Opening a group: ask where each replica stands, bring them level, and take the retry table.
 //!
 //! Members that have not restarted hold prefixes of one sequence, so the longest has every acknowledged write and the
 //! others need only its tail. If a volume has no such member, [`choose`] picks among the disks; the winners begin a
 //! new term, the controller makes them the members, and the group opens again in the ordinary way. If every member
-//! ended in good order, and left its ledger to an heir, that costs the volume's tasks nothing. Otherwise they fail if
+//! ended in good order, and left its retry table to an heir, that costs the volume's tasks nothing. Otherwise they fail if
 //! the winner lacks what any was told: the switch remembers that, or else the processor blades are asked.
 
 use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level, vouch};
@@ -12,7 +12,7 @@ use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Exposed, Holder, Letter, Mail, Testimony};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
-use fatewire_wire::ledger::{Gap, Ledger};
+use fatewire_wire::retry_table::{Gap, RetryTable};
 use fatewire_wire::{Generation, Incarnation, Io, LinkId, Position, Time, Version};
 use std::time::Duration;
 
@@ -26,10 +26,10 @@ const FORGETFUL: &str = "every memory blade that holds the extent says that it h
     restart those blades, which loses the region";
 
 struct Candidate {
-    life: Incarnation,
+    incarnation: Incarnation,
     link: LinkId,
-    answer: Option<(Position, Ledger)>,
-    /// It has all that the row's life of its blade had, which was last opened with these rows.
+    answer: Option<(Position, RetryTable)>,
+    /// It has all that the row's incarnation of its blade had, which was last opened with these rows.
     heir: Option<Version>,
     /// It has been sent something, or is about to be, that it has not yet confirmed.
     owes: bool,
@@ -58,12 +58,12 @@ pub struct Opening {
 }
 
 impl Opening {
-    pub fn involves(&self, life: Incarnation) -> bool {
-        self.candidates.iter().any(|candidate| candidate.life == life)
+    pub fn involves(&self, incarnation: Incarnation) -> bool {
+        self.candidates.iter().any(|candidate| candidate.incarnation == incarnation)
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = Incarnation> {
-        self.candidates.iter().filter(|candidate| candidate.owes).map(|candidate| candidate.life)
+        self.candidates.iter().filter(|candidate| candidate.owes).map(|candidate| candidate.incarnation)
     }
 }
 
@@ -76,13 +76,13 @@ impl Candidate {
 impl Group {
     /// Claims a blade's copy for this pipeline's link.
     pub(super) fn ask_to_open(&self, turn: &mut Turn<'_, impl Io<Mail>>, holder: &Holder, call: Call) -> LinkId {
-        let link = turn.shared.blades.link(holder, turn.reign(), turn.io);
+        let link = turn.shared.blades.link(holder, turn.switch_epoch(), turn.io);
         turn.io.say(link, &ToBlade::Open { call, pages: self.assignment.row.pages, version: self.assignment.version });
         link
     }
 
     pub(super) fn open(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        // A commit under way may yet make a newcomer a member, or drop a member, as they are now.
+        // A commit under way may yet make a rebuild target a member, or drop a member, as they are now.
         if self.committing.is_some() {
             self.phase = Phase::Committing;
             return;
@@ -92,7 +92,7 @@ impl Group {
             if from_disks { self.assignment.members.iter().collect() } else { self.intact().collect() };
         let call = turn.call(self.id);
         let candidate = |holder: &Holder| Candidate {
-            life: holder.life,
+            incarnation: holder.incarnation,
             link: self.ask_to_open(turn, holder, call),
             answer: None,
             heir: None,
@@ -112,10 +112,12 @@ impl Group {
         answer: FromBlade<'_>,
     ) {
         let Phase::Opening(opening) = &mut self.phase else { return };
-        let Some(sender) = opening.candidates.iter_mut().find(|candidate| candidate.life == from) else { return };
+        let Some(sender) = opening.candidates.iter_mut().find(|candidate| candidate.incarnation == from) else {
+            return;
+        };
         match (answer, &mut opening.goal) {
-            (FromBlade::Opened { position, ledger, forebears, .. }, None) => {
-                (sender.answer, sender.owes) = (Some((position, ledger)), false);
+            (FromBlade::Opened { position, retry_table, forebears, .. }, None) => {
+                (sender.answer, sender.owes) = (Some((position, retry_table)), false);
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
                 sender.heir = forebears.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }
@@ -123,15 +125,19 @@ impl Group {
             // A page that has rotted in the tail would replace the others' good one. Nobody has been told of the
             // tail, so they go on without it, and without its holder.
             (FromBlade::Patch { patch, .. }, Some(goal)) if !patch.corrupt.is_empty() => {
-                opening.candidates.retain(|it| it.life != from);
+                opening.candidates.retain(|it| it.incarnation != from);
                 opening.candidates.iter_mut().for_each(|it| it.owes = false);
-                let members = opening.candidates.iter().map(|it| it.life).collect();
+                let members = opening.candidates.iter().map(|it| it.incarnation).collect();
                 goal.then = Some(Commit::Settle { members, floor: opening.candidates[0].position(), exposed: None });
             }
             (FromBlade::Patch { patch, .. }, Some(goal)) => {
                 sender.owes = false;
-                let adopt =
-                    ToBlade::Adopt { call: opening.call, position: goal.position, ledger: self.ledger.clone(), patch };
+                let adopt = ToBlade::Adopt {
+                    call: opening.call,
+                    position: goal.position,
+                    retry_table: self.retry_table.clone(),
+                    patch,
+                };
                 opening.candidates.iter().filter(|it| it.owes).for_each(|laggard| turn.io.say(laggard.link, &adopt));
             }
             (FromBlade::Done { .. }, Some(_)) => sender.owes = false,
@@ -165,22 +171,22 @@ impl Group {
         }
     }
 
-    /// Asks the longest replica for all that the shortest lacks. Each laggard then takes it, and the ledger, in one step.
+    /// Asks the longest replica for all that the shortest lacks. Each laggard then takes it, and the retry table, in one step.
     fn level(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let candidates = &mut opening.candidates;
         candidates.sort_by_key(Candidate::position);
         let (shortest, longest) = (&candidates[0], &candidates[candidates.len() - 1]);
-        let (position, ledger) = longest.answer.clone().expect("every candidate has answered");
+        let (position, retry_table) = longest.answer.clone().expect("every candidate has answered");
         let kept = self.durable() || self.past.as_ref().is_none_or(|past| past.confirmed <= position.seq);
         if !kept {
             opening.obstacle = Some(FORGETFUL);
             return None;
         }
-        self.ledger = ledger;
-        let source = (shortest.position() < position).then_some(longest.life);
+        self.retry_table = retry_table;
+        let source = (shortest.position() < position).then_some(longest.incarnation);
         if let Some(source) = source {
             turn.io.say(longest.link, &ToBlade::Tail { call: opening.call, seq: shortest.position().seq });
-            candidates.iter_mut().for_each(|it| it.owes = it.life == source || it.position() < position);
+            candidates.iter_mut().for_each(|it| it.owes = it.incarnation == source || it.position() < position);
         }
         Some(Goal { position, source, then: None })
     }
@@ -227,38 +233,38 @@ impl Group {
         opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
         let testimony = opening.testimony.as_ref().filter(|_| in_doubt);
         let vouched = testimony.map(|it| vouch(it, &row.members, &answers, winner)).unwrap_or_default();
-        let ledger = match opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref())) {
+        let retry_table = match opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref())) {
             Some((_, inherited)) => inherited.clone(),
             None if in_doubt => {
-                Ledger::after(Gap { seq: winner.seq, last_mapping, generation: Generation(turn.reign().0) })
+                RetryTable::after(Gap { seq: winner.seq, last_mapping, generation: Generation(turn.switch_epoch().0) })
             }
-            None => self.own_ledger(winner),
+            None => self.own_retry_table(winner),
         };
         let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
         let position = Position { term, seq: winner.seq };
-        let adopt = ToBlade::Adopt { call: opening.call, position, ledger, patch: Patch::default() };
+        let adopt = ToBlade::Adopt { call: opening.call, position, retry_table, patch: Patch::default() };
         opening.obstacle = None;
         for candidate in &mut opening.candidates {
             candidate.owes = true;
             turn.io.say(candidate.link, &adopt);
         }
-        let members = opening.candidates.iter().map(|candidate| candidate.life).collect();
+        let members = opening.candidates.iter().map(|candidate| candidate.incarnation).collect();
         let exposed = lost_writes.then_some(Exposed { last_mapping, vouched });
         Some(Goal { position, source: None, then: Some(Commit::Settle { members, floor: position, exposed }) })
     }
 
-    /// This pipeline's ledger, less what the copies at `position` never applied.
-    fn own_ledger(&self, position: Position) -> Ledger {
-        let mut ledger = self.ledger.clone();
+    /// This pipeline's retry table, less what the copies at `position` never applied.
+    fn own_retry_table(&self, position: Position) -> RetryTable {
+        let mut retry_table = self.retry_table.clone();
         let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
         for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > position.seq) {
-            ledger.revoke(*port, *slot, *serial);
+            retry_table.revoke(*port, *slot, *serial);
         }
-        ledger
+        retry_table
     }
 
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
-        let replica = |it: &Candidate| Replica::at(seq, it.life, it.link, true);
+        let replica = |it: &Candidate| Replica::at(seq, it.incarnation, it.link, true);
         self.replicas = members.iter().map(replica).collect();
         (self.phase, self.term, self.stream, self.past) = (Phase::Serving, term, Stream::at(seq), None);
         (self.reopen_delay, self.stalled_rounds, self.assignment.wants_writers) = (REOPEN_DELAY_MIN, 0, false);

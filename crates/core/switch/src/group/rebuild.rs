@@ -1,6 +1,6 @@
 //! Building a new copy while the group serves.
 //!
-//! The newcomer joins at a mark in the sequence, with the ledger as of that mark, and from there every write waits
+//! The rebuild target joins at a mark in the sequence, with the retry table as of that mark, and from there every write waits
 //! for it too. The older pages follow in chunks, at the pipeline's [pace](crate::pipeline::pace). It answers
 //! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
 //! never pass for a copy. Any stop starts it again.
@@ -14,13 +14,13 @@ use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Position, Time};
 use std::ops::Range;
 use std::time::Duration;
 
-/// How long to leave a newcomer alone after its link has failed.
+/// How long to leave a rebuild target alone after its link has failed.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// How soon to look again while the last step waits for a lagging member.
 const LAG_POLL: Duration = Duration::from_millis(1);
 
-/// Chunks that the newcomer may owe a confirmation for. It holds those back while it is short of memory to take more.
+/// Chunks that the rebuild target may owe a confirmation for. It holds those back while it is short of memory to take more.
 const IMPORTS_MAX: u8 = 2;
 
 /// Beside tenants, a chunk is cut into this many, and one is under way at a time. A request may wait for a whole one.
@@ -45,11 +45,11 @@ enum Step {
 }
 
 pub struct Rebuild {
-    pub newcomer: Incarnation,
+    pub rebuild_target: Incarnation,
     pub call: Call,
     /// The next chunk. All before it has been copied.
     pub next: Range<u32>,
-    /// Chunks that the newcomer has yet to confirm.
+    /// Chunks that the rebuild target has yet to confirm.
     imports: u8,
     /// The pages in the last chunk.
     pages: u32,
@@ -64,48 +64,53 @@ pub struct Rebuild {
 impl Group {
     fn adopt(&self, call: Call, term: u64) -> ToBlade<'static> {
         let position = Position { term, seq: self.stream.sequenced };
-        ToBlade::Adopt { call, position, ledger: self.ledger.clone(), patch: Patch::default() }
+        ToBlade::Adopt { call, position, retry_table: self.retry_table.clone(), patch: Patch::default() }
     }
 
-    /// After a change to the row: the newcomer may have become a member, or have been given up.
-    pub(super) fn follow_newcomer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+    /// After a change to the row: the rebuild target may have become a member, or have been given up.
+    pub(super) fn follow_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let row = &self.assignment.row;
-        let Some(rebuild) = self.rebuild.take_if(|rebuild| row.newcomer != Some(rebuild.newcomer)) else { return };
-        if rebuild.step == Step::Whole && row.members.contains(&rebuild.newcomer) {
+        let Some(rebuild) = self.rebuild.take_if(|rebuild| row.rebuild_target != Some(rebuild.rebuild_target)) else {
+            return;
+        };
+        if rebuild.step == Step::Whole && row.members.contains(&rebuild.rebuild_target) {
             self.replicas.iter_mut().for_each(|replica| replica.whole = true);
         } else {
-            self.drop_newcomer(turn);
+            self.drop_rebuild_target(turn);
         }
     }
 
-    fn drop_newcomer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+    fn drop_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         self.replicas.retain(|replica| replica.whole);
         self.transfers.cancel_rebuild();
         self.next_transfer(turn);
     }
 
-    /// Carries on without a newcomer whose link has failed, unless it may already be a member. Says whether it did.
-    pub(super) fn lost_newcomer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, life: Incarnation) -> bool {
-        let rebuild = self.rebuild.as_mut().filter(|rebuild| rebuild.newcomer == life && rebuild.step != Step::Whole);
+    /// Carries on without a rebuild target whose link has failed, unless it may already be a member. Says whether it did.
+    pub(super) fn lost_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, incarnation: Incarnation) -> bool {
+        let rebuild = self
+            .rebuild
+            .as_mut()
+            .filter(|rebuild| rebuild.rebuild_target == incarnation && rebuild.step != Step::Whole);
         let Some(rebuild) = rebuild else { return false };
         rebuild.step = Step::Idle(turn.now + RETRY_DELAY);
         turn.wake_at(turn.now + RETRY_DELAY, self.id);
-        // A visit at once restarts whatever waited in the backlog for the newcomer's range lock.
+        // A visit at once restarts whatever waited in the backlog for the rebuild target's range lock.
         turn.wake_at(turn.now, self.id);
-        self.drop_newcomer(turn);
+        self.drop_rebuild_target(turn);
         self.advance(turn);
         true
     }
 
-    /// Takes the next step that is due, if the row names a newcomer.
+    /// Takes the next step that is due, if the row names a rebuild target.
     pub(super) fn drive_rebuild(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        let Some(holder) = self.assignment.newcomer.clone() else { return };
+        let Some(holder) = self.assignment.rebuild_target.clone() else { return };
         // A returning disk is overwritten, so first the controller must have stopped counting on it.
         if !self.settled(turn) {
             return;
         }
         let mut rebuild = self.rebuild.take().unwrap_or_else(|| Rebuild {
-            newcomer: holder.life,
+            rebuild_target: holder.incarnation,
             call: turn.call(self.id),
             next: 0..0,
             imports: 0,
@@ -140,15 +145,18 @@ impl Group {
                     pace.piece_started(turn.now);
                 }
                 rebuild.step = Step::Copying(turn.now);
-                self.transfer(turn, Job { from: source.life, to: holder.life, range, purpose: Purpose::Chunk });
+                self.transfer(
+                    turn,
+                    Job { from: source.incarnation, to: holder.incarnation, range, purpose: Purpose::Chunk },
+                );
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
-            // The newcomer's tail starts at the mark, so it could not level a member that is still short of that.
+            // The rebuild target's tail starts at the mark, so it could not level a member that is still short of that.
             Step::Resting(_) if self.stream.confirmed < rebuild.mark => turn.wake_at(turn.now + LAG_POLL, self.id),
             Step::Resting(_) => {
                 rebuild.call = turn.call(self.id);
                 rebuild.step = Step::Sealing;
-                self.say(turn, holder.life, &self.adopt(rebuild.call, self.term));
+                self.say(turn, holder.incarnation, &self.adopt(rebuild.call, self.term));
             }
             Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor(), copied: rebuild.copied }),
             Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
@@ -165,7 +173,7 @@ impl Group {
                 (rebuild.imports, rebuild.copied) = (1, 0);
                 // Writes before the mark reach it with the copy, and are on its disk once it is sealed.
                 let mark = self.stream.sequenced;
-                self.replicas.push(Replica::at(mark, rebuild.newcomer, link, false));
+                self.replicas.push(Replica::at(mark, rebuild.rebuild_target, link, false));
                 (rebuild.mark, rebuild.next, rebuild.step) = (mark, 0..0, Step::Resting(turn.now));
             }
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
@@ -179,7 +187,7 @@ impl Group {
         self.drive_rebuild(turn);
     }
 
-    /// Gives the newcomer a chunk that a member has exported.
+    /// Gives the rebuild target a chunk that a member has exported.
     pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>, next: Range<u32>) {
         let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
         let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
@@ -188,8 +196,8 @@ impl Group {
         (rebuild.next, rebuild.step) = (next, Step::Resting(began + Duration::from_nanos(nanos)));
         rebuild.imports += 1;
         rebuild.copied = rebuild.copied.saturating_add(rebuild.pages);
-        let (newcomer, call) = (rebuild.newcomer, rebuild.call);
-        let link = self.replica(newcomer).expect("a job ends when its replica leaves").link;
+        let (rebuild_target, call) = (rebuild.rebuild_target, rebuild.call);
+        let link = self.replica(rebuild_target).expect("a job ends when its replica leaves").link;
         turn.io.say_with(link, &ToBlade::Import { call, patch: Patch { data: &[], ..patch } }, patch.data);
         self.drive_rebuild(turn);
     }

@@ -60,7 +60,7 @@ impl Group {
         let call = turn.call(self.id);
         for member in self.replicas.iter().filter(|replica| replica.whole) {
             turn.io.say(member.link, &ToBlade::Digest { call, range: range.clone() });
-            scrub.answers.insert(member.life, None);
+            scrub.answers.insert(member.incarnation, None);
         }
         self.scrub = Some(Scrub { call: Some(call), ..scrub });
     }
@@ -77,8 +77,10 @@ impl Group {
         if scrub.answers.values().any(Option::is_none) {
             return;
         }
-        let answers: Vec<_> =
-            std::mem::take(&mut scrub.answers).into_iter().filter_map(|(life, it)| Some((life, it?))).collect();
+        let answers: Vec<_> = std::mem::take(&mut scrub.answers)
+            .into_iter()
+            .filter_map(|(incarnation, it)| Some((incarnation, it?)))
+            .collect();
         let end = answers.iter().map(|(_, (end, _))| *end).min().expect("one has just come");
         let pages: BTreeSet<_> = answers.iter().flat_map(|(_, (_, digests))| digests).map(|(page, _)| *page).collect();
         let mut repairs = Vec::new();
@@ -86,7 +88,7 @@ impl Group {
             // Each copy's page is a hole, corrupt, or has this hash.
             let found =
                 |digests: &[Digest]| digests.binary_search_by_key(&page, |it| it.0).ok().map(|at| digests[at].1);
-            let copies = answers.iter().map(|(life, (_, digests))| (*life, found(digests)));
+            let copies = answers.iter().map(|(incarnation, (_, digests))| (*incarnation, found(digests)));
             let (corrupt, readable): (Vec<_>, Vec<_>) = copies.partition(|(_, found)| *found == Some(None));
             scrub.result.pages += 1;
             match readable.first() {

@@ -21,8 +21,8 @@ use crate::pipeline::scheduler::{Channel, Direction};
 use crate::pipeline::{Caller, Turn};
 use crate::tables::{Standing, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
-use fatewire_wire::ledger::Gap;
 use fatewire_wire::page::{self, Op, Request, Status};
+use fatewire_wire::retry_table::Gap;
 use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, PortId};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -72,7 +72,7 @@ struct Read {
     /// That replica is late, so others have been asked under the same ticket. The first answer counts.
     is_hedged: bool,
     /// The answer waits until this much is confirmed.
-    gate: u64,
+    barrier: u64,
     /// Replicas that found the page corrupt.
     corrupt: Vec<Incarnation>,
 }
@@ -132,7 +132,7 @@ impl Stream {
     }
 
     /// How much must be confirmed before the answer to a fetch that is sent now may be released.
-    fn gate(&self, fetch: &Fetch) -> u64 {
+    fn barrier(&self, fetch: &Fetch) -> u64 {
         match fetch.tag {
             Tag::Probe => self.sequenced,
             _ => self.last_discard.max(self.dirty.get(&fetch.page.get()).copied().unwrap_or(0)),
@@ -175,14 +175,14 @@ impl Group {
         self.serving() && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.settled(turn)))
     }
 
-    /// Whether the request is a change that would add a retry record to the ledger.
+    /// Whether the request is a change that would add a retry record to the retry table.
     pub fn needs_record(&self, port: PortId, request: &Request) -> bool {
-        matches!(request.op, Op::Write | Op::Discard) && !self.ledger.has_place(port, request.slot.get())
+        matches!(request.op, Op::Write | Op::Discard) && !self.retry_table.has_place(port, request.slot.get())
     }
 
-    /// The ledger's gap, if this is a write that may have been begun before it.
+    /// The retry table's gap, if this is a write that may have been begun before it.
     pub fn gap_around(&self, request: &Request) -> Option<Gap> {
-        let gap = self.durable().then(|| self.ledger.gap())??;
+        let gap = self.durable().then(|| self.retry_table.gap())??;
         (MapId(request.mapping.get()) <= gap.last_mapping && request.predates(gap.generation)).then_some(gap)
     }
 
@@ -210,7 +210,7 @@ impl Group {
     /// The pages that the group has on each of its channels. Answers that wait here for a write count as reads.
     pub(super) fn load(&self) -> impl Iterator<Item = (Channel, usize)> {
         let (stream, durable) = (&self.stream, self.durable());
-        let channel = move |replica: &Replica, direction| Channel { blade: replica.life, direction, durable };
+        let channel = move |replica: &Replica, direction| Channel { blade: replica.incarnation, direction, durable };
         let writes = self.replicas.iter().map(move |replica| {
             let behind = usize::try_from(stream.sequenced.saturating_sub(replica.applied)).unwrap_or(usize::MAX);
             (channel(replica, Direction::Write), behind.min(stream.writes.len() - stream.absorbed))
@@ -223,9 +223,14 @@ impl Group {
     /// member, which makes one batch, not two.
     fn reader(&self, corrupt: &[Incarnation]) -> Option<usize> {
         let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let sound =
-            self.replicas.iter().enumerate().filter(|(_, replica)| replica.whole && !corrupt.contains(&replica.life));
-        sound.max_by_key(|(_, it)| (it.punctuality.health, u64::from(it.life.part.0) ^ spread)).map(|(index, _)| index)
+        let sound = self
+            .replicas
+            .iter()
+            .enumerate()
+            .filter(|(_, replica)| replica.whole && !corrupt.contains(&replica.incarnation));
+        sound
+            .max_by_key(|(_, it)| (it.punctuality.health, u64::from(it.incarnation.part.0) ^ spread))
+            .map(|(index, _)| index)
     }
 
     /// Starts a request that has been admitted.
@@ -240,11 +245,13 @@ impl Group {
         self.requests += 1;
         self.schedule_check(turn);
         match request.op {
-            Op::Write | Op::Discard if self.ledger.has(caller.origin.port, caller.slot.get(), caller.serial.get()) => {
+            Op::Write | Op::Discard
+                if self.retry_table.has(caller.origin.port, caller.slot.get(), caller.serial.get()) =>
+            {
                 turn.shared.counters.duplicates += 1;
                 self.release_at(turn, self.stream.sequenced, Audience::of(caller), &[]);
             }
-            Op::Write | Op::Discard if !self.ledger.has_room(caller.origin.port, caller.slot.get()) => {
+            Op::Write | Op::Discard if !self.retry_table.has_room(caller.origin.port, caller.slot.get()) => {
                 let reason = "too many ports have written this extent; end some of their tasks, or use more regions";
                 turn.answer(&caller, Status::Invalid, reason.as_bytes());
             }
@@ -298,9 +305,9 @@ impl Group {
             mapping: request.mapping,
             generation: caller.generation.0.into(),
         };
-        let bytes = self.ledger.bytes();
-        self.ledger.record(&apply);
-        turn.shared.budget.add(self.assignment.row.tenant, self.ledger.bytes() - bytes);
+        let bytes = self.retry_table.bytes();
+        self.retry_table.record(&apply);
+        turn.shared.budget.add(self.assignment.row.tenant, self.retry_table.bytes() - bytes);
         stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
         for replica in &mut self.replicas {
             replica.operations += 1;
@@ -322,15 +329,22 @@ impl Group {
             return audience.iter().for_each(|caller| turn.answer(caller, Status::Corrupt, reason.as_bytes()));
         };
         let (stream, replica) = (&mut self.stream, &mut self.replicas[replica]);
-        let gate = stream.gate(&fetch);
+        let barrier = stream.barrier(&fetch);
         fetch.ticket = turn.serial().into();
         replica.operations += 1;
         turn.io.send(replica.link, fetch.as_bytes(), &[]);
         if fetch.tag == Tag::Read {
             stream.fetching.insert(fetch.page.get(), fetch.ticket.get());
         }
-        let read =
-            Read { audience, fetch, asked: replica.life, sequenced: stream.sequenced, is_hedged: false, gate, corrupt };
+        let read = Read {
+            audience,
+            fetch,
+            asked: replica.incarnation,
+            sequenced: stream.sequenced,
+            is_hedged: false,
+            barrier,
+            corrupt,
+        };
         stream.reads.insert(fetch.ticket.get(), read);
     }
 
@@ -342,13 +356,13 @@ impl Group {
             let read = &self.stream.reads[&ticket];
             let Some(asked) = self.replica(read.asked).filter(|_| !read.is_hedged) else { continue };
             // The page may have been written since the first fetch, and the second would show that write.
-            let (health, gate) = (asked.punctuality.health, self.stream.gate(&read.fetch));
+            let (health, barrier) = (asked.punctuality.health, self.stream.barrier(&read.fetch));
             let read = self.stream.reads.get_mut(&ticket).expect("just looked up");
             for other in &mut self.replicas {
-                if other.whole && other.punctuality.health > health && !read.corrupt.contains(&other.life) {
+                if other.whole && other.punctuality.health > health && !read.corrupt.contains(&other.incarnation) {
                     other.operations += 1;
                     turn.io.send(other.link, read.fetch.as_bytes(), &[]);
-                    (read.is_hedged, read.gate) = (true, gate);
+                    (read.is_hedged, read.barrier) = (true, barrier);
                 }
             }
         }
@@ -365,11 +379,11 @@ impl Group {
         }
     }
 
-    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, gate: u64, audience: Audience, body: &[u8]) {
-        if gate <= self.stream.confirmed {
+    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, barrier: u64, audience: Audience, body: &[u8]) {
+        if barrier <= self.stream.confirmed {
             audience.acknowledge(turn, self.mark(self.stream.confirmed), body);
         } else {
-            self.stream.gated.push((gate, audience, body.to_vec()));
+            self.stream.gated.push((barrier, audience, body.to_vec()));
         }
     }
 
@@ -388,13 +402,13 @@ impl Group {
         for bad in read.corrupt {
             self.repair(turn, read.fetch.page.get(), from, bad);
         }
-        if read.gate > self.stream.confirmed {
-            // The answer proves that its replica has come this far, which often opens the gate without a copy.
+        if read.barrier > self.stream.confirmed {
+            // The answer proves that its replica has come this far, which often opens the barrier without a copy.
             self.progress(turn, from, read.sequenced, false);
         } else if self.stream.writes.is_empty() && self.stream.flushes.is_empty() {
             self.stalled_rounds = 0;
         }
-        self.release_at(turn, read.gate, read.audience, body);
+        self.release_at(turn, read.barrier, read.audience, body);
     }
 
     pub fn marked(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, mark: &Mark) {
@@ -403,7 +417,7 @@ impl Group {
     }
 
     fn progress(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, seq: u64, synced: bool) {
-        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.life == from) else { return };
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.incarnation == from) else { return };
         replica.applied = replica.applied.max(seq);
         if synced {
             replica.synced = replica.synced.max(seq);
@@ -425,7 +439,7 @@ impl Group {
                 }
                 turn.acknowledge(&write.caller, mark, Body::Own(&[]));
             }
-            for (_, audience, body) in stream.gated.extract_if(.., |(gate, ..)| *gate <= applied) {
+            for (_, audience, body) in stream.gated.extract_if(.., |(barrier, ..)| *barrier <= applied) {
                 audience.acknowledge(turn, mark, &body);
             }
         }
@@ -438,10 +452,10 @@ impl Group {
         let behind = move |replica: &&Replica| {
             replica.applied < stream.sequenced
                 || replica.synced < stream.syncing
-                || stream.reads.values().any(|read| read.asked == replica.life)
+                || stream.reads.values().any(|read| read.asked == replica.incarnation)
                 || replica.punctuality.health == Health::Silent
-                || self.transfers.involves(replica.life)
+                || self.transfers.involves(replica.incarnation)
         };
-        self.replicas.iter().filter(behind).map(|replica| replica.life)
+        self.replicas.iter().filter(behind).map(|replica| replica.incarnation)
     }
 }

@@ -66,8 +66,8 @@ impl Transfers {
         locked.is_some_and(|locked| locked.start < pages.end && pages.start < locked.end)
     }
 
-    pub fn involves(&self, life: Incarnation) -> bool {
-        self.running.as_ref().is_some_and(|running| [running.job.from, running.job.to].contains(&life))
+    pub fn involves(&self, incarnation: Incarnation) -> bool {
+        self.running.as_ref().is_some_and(|running| [running.job.from, running.job.to].contains(&incarnation))
     }
 
     /// Drops the jobs of a rebuild.
@@ -94,10 +94,10 @@ impl Group {
     }
 
     /// Has the other members mend the source of a chunk, and then exports it again. The member with the only good
-    /// image may be the one that the newcomer replaces.
+    /// image may be the one that the rebuild target replaces.
     fn mend_source(&mut self, chunk: Job, corrupt: &[u32]) {
-        for other in self.replicas.iter().filter(|replica| replica.whole && replica.life != chunk.from) {
-            let repair = |&page| Job::repair(page, other.life, chunk.from);
+        for other in self.replicas.iter().filter(|replica| replica.whole && replica.incarnation != chunk.from) {
+            let repair = |&page| Job::repair(page, other.incarnation, chunk.from);
             self.transfers.queue.extend(corrupt.iter().map(repair));
         }
         self.transfers.queue.push_back(Job { purpose: Purpose::MendedChunk, ..chunk });

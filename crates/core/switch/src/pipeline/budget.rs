@@ -1,22 +1,22 @@
-//! How tenants share the memory that a pipeline's ledgers may take.
+//! How tenants share the memory that a pipeline's retry tables may take.
 //!
-//! Each replica keeps the same ledger as the pipeline, so this bounds the blades and the next switch too.
+//! Each replica keeps the same retry table as the pipeline, so this bounds the blades and the next switch too.
 
 use crate::Map;
 use fatewire_wire::{TenantId, Time};
 use std::time::Duration;
 
-/// The memory for all of one pipeline's ledgers. A tenant gets no more once it has as much as is left.
+/// The memory for all of one pipeline's retry tables. A tenant gets no more once it has as much as is left.
 const BYTES_MAX: usize = 512 << 20;
 
-/// The least time between two sweeps of all of a tenant's ledgers, which hold up the pipeline.
+/// The least time between two sweeps of all of a tenant's retry tables, which hold up the pipeline.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a write is told if it needs a new retry record and its tenant has no room for one.
 pub const SPENT: &str = "the tenant's retry records fill its share of the switch's memory; \
     end some of its tasks, or have them write through fewer ports";
 
-/// What each tenant's ledgers take. Growth counts at once, and any other change at the next [`Budget::recount`].
+/// What each tenant's retry tables take. Growth counts at once, and any other change at the next [`Budget::recount`].
 #[derive(Default)]
 pub struct Budget {
     total: usize,
@@ -36,17 +36,17 @@ impl Budget {
         }
     }
 
-    /// Starts again from the tenant and the size of each ledger.
-    pub fn recount(&mut self, now: Time, ledgers: impl Iterator<Item = (TenantId, usize)>) {
+    /// Starts again from the tenant and the size of each retry table.
+    pub fn recount(&mut self, now: Time, retry_tables: impl Iterator<Item = (TenantId, usize)>) {
         self.total = 0;
         self.taken.clear();
         self.next_sweep.retain(|_, at| now < *at);
-        for (tenant, bytes) in ledgers {
+        for (tenant, bytes) in retry_tables {
             self.add(tenant, bytes);
         }
     }
 
-    /// Whether the tenant's ledgers may be swept for ended tasks now. If so, the next sweep has to wait.
+    /// Whether the tenant's retry tables may be swept for ended tasks now. If so, the next sweep has to wait.
     pub fn begin_sweep(&mut self, now: Time, tenant: TenantId) -> bool {
         let due = self.next_sweep.get(&tenant).is_none_or(|at| *at <= now);
         if due {

@@ -78,8 +78,8 @@ impl<I: Io<Mail>> Turn<'_, I> {
         self.shared.serial
     }
 
-    pub fn reign(&self) -> SwitchEpoch {
-        self.shared.tables.reign().expect("only an active switch assigns groups")
+    pub fn switch_epoch(&self) -> SwitchEpoch {
+        self.shared.tables.switch_epoch().expect("only an active switch assigns groups")
     }
 
     pub fn call(&mut self, group: GroupId) -> Call {
@@ -235,21 +235,21 @@ impl Pipeline {
         None
     }
 
-    /// Refuses a write for want of a retry record, unless its tenant's ledgers are due to be swept for ended tasks.
+    /// Refuses a write for want of a retry record, unless its tenant's retry tables are due to be swept for ended tasks.
     fn over_budget(&mut self, now: Time, tenant: TenantId, origin: Origin, request: &Request, io: &mut impl Io<Mail>) {
         if !self.shared.budget.begin_sweep(now, tenant) {
             self.shared.counters.refused += 1;
             return self.shared.ports.tell(origin, request, Status::Invalid, budget::SPENT, io);
         }
         for group in self.groups.values_mut().filter(|group| group.tenant() == tenant) {
-            group.sweep_ledger(&mut Turn { now, io, shared: &mut self.shared });
+            group.sweep_retry_table(&mut Turn { now, io, shared: &mut self.shared });
         }
-        self.recount_ledgers(now);
+        self.recount_retry_tables(now);
         self.shared.ports.tell(origin, request, Status::Retry, "", io);
     }
 
-    fn recount_ledgers(&mut self, now: Time) {
-        self.shared.budget.recount(now, self.groups.values().map(|group| (group.tenant(), group.ledger_bytes())));
+    fn recount_retry_tables(&mut self, now: Time) {
+        self.shared.budget.recount(now, self.groups.values().map(|group| (group.tenant(), group.retry_table_bytes())));
     }
 
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
@@ -380,9 +380,9 @@ impl Pipeline {
     }
 
     fn closed(&mut self, now: Time, link: LinkId, io: &mut impl Io<Mail>) {
-        if let Some(life) = self.shared.blades.closed(link) {
+        if let Some(incarnation) = self.shared.blades.closed(link) {
             let turn = &mut Turn { now, io, shared: &mut self.shared };
-            self.groups.values_mut().for_each(|group| group.lost_link(turn, life));
+            self.groups.values_mut().for_each(|group| group.lost_link(turn, incarnation));
         } else if self.shared.ports.closed(link, io) {
             self.forget_link(self.id, link);
         }
@@ -428,8 +428,8 @@ impl Pipeline {
             Letter::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
             Letter::Flush(id, version) => self.visit(now, id, io, |group, turn| group.flush_departed(turn, version)),
             Letter::Testimony(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
-            Letter::Redial(life) => {
-                if let Some(link) = self.shared.blades.owing(life) {
+            Letter::Redial(incarnation) => {
+                if let Some(link) = self.shared.blades.owing(incarnation) {
                     io.close(link);
                     self.closed(now, link, io);
                 }
@@ -456,12 +456,12 @@ impl Pipeline {
         let (mut report, mut used, mut busy) = (Report::default(), BTreeSet::new(), false);
         for group in self.groups.values_mut() {
             busy |= group.round(&mut Turn { now, io, shared: &mut self.shared }, &mut report);
-            used.extend(group.holders().map(|holder| holder.life));
+            used.extend(group.holders().map(|holder| holder.incarnation));
             group.settle(&mut self.shared.scheduler);
             waiting.extend(group.backlog.drain());
         }
         busy |= !waiting.is_empty();
-        self.recount_ledgers(now);
+        self.recount_retry_tables(now);
         self.shared.scheduler.review();
         self.retry(now, waiting, true, io);
         self.stages.trim();
@@ -496,7 +496,7 @@ impl Machine for Pipeline {
             self.next_round = now + ROUND;
         }
         match event {
-            Event::Accepted(link, who) => self.shared.ports.accept(link, &who, self.shared.tables.reign(), io),
+            Event::Accepted(link, who) => self.shared.ports.accept(link, &who, self.shared.tables.switch_epoch(), io),
             Event::Frame(link, frame) => {
                 let outcome = match self.shared.blades.heard_on(link, now) {
                     Some(blade) => self.blade_frame(now, blade, frame, io),

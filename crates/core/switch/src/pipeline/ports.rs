@@ -52,9 +52,9 @@ impl Ports {
         Self { rack, pipeline, links, requests, replies, crossed_to: BTreeSet::new() }
     }
 
-    /// Greets a port. Its ticket vouches only for its task, and each index takes room in the ledgers, so that is checked.
-    pub fn accept(&mut self, link: LinkId, who: &Identity, reign: Option<SwitchEpoch>, io: &mut impl Io<Mail>) {
-        match (who, reign) {
+    /// Greets a port. Its ticket vouches only for its task, and each index takes room in the retry tables, so that is checked.
+    pub fn accept(&mut self, link: LinkId, who: &Identity, switch_epoch: Option<SwitchEpoch>, io: &mut impl Io<Mail>) {
+        match (who, switch_epoch) {
             (&Identity::Port(rack, port), Some(switch)) if rack == self.rack && port.index < PORTS_PER_TASK_MAX => {
                 self.links.insert(link, Link { port, unanswered: 0 });
                 io.say(link, &Greeting { switch });

@@ -3,10 +3,10 @@
 //! So a busy or paused detector blames no one, and nor is a part blamed for sleeping on a core that was taken away.
 
 use fatewire_wire::Time;
-use fatewire_wire::machine::RollCall;
+use fatewire_wire::machine::StallProbe;
 use std::time::Duration;
 
-/// A turn or a roll call that is this much later than planned counts as a stall from there on.
+/// A turn or a stall probe that is this much later than planned counts as a stall from there on.
 const LATENESS: Duration = Duration::from_millis(10);
 
 /// A core that has been away this long is not coming back, and excuses nobody any more.
@@ -16,13 +16,13 @@ pub struct Attention {
     clock: Time,
     last_turn: Time,
     planned: Time,
-    cores: Box<dyn RollCall>,
-    /// When the last roll call began, in real time and on the clock.
+    cores: Box<dyn StallProbe>,
+    /// When the last stall probe began, in real time and on the clock.
     called: (Time, Time),
 }
 
 impl Attention {
-    pub fn new(cores: Box<dyn RollCall>) -> Self {
+    pub fn new(cores: Box<dyn StallProbe>) -> Self {
         Self { clock: Time(0), last_turn: Time(0), planned: Time(0), cores, called: (Time(0), Time(0)) }
     }
 

@@ -116,7 +116,7 @@ impl<Place: Copy + Ord> Scale<Place> {
 
 pub struct Balancer {
     settings: Balancing,
-    reign: SwitchEpoch,
+    switch_epoch: SwitchEpoch,
     window_ends: Time,
     requests: Map<GroupId, u64>,
     pipelines: Scale<PipelineId>,
@@ -125,11 +125,11 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub fn new(now: Time, reign: SwitchEpoch, settings: Balancing) -> Self {
+    pub fn new(now: Time, switch_epoch: SwitchEpoch, settings: Balancing) -> Self {
         let Balancing { window, busy, patience, .. } = settings;
         Self {
             settings,
-            reign,
+            switch_epoch,
             window_ends: now + window,
             requests: Map::default(),
             pipelines: Scale::new(window, busy, patience),
@@ -154,12 +154,12 @@ impl Balancer {
         let requests = Some(std::mem::take(&mut self.requests)).filter(|_| calm).unwrap_or_default();
         if let Some(shift) = self.choose(now, base.uplink.view(), &requests) {
             tracing::info!(?shift, "asking to move a region away from busy neighbours");
-            base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
+            base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, shift });
         }
         let has_slow_link = |part| base.watch.has_slow_link(part);
         for shift in self.disks.choose(now, self.settings.window, base.uplink.view(), has_slow_link) {
             tracing::warn!(?shift, "asking to move a volume's copy off a slow disk or link");
-            base.uplink.propose(now, Command::Balance { switch: self.reign, shift });
+            base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, shift });
         }
     }
 
@@ -172,14 +172,14 @@ impl Balancer {
             let add = |load: &mut BTreeMap<_, _>| *load.entry(row.region).or_default() += count;
             pipelines.entry(row.pipeline).and_modify(add);
             // Only one member answers reads, but which one changes with the members.
-            row.members.iter().for_each(|life| _ = blades.entry(life.part).and_modify(add));
+            row.members.iter().for_each(|incarnation| _ = blades.entry(incarnation.part).and_modify(add));
         }
         self.pipelines.rests.retain(|region, _| view.regions.contains_key(region));
         self.blades.rests.retain(|region, _| view.regions.contains_key(region));
 
         let groups = |region| view.regions[&region].extents.iter().map(|extent| &view.groups[&extent.group]);
         let pipeline = self.pipelines.weigh(now, &pipelines, |region| groups(region).map(|row| row.pipeline).collect());
-        let copies = |region| groups(region).flat_map(|row| row.copies()).map(|life| life.part).collect();
+        let copies = |region| groups(region).flat_map(|row| row.copies()).map(|incarnation| incarnation.part).collect();
         let blade = self.blades.weigh(now, &blades, copies);
         let (region, neighbours, way) = if let Some(choice) = pipeline {
             self.pipelines.moved(now, &choice);

@@ -63,7 +63,8 @@ impl Case {
 
     /// Whether it rests on a silence that has not been put to the controller yet.
     pub fn rests_on_silence(&self) -> bool {
-        let mut new = self.seeds.parts.iter().filter(|(life, _)| !self.proposed_seeds.parts.contains_key(life));
+        let mut new =
+            self.seeds.parts.iter().filter(|(incarnation, _)| !self.proposed_seeds.parts.contains_key(incarnation));
         new.any(|(_, verdict)| *verdict == Verdict::Silent)
     }
 
@@ -83,7 +84,7 @@ impl Case {
         unknowable: impl Fn(&MappingRow) -> bool,
     ) -> bool {
         let undeclared = |id: &TaskId| view.tasks.get(id).is_some_and(|row| !matches!(row.state, TaskState::Failed(_)));
-        self.proposed_seeds.parts.retain(|life, _| view.alive(*life).is_some());
+        self.proposed_seeds.parts.retain(|incarnation, _| view.alive(*incarnation).is_some());
         self.proposed_seeds.tasks.retain(|id, _| undeclared(id));
         if self.proposed_seeds == Seeds::default() {
             self.stale |= self.proposed != Domain::default();
@@ -134,7 +135,8 @@ impl Case {
         }
         tracing::info!(parts = ?self.seeds.parts, tasks = self.domain.failed.len(), "proposing a declaration");
         (self.proposed_seeds, self.proposed) = (self.seeds.clone(), self.held.clone());
-        let silent_for = self.seeds.parts.keys().map(|life| base.watch.quiet(life.part)).max().unwrap_or_default();
+        let silent_for =
+            self.seeds.parts.keys().map(|incarnation| base.watch.quiet(incarnation.part)).max().unwrap_or_default();
         let proposal = Proposal {
             seeds: self.seeds.clone(),
             held: self.domain.clone(),

@@ -1,7 +1,7 @@
 //! Flushing a volume whenever a task leaves it.
 //!
 //! Until the controller has heard that it is done, only that task's processor blade knows what the task was told. A new
-//! reign does not know who left before it, so it does this for every volume.
+//! switch epoch does not know who left before it, so it does this for every volume.
 
 use super::Base;
 use super::groups::Groups;

@@ -16,12 +16,12 @@ struct Asked {
 }
 
 pub struct Groups {
-    reign: SwitchEpoch,
+    switch_epoch: SwitchEpoch,
     inherited: MapId,
     owners: BTreeMap<GroupId, PipelineId>,
     /// Groups that their old pipeline has yet to give up. Two pipelines never serve one group at once.
     moving: BTreeSet<GroupId>,
-    /// Groups of regions that can be tainted, whose blades have yet to say who wrote them before this reign.
+    /// Groups of regions that can be tainted, whose blades have yet to say who wrote them before this switch epoch.
     pub unheard: BTreeMap<GroupId, RegionId>,
     asked: BTreeMap<RequestId, Asked>,
     /// Requests that found no majority, to be sent again.
@@ -30,27 +30,33 @@ pub struct Groups {
 
 impl Groups {
     /// Assigns every group of the rack.
-    pub fn inherit(view: &View, reign: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
+    pub fn inherit(view: &View, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
         let taintable: BTreeSet<_> =
             view.mappings.values().filter(|row| row.rule.taints).map(|row| row.region).collect();
         let unheard = view.groups.iter().filter(|(_, row)| taintable.contains(&row.region));
         let unheard = unheard.map(|(id, row)| (*id, row.region)).collect();
         let (owners, moving, asked, again) = Default::default();
-        let mut groups = Self { reign, inherited: MapId(view.last_id), owners, moving, unheard, asked, again };
+        let mut groups = Self { switch_epoch, inherited: MapId(view.last_id), owners, moving, unheard, asked, again };
         groups.assign(view, view.groups.keys().map(|id| (*id, None)), io);
         groups
     }
 
     fn assignment(&self, view: &View, id: GroupId, row: &GroupRow) -> Assignment {
         let holder = |part: PartId| {
-            let (life, row_of_part) = (view.life(part)?, &view.parts[&part]);
-            Some(Holder { life, boot: row_of_part.boot, endpoint: row_of_part.endpoint(Lane::Data(row.pipeline)) })
+            let (incarnation, row_of_part) = (view.incarnation(part)?, &view.parts[&part]);
+            Some(Holder {
+                incarnation,
+                boot: row_of_part.boot,
+                endpoint: row_of_part.endpoint(Lane::Data(row.pipeline)),
+            })
         };
         Assignment {
             row: row.clone(),
             version: view.version,
             members: row.members.iter().filter_map(|member| holder(member.part)).collect(),
-            newcomer: row.newcomer.and_then(|newcomer| holder(newcomer.part).filter(|holder| holder.life == newcomer)),
+            rebuild_target: row.rebuild_target.and_then(|rebuild_target| {
+                holder(rebuild_target.part).filter(|holder| holder.incarnation == rebuild_target)
+            }),
             inherited: self.inherited,
             wants_writers: self.unheard.contains_key(&id),
             memory: None,
@@ -131,7 +137,11 @@ impl Groups {
         for (id, row) in view.groups.iter().take_while(|_| !dead.is_empty()).filter(|(_, row)| hurt(row)) {
             let members: Vec<_> = row.members.iter().copied().filter(|member| !dead.contains(member)).collect();
             if let Some(owner) = self.owner(*id).filter(|_| !members.is_empty()) {
-                let row = GroupRow { members, newcomer: row.newcomer.filter(|it| !dead.contains(it)), ..row.clone() };
+                let row = GroupRow {
+                    members,
+                    rebuild_target: row.rebuild_target.filter(|it| !dead.contains(it)),
+                    ..row.clone()
+                };
                 batches.entry(owner).or_default().push((*id, self.assignment(view, *id, &row)));
             }
         }
@@ -168,7 +178,7 @@ impl Groups {
     }
 
     fn command(&self, asked: &Asked) -> Command {
-        let (switch, &Asked { group, epoch, .. }) = (self.reign, asked);
+        let (switch, &Asked { group, epoch, .. }) = (self.switch_epoch, asked);
         match asked.commit.clone() {
             Commit::Whole { floor, copied } => Command::Whole { switch, group, epoch, floor, copied },
             Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, vouched }) } => {

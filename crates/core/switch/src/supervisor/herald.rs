@@ -1,4 +1,4 @@
-//! Telling processors of a new reign, in case no controller replica can.
+//! Telling processors of a new switch epoch, in case no controller replica can.
 //!
 //! A processor that is cut off from the controller would go on dialling the old switch, and be declared dead for its
 //! silence. This is only news of a committed promotion, which the processor would have followed from any replica.
@@ -35,13 +35,13 @@ impl Herald {
     /// Takes the event if it is on one of its links, and says whether it was.
     pub fn handle(&mut self, base: &mut Base, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let Some((life, _)) = self.links.extract_if(.., |_, open| *open == link).next() else { return false };
+        let Some((incarnation, _)) = self.links.extract_if(.., |_, open| *open == link).next() else { return false };
         io.close(link);
         if let Event::Frame(_, frame) = event
             && let Ok(Answer::Joining(boot)) = decode(frame)
-            && base.uplink.view().alive(life).is_some_and(|row| row.boot == boot)
+            && base.uplink.view().alive(incarnation).is_some_and(|row| row.boot == boot)
         {
-            base.watch.heard(life.part);
+            base.watch.heard(incarnation.part);
         }
         true
     }
@@ -54,13 +54,17 @@ impl Herald {
         unreported: impl Iterator<Item = Incarnation>,
         io: &mut impl Io<Mail>,
     ) -> Time {
-        let Some((active, switch)) = view.reigning().filter(|_| self.due <= now) else { return self.due };
+        let Some((active, switch)) = view.active_switch().filter(|_| self.due <= now) else { return self.due };
         let unreported: BTreeSet<_> = unreported.collect();
-        self.links.extract_if(.., |life, _| !unreported.contains(life)).for_each(|(_, link)| io.close(link));
-        for (life, row) in unreported.iter().filter_map(|life| Some((*life, view.alive(*life)?))) {
-            self.links.entry(life).or_insert_with(|| {
+        self.links
+            .extract_if(.., |incarnation, _| !unreported.contains(incarnation))
+            .for_each(|(_, link)| io.close(link));
+        for (incarnation, row) in
+            unreported.iter().filter_map(|incarnation| Some((*incarnation, view.alive(*incarnation)?)))
+        {
+            self.links.entry(incarnation).or_insert_with(|| {
                 let link = io.dial(&row.endpoint(Lane::Control));
-                io.say(link, &Question::Follow { reign: active.epoch, address: switch.address });
+                io.say(link, &Question::Follow { switch_epoch: active.epoch, address: switch.address });
                 link
             });
         }

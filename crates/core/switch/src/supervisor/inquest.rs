@@ -36,7 +36,7 @@ impl Inquest {
     /// Takes the event if it is on one of its links, and says whether it was.
     pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let Some((&life, witness)) = self.awaited.iter_mut().find(|(_, it)| it.link == Some(link)) else {
+        let Some((&incarnation, witness)) = self.awaited.iter_mut().find(|(_, it)| it.link == Some(link)) else {
             return false;
         };
         io.close(link);
@@ -44,7 +44,7 @@ impl Inquest {
         if let Event::Frame(_, frame) = event
             && let Ok(Answer::Told(all)) = decode(frame)
         {
-            self.awaited.remove(&life);
+            self.awaited.remove(&incarnation);
             for told in all {
                 self.heard.entry(told.group).and_modify(|heard| heard.push(told));
             }
@@ -57,11 +57,11 @@ impl Inquest {
         &mut self,
         now: Time,
         view: &View,
-        reign: SwitchEpoch,
+        switch_epoch: SwitchEpoch,
         groups: &Groups,
         io: &mut impl Io<Mail>,
     ) -> Time {
-        let lost = self.awaited.extract_if(.., |life, _| view.alive(*life).is_none());
+        let lost = self.awaited.extract_if(.., |incarnation, _| view.alive(*incarnation).is_none());
         lost.filter_map(|(_, witness)| witness.link).for_each(|link| io.close(link));
         while self.awaited.is_empty() && !(self.heard.is_empty() && self.next.is_empty()) {
             for (group, told) in std::mem::take(&mut self.heard) {
@@ -70,11 +70,11 @@ impl Inquest {
             }
             self.heard = std::mem::take(&mut self.next).into_iter().map(|group| (group, Vec::new())).collect();
             let witnesses = living(view).take_while(|_| !self.heard.is_empty());
-            self.awaited = witnesses.map(|life| (life, Witness::default())).collect();
+            self.awaited = witnesses.map(|incarnation| (incarnation, Witness::default())).collect();
         }
-        for (life, witness) in self.awaited.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now) {
-            let link = *witness.link.insert(io.dial(&view.parts[&life.part].endpoint(Lane::Control)));
-            io.say(link, &Question::Told(reign, self.heard.keys().copied().collect()));
+        for (incarnation, witness) in self.awaited.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now) {
+            let link = *witness.link.insert(io.dial(&view.parts[&incarnation.part].endpoint(Lane::Control)));
+            io.say(link, &Question::Told(switch_epoch, self.heard.keys().copied().collect()));
         }
         self.awaited.values().filter(|it| it.link.is_none()).map(|it| it.dial_at).min().unwrap_or(Time::NEVER)
     }

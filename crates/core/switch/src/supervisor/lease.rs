@@ -1,6 +1,6 @@
 //! The active switch's lease, from the standby or from a controller majority.
 //!
-//! A lease counts from before it was asked for. None is used until every lease of an earlier reign must be over:
+//! A lease counts from before it was asked for. None is used until every lease of an earlier switch epoch must be over:
 //! this switch stopped granting when it heard of its promotion, and no majority grants once a majority has heard.
 
 use super::Base;
@@ -37,7 +37,7 @@ pub struct Lease {
     timely_at: Time,
     /// When the replicas may next be asked to relay a renewal.
     relay_at: Time,
-    reign: SwitchEpoch,
+    switch_epoch: SwitchEpoch,
     /// When earlier leases are over, once that is known.
     starts_at: Option<Time>,
     /// The latest request that has been granted.
@@ -55,14 +55,14 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(now: Time, base: &Base, reign: SwitchEpoch) -> Self {
+    pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch) -> Self {
         Self {
             granted_at: base.watch.clock(),
             recovered_at: None,
             length: LeaseLength::default(),
             timely_at: base.watch.clock(),
             relay_at: now,
-            reign,
+            switch_epoch,
             starts_at: None,
             granted: None,
             published: Time(0),
@@ -75,7 +75,7 @@ impl Lease {
         }
     }
 
-    /// When the last lease of an earlier reign ended, if it has.
+    /// When the last lease of an earlier switch epoch ended, if it has.
     pub fn started(&self, now: Time) -> Option<Time> {
         self.starts_at.filter(|at| *at <= now)
     }
@@ -111,9 +111,9 @@ impl Lease {
         }
     }
 
-    pub fn granted_by_controller(&mut self, now: Time, base: &Base, reign: SwitchEpoch, asked: Time) {
+    pub fn granted_by_controller(&mut self, now: Time, base: &Base, switch_epoch: SwitchEpoch, asked: Time) {
         // Each replica's grant repeats what the majority has granted, even if only that replica still answers.
-        if reign == self.reign && self.controller_granted.is_none_or(|(latest, _)| latest < asked) {
+        if switch_epoch == self.switch_epoch && self.controller_granted.is_none_or(|(latest, _)| latest < asked) {
             self.controller_granted = Some((asked, now));
             self.take_grant(now, base, asked);
         }
@@ -136,12 +136,14 @@ impl Lease {
         let Some((standby, _)) = self.standby.filter(|(_, open)| *open == link) else { return false };
         let message = if let Event::Frame(_, frame) = event { decode(frame).ok() } else { None };
         match message {
-            Some(ToSwitch::Grant { switch, asked }) if switch == self.reign => {
+            Some(ToSwitch::Grant { switch, asked }) if switch == self.switch_epoch => {
                 base.watch.heard(standby.part);
                 self.take_grant(now, base, asked);
                 self.owed.take_if(|owed| *owed <= asked);
             }
-            Some(ToSwitch::Opinion(switch, opinion)) if switch == self.reign => second_opinion.received(base, opinion),
+            Some(ToSwitch::Opinion(switch, opinion)) if switch == self.switch_epoch => {
+                second_opinion.received(base, opinion)
+            }
             _ => {
                 io.close(link);
                 base.watch.closed(standby.part, matches!(event, Event::Closed { refused: true, .. }));
@@ -153,12 +155,12 @@ impl Lease {
 
     fn find_standby(&mut self, now: Time, base: &Base, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
-        if let Some((_, link)) = self.standby.take_if(|(life, _)| view.alive(*life).is_none()) {
+        if let Some((_, link)) = self.standby.take_if(|(incarnation, _)| view.alive(*incarnation).is_none()) {
             io.close(link);
         }
         if self.standby.is_none() && self.dial_at <= now {
             let other = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch);
-            self.standby = other.map(|(peer, row, _)| (peer.life, io.dial(&row.endpoint(Lane::Control))));
+            self.standby = other.map(|(peer, row, _)| (peer.incarnation, io.dial(&row.endpoint(Lane::Control))));
         }
     }
 
@@ -174,7 +176,7 @@ impl Lease {
     ) -> Time {
         let active = base.uplink.view().active.expect("this switch is the active one");
         let length = base.timing.switch_lease();
-        if self.starts_at.is_none() && base.uplink.majority_knows(self.reign) {
+        if self.starts_at.is_none() && base.uplink.majority_knows(self.switch_epoch) {
             let length = lease_length::longest(active, base.timing);
             self.starts_at = Some(now + outlast(length));
         }
@@ -184,14 +186,14 @@ impl Lease {
             self.find_standby(now, base, io);
             let condition = if self.is_slow(base) { Condition::Slow } else { second_opinion.condition() };
             let renewal = ToSwitch::Renew(Renewal {
-                switch: self.reign,
+                switch: self.switch_epoch,
                 asked: now,
                 condition,
                 unheard: second_opinion.unheard(),
             });
             let standby_is_late = self.standby.is_none() || self.owed.is_some();
             if probe || standby_is_late {
-                base.uplink.ask_lease(now, self.reign, io);
+                base.uplink.ask_lease(now, self.switch_epoch, io);
             }
             let mut peers = base.watch.peers(base.uplink.view());
             if standby_is_late && self.relay_at <= now && peers.any(|(_, row, _)| row.kind == PartKind::Switch) {

@@ -79,7 +79,7 @@ impl LeaseLength {
         asked + timing.switch_lease()
     }
 
-    /// Proposes the other length if that is due. Every lease of an earlier reign must be over.
+    /// Proposes the other length if that is due. Every lease of an earlier switch epoch must be over.
     pub fn tick(&mut self, now: Time, base: &mut Base, active: Active) {
         let is_due = if active.has_long_leases() {
             if self.timely.length(now) >= SHORTEN_AFTER {

@@ -1,5 +1,6 @@
 //! A switch's control lane. A switch joins as a standby, may be promoted once, and ends when it is declared dead.
 
+mod active;
 mod attention;
 mod balance;
 mod case;
@@ -9,10 +10,9 @@ mod herald;
 mod inquest;
 mod lease;
 mod lease_length;
-mod lifeline;
+mod liveness_link;
 mod loader;
 mod processors;
-mod reign;
 mod scrub;
 mod second_opinion;
 mod standby;
@@ -22,13 +22,13 @@ mod trouble;
 mod watch;
 
 use crate::{Mail, Tables};
+use active::ActiveRole;
 use fatewire_uplink::{Heard, Uplink};
-use fatewire_wire::machine::{Exit, RollCall};
+use fatewire_wire::machine::{Exit, StallProbe};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
 use fatewire_wire::view::{Change, Update};
 use fatewire_wire::{Event, Identity, Io, LinkId, Machine, Malformed, Time, Timing, decode};
 use loader::Loader;
-use reign::Reign;
 use standby::Standby;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ struct Base {
 
 enum Role {
     Standby(Box<Standby>),
-    Active(Box<Reign>),
+    Active(Box<ActiveRole>),
 }
 
 /// The machine on a switch's control lane.
@@ -68,7 +68,7 @@ impl Supervisor {
         timing: Timing,
         balancing: Balancing,
         tables: Arc<Tables>,
-        cores: impl RollCall + 'static,
+        cores: impl StallProbe + 'static,
     ) -> Self {
         let base = Base {
             uplink,
@@ -100,17 +100,17 @@ impl Supervisor {
                 (Heard::Fenced, _) => self.end(Exit::Fenced),
                 (Heard::Rejected(reason), _) => self.end(Exit::Failed(reason)),
                 (Heard::Outcome(id, _), Role::Standby(standby)) => standby.answered(now, id),
-                (Heard::Outcome(id, outcome), Role::Active(reign)) => {
-                    reign.answered(now, self.base.uplink.view(), id, &outcome, io);
+                (Heard::Outcome(id, outcome), Role::Active(role)) => {
+                    role.answered(now, self.base.uplink.view(), id, &outcome, io);
                 }
-                (Heard::Lease(epoch, asked), Role::Active(reign)) => {
-                    reign.granted_by_controller(now, &self.base, epoch, asked);
+                (Heard::Lease(epoch, asked), Role::Active(role)) => {
+                    role.granted_by_controller(now, &self.base, epoch, asked);
                 }
                 (Heard::Relayed(name, ToSwitch::Renew(renewal)), Role::Standby(standby)) => {
                     standby.renew(now, &mut self.base, None, &name, renewal, io);
                 }
-                (Heard::Relayed(name, ToSwitch::Opinion(epoch, opinion)), Role::Active(reign)) => {
-                    reign.opinion_relayed(&mut self.base, &name, epoch, opinion);
+                (Heard::Relayed(name, ToSwitch::Opinion(epoch, opinion)), Role::Active(role)) => {
+                    role.opinion_relayed(&mut self.base, &name, epoch, opinion);
                 }
                 (Heard::Lease(..), Role::Standby(_)) | (Heard::Notices(_) | Heard::Relayed(..), _) => {}
             }
@@ -125,12 +125,12 @@ impl Supervisor {
     fn update(&mut self, now: Time, update: &Update, io: &mut impl Io<Mail>) {
         let base = &mut self.base;
         let (view, me) = (base.uplink.view(), base.uplink.me().expect("rows follow the join"));
-        let mine = view.reigning().map(|(active, _)| active).filter(|active| active.switch == me);
+        let mine = view.active_switch().map(|(active, _)| active).filter(|active| active.switch == me);
         if matches!(self.role, Role::Active(_)) && mine.is_none() {
             return self.end(Exit::Fenced);
         }
-        if let Role::Active(reign) = &mut self.role {
-            reign.notify(view, update, io);
+        if let Role::Active(role) = &mut self.role {
+            role.notify(view, update, io);
         }
         (self.observer)(update);
         base.loader.apply(now, view, update);
@@ -139,10 +139,10 @@ impl Supervisor {
             base.watch.follow(view, me, io);
         }
         match (&mut self.role, mine) {
-            (Role::Active(reign), _) => reign.update(now, base, update, io),
+            (Role::Active(role), _) => role.update(now, base, update, io),
             (Role::Standby(_), Some(active)) => {
                 base.uplink.withdraw_broadcast();
-                self.role = Role::Active(Box::new(Reign::begin(now, base, active.epoch, io)));
+                self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, io)));
             }
             (Role::Standby(standby), None) => standby.rouse(update, io),
         }
@@ -157,19 +157,19 @@ impl Supervisor {
     ) -> Result<(), Malformed> {
         let base = &mut self.base;
         match (decode(frame)?, self.visitors.get(&link).ok_or(Malformed)?, &mut self.role) {
-            (ToSwitch::Lifeline, Identity::Part(_), _) => {
+            (ToSwitch::LivenessLink, Identity::Part(_), _) => {
                 self.visitors.remove(&link);
-                io.say(link, &ToSwitch::Lifeline);
-                io.lifeline(link);
+                io.say(link, &ToSwitch::LivenessLink);
+                io.liveness_link(link);
             }
-            (ToSwitch::Ask(question), _, Role::Active(reign)) => reign.ask(now, base, link, question, io),
+            (ToSwitch::Ask(question), _, Role::Active(role)) => role.ask(now, base, link, question, io),
             (ToSwitch::Ask(Question::Health), _, Role::Standby(_)) => io.say(link, &Answer::Health(base.health())),
             (ToSwitch::Ask(_), _, Role::Standby(_)) => io.say(link, &Answer::NotActive),
             (ToSwitch::Renew(renewal), Identity::Part(name), Role::Standby(standby)) => {
                 standby.renew(now, base, Some(link), name, renewal, io);
             }
-            (message, Identity::Part(name), Role::Active(reign)) => {
-                reign.processor_said(base, link, name, message, io)?
+            (message, Identity::Part(name), Role::Active(role)) => {
+                role.processor_said(base, link, name, message, io)?
             }
             _ => return Err(Malformed),
         }
@@ -180,7 +180,7 @@ impl Supervisor {
         self.visitors.remove(&link);
         match &mut self.role {
             Role::Standby(standby) => standby.closed(link),
-            Role::Active(reign) => reign.visitor_left(link),
+            Role::Active(role) => role.visitor_left(link),
         }
     }
 }
@@ -208,8 +208,8 @@ impl Machine for Supervisor {
         if base.watch.handle(now, base.uplink.view(), &event, io) {
             return;
         }
-        if let Role::Active(reign) = &mut self.role
-            && reign.handle_dialled(now, base, &event, io)
+        if let Role::Active(role) = &mut self.role
+            && role.handle_dialled(now, base, &event, io)
         {
             return;
         }
@@ -225,7 +225,7 @@ impl Machine for Supervisor {
                 }
             }
             (Event::Closed { link, .. }, _) => self.visitor_left(link),
-            (Event::Mail(Mail(letter)), Role::Active(reign)) => reign.mail(base, letter, io),
+            (Event::Mail(Mail(letter)), Role::Active(role)) => role.mail(base, letter, io),
             // A standby's pipeline that has been woken reports that it has done nothing.
             (Event::Mail(_), Role::Standby(_)) => {}
         }
@@ -240,7 +240,7 @@ impl Machine for Supervisor {
         let base = &mut self.base;
         let role = match &mut self.role {
             Role::Standby(standby) => standby.tick(now, base, io),
-            Role::Active(reign) => reign.tick(now, base, io),
+            Role::Active(role) => role.tick(now, base, io),
         };
         let due = role.min(base.loader.tick(now, base.uplink.view())).min(base.uplink.tick(now, io));
         base.watch.tick(now, base.uplink.view(), due, io)

@@ -15,17 +15,17 @@ fn lease_length(detect: Detect, slack: Duration) -> Duration {
 
 /// The processor blades that have not been declared dead.
 pub fn living(view: &View) -> impl Iterator<Item = Incarnation> {
-    view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor).filter_map(|(part, _)| view.life(*part))
+    view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor).filter_map(|(part, _)| view.incarnation(*part))
 }
 
 #[derive(Default)]
 struct Processor {
     link: Option<LinkId>,
-    /// It has told this reign what its tasks touched.
+    /// It has told this switch epoch what its tasks touched.
     reported: bool,
-    /// It was alive before this reign, so an earlier switch may have granted it a lease and seen its touches.
+    /// It was alive before this switch epoch, so an earlier switch may have granted it a lease and seen its touches.
     inherited: bool,
-    /// No lease that this reign granted outlasts this.
+    /// No lease that this switch epoch granted outlasts this.
     leased_until: Time,
     /// A heartbeat that has yet to be answered, by its own clock.
     beat: Option<Time>,
@@ -41,7 +41,7 @@ struct Processor {
 #[derive(Default)]
 pub struct Processors {
     processors: BTreeMap<Incarnation, Processor>,
-    /// The longest lease that an earlier reign may have granted.
+    /// The longest lease that an earlier switch epoch may have granted.
     inherited_lease: Duration,
     /// When all of those are over, once that is known.
     inherited_until: Option<Time>,
@@ -51,27 +51,35 @@ pub struct Processors {
 impl Processors {
     pub fn inherit(view: &View, slack: Duration) -> Self {
         let mut all = Self { inherited_lease: lease_length(Detect::default(), slack), ..Self::default() };
-        all.processors.extend(living(view).map(|life| (life, Processor { inherited: true, ..Processor::default() })));
+        all.processors.extend(
+            living(view).map(|incarnation| (incarnation, Processor { inherited: true, ..Processor::default() })),
+        );
         for row in view.parts.values().filter(|row| row.kind == PartKind::Processor) {
             all.inherited_lease = all.inherited_lease.max(lease_length(row.detect, slack));
         }
         all
     }
 
-    /// Earlier reigns granted nothing after `at`.
-    pub fn reign_started(&mut self, at: Time) {
+    /// Earlier switch epochs granted nothing after `at`.
+    pub fn switch_epoch_started(&mut self, at: Time) {
         self.inherited_until = Some(at + outlast(self.inherited_lease));
     }
 
     pub fn on_link(&self, link: LinkId) -> Option<Incarnation> {
-        self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(life, _)| *life)
+        self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(incarnation, _)| *incarnation)
     }
 
     /// Takes a processor's new link. Notices go first, then what is held, and only then any lease.
     /// Returns the link that this one replaces.
-    pub fn report(&mut self, view: &View, life: Incarnation, link: LinkId, io: &mut impl Io<Mail>) -> Option<LinkId> {
-        let processor = self.processors.entry(life).or_default();
-        let failed = view.tasks.iter().filter(|(_, row)| row.processor == life.part);
+    pub fn report(
+        &mut self,
+        view: &View,
+        incarnation: Incarnation,
+        link: LinkId,
+        io: &mut impl Io<Mail>,
+    ) -> Option<LinkId> {
+        let processor = self.processors.entry(incarnation).or_default();
+        let failed = view.tasks.iter().filter(|(_, row)| row.processor == incarnation.part);
         let notices: Vec<_> = failed.filter_map(|(id, row)| Some((*id, failure(&row.state)?))).collect();
         if !notices.is_empty() {
             io.say(link, &ToProcessor::Notice(notices));
@@ -86,8 +94,8 @@ impl Processors {
         self.processors.values_mut().for_each(|processor| _ = processor.link.take_if(|open| *open == link));
     }
 
-    pub fn beat(&mut self, life: Incarnation, asked: Time, leased: Time) {
-        let processor = self.processors.entry(life).or_default();
+    pub fn beat(&mut self, incarnation: Incarnation, asked: Time, leased: Time) {
+        let processor = self.processors.entry(incarnation).or_default();
         if processor.beat.replace(asked).is_some() {
             processor.answered = None;
         }
@@ -95,8 +103,8 @@ impl Processors {
     }
 
     /// For how long a processor that this switch hears has not heard this switch.
-    pub fn lag(&self, life: Incarnation) -> Duration {
-        self.processors.get(&life).map_or(Duration::ZERO, |processor| processor.lag)
+    pub fn lag(&self, incarnation: Incarnation) -> Duration {
+        self.processors.get(&incarnation).map_or(Duration::ZERO, |processor| processor.lag)
     }
 
     /// Answers the heartbeats that have come. Only a switch that holds its own lease may.
@@ -104,17 +112,17 @@ impl Processors {
     /// A lease follows every earlier hold on its link, and a processor extends no held task's. So a program that does
     /// not confirm its hold runs out of lease alone.
     pub fn grant(&mut self, now: Time, view: &View, slack: Duration, io: &mut impl Io<Mail>) {
-        for (life, processor) in &mut self.processors {
+        for (incarnation, processor) in &mut self.processors {
             let (Some(asked), Some(link)) = (processor.beat.take(), processor.link) else { continue };
-            let length = lease_length(view.parts[&life.part].detect, slack);
+            let length = lease_length(view.parts[&incarnation.part].detect, slack);
             processor.leased_until = processor.leased_until.max(now + outlast(length));
             processor.answered.get_or_insert((asked, asked)).1 = asked;
             io.say(link, &ToProcessor::Lease { asked, length });
         }
     }
 
-    pub fn confirmed(&mut self, life: Incarnation, serial: u64) {
-        if let Some(processor) = self.processors.get_mut(&life) {
+    pub fn confirmed(&mut self, incarnation: Incarnation, serial: u64) {
+        if let Some(processor) = self.processors.get_mut(&incarnation) {
             processor.unconfirmed.take_if(|(awaited, _)| *awaited == serial);
         }
     }
@@ -125,34 +133,36 @@ impl Processors {
     }
 
     /// Whether it has hung up, and not come back within its lease.
-    pub fn has_left(&self, now: Time, life: Incarnation) -> bool {
-        let gone = self.processors.get(&life).filter(|processor| processor.reported && processor.link.is_none());
+    pub fn has_left(&self, now: Time, incarnation: Incarnation) -> bool {
+        let gone = self.processors.get(&incarnation).filter(|processor| processor.reported && processor.link.is_none());
         gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
     }
 
     /// Whether this switch or an earlier one may have served its tasks.
-    pub fn has_been_served(&self, life: Incarnation) -> bool {
-        self.processors.get(&life).is_some_and(|processor| processor.inherited || processor.reported)
+    pub fn has_been_served(&self, incarnation: Incarnation) -> bool {
+        self.processors.get(&incarnation).is_some_and(|processor| processor.inherited || processor.reported)
     }
 
     /// Living processors that have yet to report, whether or not they have anything to tell.
     pub fn unreported<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
-        living(view).filter(|life| self.processors.get(life).is_none_or(|it| !it.reported))
+        living(view).filter(|incarnation| self.processors.get(incarnation).is_none_or(|it| !it.reported))
     }
 
     /// Those of them that know of touches which this switch does not.
     pub fn owing_touches(&self) -> impl Iterator<Item = Incarnation> {
-        self.processors.iter().filter(|(_, it)| it.inherited && !it.reported).map(|(life, _)| *life)
+        self.processors.iter().filter(|(_, it)| it.inherited && !it.reported).map(|(incarnation, _)| *incarnation)
     }
 
     /// Tells each processor whose share of `tasks` has changed.
     pub fn hold(&mut self, view: &View, tasks: impl Iterator<Item = TaskId>, io: &mut impl Io<Mail>) {
-        let mut shares: BTreeMap<_, _> = self.processors.keys().map(|life| (*life, Vec::new())).collect();
-        for (life, task) in tasks.filter_map(|task| Some((view.life(view.tasks.get(&task)?.processor)?, task))) {
-            shares.entry(life).or_default().push(task);
+        let mut shares: BTreeMap<_, _> = self.processors.keys().map(|incarnation| (*incarnation, Vec::new())).collect();
+        for (incarnation, task) in
+            tasks.filter_map(|task| Some((view.incarnation(view.tasks.get(&task)?.processor)?, task)))
+        {
+            shares.entry(incarnation).or_default().push(task);
         }
-        for (life, tasks) in shares {
-            let processor = self.processors.entry(life).or_default();
+        for (incarnation, tasks) in shares {
+            let processor = self.processors.entry(incarnation).or_default();
             if tasks == processor.held {
                 continue;
             }
@@ -194,7 +204,7 @@ impl Processors {
         for (part, notices) in notices {
             self.say(view, part, &ToProcessor::Notice(notices), io);
         }
-        let dead = self.processors.extract_if(.., |life, _| view.alive(*life).is_none());
+        let dead = self.processors.extract_if(.., |incarnation, _| view.alive(*incarnation).is_none());
         dead.filter_map(|(_, processor)| processor.link).for_each(|link| io.say(link, &ToProcessor::Fenced));
 
         let mut survivors = BTreeMap::<_, Vec<_>>::new();
@@ -210,7 +220,7 @@ impl Processors {
     }
 
     fn say(&self, view: &View, part: PartId, message: &ToProcessor, io: &mut impl Io<Mail>) {
-        if let Some(link) = view.life(part).and_then(|life| self.processors.get(&life)?.link) {
+        if let Some(link) = view.incarnation(part).and_then(|incarnation| self.processors.get(&incarnation)?.link) {
             io.say(link, message);
         }
     }

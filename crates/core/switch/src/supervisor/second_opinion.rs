@@ -38,11 +38,15 @@ struct Loss {
 impl Loss {
     fn of(unheard: &Parts, base: &Base, processors: &Processors) -> Self {
         let view = base.uplink.view();
-        let seeds = Seeds { parts: unheard.iter().map(|life| (*life, Verdict::Silent)).collect(), ..Seeds::default() };
+        let seeds = Seeds {
+            parts: unheard.iter().map(|incarnation| (*incarnation, Verdict::Silent)).collect(),
+            ..Seeds::default()
+        };
         let domain = Domain::of(view, &seeds, |id, _| base.loader.edge(id));
         // Tasks that no switch has ever served must not outweigh tasks that are at work.
-        let was_served = |part| view.life(part).is_some_and(|life| processors.has_been_served(life));
-        let is_lost = |life: &Incarnation| unheard.contains(life) || view.alive(*life).is_none();
+        let was_served =
+            |part| view.incarnation(part).is_some_and(|incarnation| processors.has_been_served(incarnation));
+        let is_lost = |incarnation: &Incarnation| unheard.contains(incarnation) || view.alive(*incarnation).is_none();
         Self {
             tasks: domain.failed.keys().filter(|task| was_served(view.tasks[task].processor)).count(),
             groups: view.groups.values().filter(|row| row.members.iter().all(is_lost)).count(),
@@ -78,21 +82,25 @@ impl SecondOpinion {
     pub fn weigh(&mut self, base: &Base, processors: &Processors) {
         let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
         let parts = || base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
-        let parts = || parts().map(|(peer, row, quiet)| (peer, row, processors.lag(peer.life).max(quiet)));
+        let parts = || parts().map(|(peer, row, quiet)| (peer, row, processors.lag(peer.incarnation).max(quiet)));
         let overdue = || parts().filter(|(_, row, quiet)| base.watch.is_overdue(row, *quiet));
-        self.unheard = overdue().map(|(peer, ..)| peer.life).collect();
+        self.unheard = overdue().map(|(peer, ..)| peer.incarnation).collect();
         let is_there = |standby: &(&Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
         let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch && !row.drained);
         let has_standby = !self.unheard.is_empty() && standby.as_ref().is_some_and(is_there);
         let opinion = self.latest.as_ref().filter(|(at, _)| has_standby && clock.since(*at) < fresh_for);
         self.awaited = has_standby && opinion.is_none();
 
-        let hears_more = |it: &&Opinion| it.can_serve && it.heard.iter().any(|life| self.unheard.contains(life));
+        let hears_more =
+            |it: &&Opinion| it.can_serve && it.heard.iter().any(|incarnation| self.unheard.contains(incarnation));
         let Some(opinion) = opinion.map(|(_, opinion)| opinion).filter(hears_more) else {
             (self.better_since, self.gives_way, self.compared) = Default::default();
             return;
         };
-        let theirs: Parts = parts().map(|(peer, ..)| peer.life).filter(|life| !opinion.heard.contains(life)).collect();
+        let theirs: Parts = parts()
+            .map(|(peer, ..)| peer.incarnation)
+            .filter(|incarnation| !opinion.heard.contains(incarnation))
+            .collect();
         if (&self.compared.0, &self.compared.1) != (&self.unheard, &theirs) {
             let is_better = Loss::of(&theirs, base, processors) < Loss::of(&self.unheard, base, processors);
             self.compared = (self.unheard.clone(), theirs, is_better);
@@ -104,11 +112,11 @@ impl SecondOpinion {
 
         // Pipelines report only a few times a second, so their word counts for longer than a heartbeat does.
         let is_heard = |peer: &Peer| {
-            !self.unheard.contains(&peer.life) || base.watch.quiet_to_pipelines(peer) < 2 * confirmed_after
+            !self.unheard.contains(&peer.incarnation) || base.watch.quiet_to_pipelines(peer) < 2 * confirmed_after
         };
         let heard_hosts: BTreeSet<_> =
             parts().filter(|(peer, ..)| is_heard(peer)).map(|(_, row, _)| row.address.ip()).collect();
-        let mut lost = overdue().filter(|(peer, ..)| opinion.heard.contains(&peer.life));
+        let mut lost = overdue().filter(|(peer, ..)| opinion.heard.contains(&peer.incarnation));
         self.gives_way = is_confirmed
             && lost.any(|(peer, row, quiet)| {
                 !heard_hosts.contains(&row.address.ip())
@@ -131,17 +139,20 @@ impl SecondOpinion {
     }
 
     /// Whether this part's silence must not count as its death yet.
-    pub fn defers(&self, base: &Base, life: Incarnation) -> bool {
-        let patience = base.uplink.view().parts[&life.part].detect.silence * SILENCES_TO_WAIT + base.timing.slack();
+    pub fn defers(&self, base: &Base, incarnation: Incarnation) -> bool {
+        let patience =
+            base.uplink.view().parts[&incarnation.part].detect.silence * SILENCES_TO_WAIT + base.timing.slack();
         (self.awaited || self.better_since.is_some())
-            && self.unheard.contains(&life)
-            && base.watch.quiet(life.part) < patience
+            && self.unheard.contains(&incarnation)
+            && base.watch.quiet(incarnation.part) < patience
     }
 
     /// The parts that this switch does not hear, each with whether the standby does, if that is known.
     pub fn findings(&self, base: &Base) -> impl Iterator<Item = (PartId, Option<bool>)> {
         let is_fresh = |at: &Time| base.watch.clock().since(*at) < FRESH_FOR + base.timing.slack();
         let opinion = self.latest.as_ref().filter(|(at, _)| is_fresh(at));
-        self.unheard.iter().map(move |life| (life.part, opinion.map(|(_, it)| it.heard.contains(life))))
+        self.unheard
+            .iter()
+            .map(move |incarnation| (incarnation.part, opinion.map(|(_, it)| it.heard.contains(incarnation))))
     }
 }

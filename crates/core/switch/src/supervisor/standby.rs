@@ -1,7 +1,7 @@
 //! The standby: it grants the active switch its lease, says what it hears when that switch is in doubt, and asks to be
 //! promoted when that switch is gone, slow or cut off.
 //!
-//! It grants for as long as its rows name that reign as the active one. A takeover waits out a full lease from after
+//! It grants for as long as its rows name that switch epoch as the active one. A takeover waits out a full lease from after
 //! the rows have changed, so asking for promotion, and being refused, costs the active switch nothing.
 
 use super::Base;
@@ -32,7 +32,7 @@ const PROBING_LASTS: Duration = Duration::from_millis(500);
 const OPINION_DELAY: Duration = Duration::from_millis(50);
 const OPINION_INTERVAL: Duration = Duration::from_millis(20);
 
-/// What the active switch of one reign has shown.
+/// What the active switch of one switch epoch has shown.
 #[derive(Clone, Copy)]
 struct Contact {
     /// Its latest request, by whichever way that came.
@@ -80,7 +80,8 @@ impl Standby {
         io: &mut impl Io<Mail>,
     ) {
         let Renewal { switch, asked, condition, .. } = renewal;
-        let active = base.uplink.view().reigning().filter(|(active, row)| active.epoch == switch && row.name == name);
+        let active =
+            base.uplink.view().active_switch().filter(|(active, row)| active.epoch == switch && row.name == name);
         let Some((active, _)) = active else { return };
         let clock = base.watch.clock();
         self.contact.take_if(|contact| contact.renewal.switch != switch);
@@ -151,7 +152,7 @@ impl Standby {
     fn reason_to_take_over(&self, now: Time, base: &Base) -> Option<Reason> {
         let (view, me) = (base.uplink.view(), base.uplink.me()?);
         let drained = view.alive(me)?.drained;
-        let Some((active, row)) = view.reigning() else {
+        let Some((active, row)) = view.active_switch() else {
             let mut others = view.parts.values().filter(|row| row.kind == PartKind::Switch);
             let is_needed = !drained || !others.any(|other| other.state == PartState::Live && !other.drained);
             return is_needed.then_some(Reason::NoSwitch);
@@ -216,7 +217,7 @@ impl Standby {
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         let mut due = Time::NEVER;
-        if let Some((active, _)) = base.uplink.view().reigning() {
+        if let Some((active, _)) = base.uplink.view().active_switch() {
             let doubt = base.timing.switch_silence() / 2;
             let left = doubt.saturating_sub(base.watch.quiet(active.switch.part));
             if left.is_zero() {

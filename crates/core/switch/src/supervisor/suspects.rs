@@ -46,28 +46,28 @@ impl Suspects {
             let quiet = quiet.min(base.watch.quiet_to_pipelines(peer));
             let lane_silences =
                 if row.kind == PartKind::Storage { LANE_SILENCES_STORAGE } else { LANE_SILENCES_MEMORY };
-            let lane_quiet = unanswered.get(&peer.life).copied().unwrap_or_default();
+            let lane_quiet = unanswered.get(&peer.incarnation).copied().unwrap_or_default();
             let silence = row.detect.silence + base.timing.slack();
             let certain = match (&row.state, &peer.failed) {
                 (_, Some(reason)) => Some(Verdict::Failed(reason.clone())),
                 (PartState::Condemned(verdict), _) => Some(verdict.clone()),
-                _ => (peer.refused || processors.has_left(now, peer.life)).then_some(Verdict::LinkClosed),
+                _ => (peer.refused || processors.has_left(now, peer.incarnation)).then_some(Verdict::LinkClosed),
             };
             let weighed = quiet.max(lane_quiet / lane_silences);
             if certain.is_some() || peer.hung_up() || weighed >= silence / 2 {
-                suspects.doubted.insert(peer.life);
+                suspects.doubted.insert(peer.incarnation);
             }
             let spent_grace = quiet.max(lane_quiet) >= row.detect.last_copy_grace + base.timing.slack();
             match certain {
-                Some(verdict) => _ = suspects.verdicts.insert(peer.life, verdict),
-                None if peer.hung_up() => uncertain.push((peer.life, Verdict::LinkClosed, spent_grace)),
-                None if weighed >= silence => uncertain.push((peer.life, Verdict::Silent, spent_grace)),
+                Some(verdict) => _ = suspects.verdicts.insert(peer.incarnation, verdict),
+                None if peer.hung_up() => uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace)),
+                None if weighed >= silence => uncertain.push((peer.incarnation, Verdict::Silent, spent_grace)),
                 None => {}
             }
         }
-        for (life, verdict, spent_grace) in uncertain {
-            if spent_grace || !holds_last_copy(view, life, &suspects.doubted) {
-                suspects.verdicts.insert(life, verdict);
+        for (incarnation, verdict, spent_grace) in uncertain {
+            if spent_grace || !holds_last_copy(view, incarnation, &suspects.doubted) {
+                suspects.verdicts.insert(incarnation, verdict);
             }
         }
         suspects

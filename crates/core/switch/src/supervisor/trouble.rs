@@ -16,7 +16,7 @@ pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpi
 
 fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) -> Option<String> {
     let view = base.uplink.view();
-    let (_, me) = view.reigning()?;
+    let (_, me) = view.active_switch()?;
     let (me, findings): (_, Vec<_>) = (&me.name, second_opinion.findings(base).collect());
     let names = |wanted| {
         let found = findings.iter().filter(|(_, heard)| *heard == wanted);

@@ -1,10 +1,10 @@
 //! Evidence about the rack's parts: how long each has been quiet, and heartbeats on their control lanes.
 
 use super::attention::Attention;
-use super::lifeline::Lifeline;
+use super::liveness_link::LivenessLink;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
-use fatewire_wire::machine::RollCall;
+use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
@@ -31,16 +31,16 @@ const HEARTBEATS_UNTIL_OVERDUE: u32 = 2;
 /// A link counts as slow if a heartbeat's answer took this long, and the topology's slack. A request would be late too.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(20);
 
-/// What is known of one life of one part.
+/// What is known of one incarnation of one part.
 pub struct Peer {
-    pub life: Incarnation,
+    pub incarnation: Incarnation,
     /// On the detector's clock.
     heard_at: Time,
     /// When it last sent a pipeline anything, on the same clock.
     sent_pages_at: Time,
     /// Its link has closed since it last spoke.
     hung_up: bool,
-    lifeline: Lifeline,
+    liveness_link: LivenessLink,
     /// Nothing listens at its address.
     pub refused: bool,
     /// Why it says that it cannot go on.
@@ -63,11 +63,11 @@ pub struct Peer {
 impl Peer {
     /// Whether one of its links has closed, and not been made again.
     pub fn hung_up(&self) -> bool {
-        self.hung_up || self.lifeline.cut
+        self.hung_up || self.liveness_link.cut
     }
 
     fn close(self, io: &mut impl Io<Mail>) {
-        self.link.into_iter().chain(self.lifeline.link).for_each(|link| io.close(link));
+        self.link.into_iter().chain(self.liveness_link.link).for_each(|link| io.close(link));
     }
 }
 
@@ -78,7 +78,7 @@ pub struct Watch {
     /// Processors send their heartbeats to the active switch, so a standby that wants to hear them must ask.
     pings_processors: bool,
     /// What links to blades claim. Zero on a standby.
-    reign: SwitchEpoch,
+    switch_epoch: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
     /// Blades that have spoken in this turn on a link that replaced a stale one. Their data links may be stale too.
     pub returned: Vec<Incarnation>,
@@ -99,14 +99,14 @@ fn is_stray(view: &View, own_ids: &OwnIds, part: PartId, group: GroupId) -> bool
 }
 
 impl Watch {
-    pub fn new(cores: Box<dyn RollCall>, slack: Duration) -> Self {
+    pub fn new(cores: Box<dyn StallProbe>, slack: Duration) -> Self {
         let stale_after = STALE_AFTER + 2 * slack;
         Self {
             attention: Attention::new(cores),
             slack,
             stale_after,
             pings_processors: false,
-            reign: SwitchEpoch(0),
+            switch_epoch: SwitchEpoch(0),
             peers: BTreeMap::new(),
             returned: Vec::new(),
             own_ids: OwnIds::default(),
@@ -123,7 +123,7 @@ impl Watch {
         self.attention.clock()
     }
 
-    /// Has every core answer a roll call, once this part has been quiet for so long.
+    /// Has every core answer a stall probe, once this part has been quiet for so long.
     pub fn confirm_silence(&mut self, part: PartId, span: Duration) {
         if let Some(peer) = self.peers.get(&part) {
             self.attention.confirm(peer.heard_at + span);
@@ -133,7 +133,9 @@ impl Watch {
     /// Starts or stops sending heartbeats to the processors.
     pub fn ping_processors(&mut self, wanted: bool, view: &View, io: &mut impl Io<Mail>) {
         if std::mem::replace(&mut self.pings_processors, wanted) && !wanted {
-            for peer in self.peers.values_mut().filter(|peer| view.parts[&peer.life.part].kind == PartKind::Processor) {
+            for peer in
+                self.peers.values_mut().filter(|peer| view.parts[&peer.incarnation.part].kind == PartKind::Processor)
+            {
                 peer.link.take().into_iter().for_each(|link| io.close(link));
                 (peer.greeted, peer.asked_at) = (false, None);
             }
@@ -148,16 +150,18 @@ impl Watch {
     /// The blades and processors that answer this switch's heartbeats.
     pub fn answering<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
         let parts = self.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
-        parts.filter(|(peer, row, quiet)| peer.greeted && !self.is_overdue(row, *quiet)).map(|(peer, ..)| peer.life)
+        parts
+            .filter(|(peer, row, quiet)| peer.greeted && !self.is_overdue(row, *quiet))
+            .map(|(peer, ..)| peer.incarnation)
     }
 
-    fn fresh(&self, life: Incarnation) -> Peer {
+    fn fresh(&self, incarnation: Incarnation) -> Peer {
         Peer {
-            life,
+            incarnation,
             heard_at: self.attention.clock(),
             sent_pages_at: Time(0),
             hung_up: false,
-            lifeline: Lifeline::default(),
+            liveness_link: LivenessLink::default(),
             refused: false,
             failed: None,
             greeted: false,
@@ -174,20 +178,20 @@ impl Watch {
 
     /// Watches exactly the living parts, other than this switch and the controller.
     pub fn follow(&mut self, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
-        let gone = self.peers.extract_if(.., |_, peer| view.alive(peer.life).is_none());
+        let gone = self.peers.extract_if(.., |_, peer| view.alive(peer.incarnation).is_none());
         gone.for_each(|(_, peer)| peer.close(io));
         for (part, _) in view.parts.iter().filter(|(part, row)| **part != me.part && row.kind != PartKind::Controller) {
-            if let Some(life) = view.life(*part).filter(|_| !self.peers.contains_key(part)) {
-                self.peers.insert(*part, self.fresh(life));
+            if let Some(incarnation) = view.incarnation(*part).filter(|_| !self.peers.contains_key(part)) {
+                self.peers.insert(*part, self.fresh(incarnation));
             }
         }
     }
 
-    /// Starts every part's record afresh, and claims the blades for `reign`.
-    pub fn begin_reign(&mut self, reign: SwitchEpoch, io: &mut impl Io<Mail>) {
-        (self.reign, self.pings_processors) = (reign, false);
+    /// Starts every part's record afresh, and claims the blades for `switch_epoch`.
+    pub fn begin_switch_epoch(&mut self, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
+        (self.switch_epoch, self.pings_processors) = (switch_epoch, false);
         for (part, old) in std::mem::take(&mut self.peers) {
-            self.peers.insert(part, self.fresh(old.life));
+            self.peers.insert(part, self.fresh(old.incarnation));
             old.close(io);
         }
     }
@@ -196,7 +200,7 @@ impl Watch {
     pub fn peers<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a Peer, &'a PartRow, Duration)> {
         self.peers
             .values()
-            .map(|peer| (peer, &view.parts[&peer.life.part], self.attention.clock().since(peer.heard_at)))
+            .map(|peer| (peer, &view.parts[&peer.incarnation.part], self.attention.clock().since(peer.heard_at)))
     }
 
     pub fn quiet(&self, part: PartId) -> Duration {
@@ -216,7 +220,7 @@ impl Watch {
         let Some(peer) = self.peers.get_mut(&part) else { return };
         (peer.heard_at, peer.greeted, peer.dials) = (self.attention.clock(), true, 0);
         (peer.hung_up, peer.refused, peer.asked_at) = (false, false, None);
-        self.returned.extend(std::mem::take(&mut peer.stale).then_some(peer.life));
+        self.returned.extend(std::mem::take(&mut peer.stale).then_some(peer.incarnation));
     }
 
     /// Notes that a part lives, which says nothing about the links to it.
@@ -227,8 +231,8 @@ impl Watch {
     }
 
     /// Notes that a blade sent a pipeline something, so long ago.
-    pub fn heard_by_pipeline(&mut self, life: Incarnation, ago: Duration) {
-        if let Some(peer) = self.peers.get_mut(&life.part).filter(|peer| peer.life == life) {
+    pub fn heard_by_pipeline(&mut self, incarnation: Incarnation, ago: Duration) {
+        if let Some(peer) = self.peers.get_mut(&incarnation.part).filter(|peer| peer.incarnation == incarnation) {
             peer.sent_pages_at = peer.sent_pages_at.max(Time(0) + self.attention.clock().since(Time(0) + ago));
         }
     }
@@ -268,8 +272,8 @@ impl Watch {
     /// Takes the event if it is on a link for heartbeats, and says whether it was.
     pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        if let Some(peer) = self.peers.values_mut().find(|peer| peer.lifeline.link == Some(link)) {
-            peer.lifeline.handle(now, event);
+        if let Some(peer) = self.peers.values_mut().find(|peer| peer.liveness_link.link == Some(link)) {
+            peer.liveness_link.handle(now, event);
             return true;
         }
         let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)) else { return false };
@@ -315,10 +319,13 @@ impl Watch {
             let row = &view.parts[part];
             self.attention.confirm(peer.heard_at + row.detect.silence / 2);
             // The active switch needs to hear of a blade's crash at once, and the standby of the active switch's.
-            let urgent =
-                if self.reign.0 == 0 { view.active.is_some_and(|it| it.switch == peer.life) } else { is_blade(row) };
+            let urgent = if self.switch_epoch.0 == 0 {
+                view.active.is_some_and(|it| it.switch == peer.incarnation)
+            } else {
+                is_blade(row)
+            };
             if urgent && peer.greeted {
-                peer.lifeline.keep(now, row, self.reign, io);
+                peer.liveness_link.keep(now, row, self.switch_epoch, io);
             }
             if !(is_blade(row) || self.pings_processors && row.kind == PartKind::Processor) {
                 continue;
@@ -334,7 +341,7 @@ impl Watch {
                 let link = *peer.link.get_or_insert_with(|| {
                     let link = io.dial(&row.endpoint(Lane::Control));
                     if is_blade(row) {
-                        io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.reign });
+                        io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.switch_epoch });
                     }
                     peer.dials += 1;
                     peer.unanswered.clear();
@@ -343,7 +350,7 @@ impl Watch {
                 peer.unanswered.extend(is_blade(row).then_some(now));
                 if !is_blade(row) {
                     io.say(link, &Question::Ping);
-                } else if self.reign.0 != 0 && peer.sweep_at <= now {
+                } else if self.switch_epoch.0 != 0 && peer.sweep_at <= now {
                     peer.sweep_at = now + SWEEP_INTERVAL;
                     io.say(link, &ToBlade::List);
                 } else {

@@ -1,7 +1,7 @@
 //! Places a declaration on this host's clock, though the replicas that made it may have clocks of their own.
 //!
 //! A replica reads its clocks after it is asked and before its answer comes, which bounds their distance from ours.
-//! The ruling is placed as early as those bounds allow, so an error can only make a notice slower and an
+//! The early verdict is placed as early as those bounds allow, so an error can only make a notice slower and an
 //! acknowledgement later. Readings are taken before the kill and after it, which covers a steady drift between them.
 
 use super::scene::Scene;
@@ -37,7 +37,7 @@ pub struct Declaration {
     pub ruled: Time,
     /// The most by which `ruled` may be too early, for want of a common clock or of a witness.
     pub error: Duration,
-    /// How much of that is for want of a witness: the time until the first ruling that a replica remembers.
+    /// How much of that is for want of a witness: the time until the first early verdict that a replica remembers.
     pub unwitnessed: Duration,
 }
 
@@ -81,11 +81,11 @@ impl Reading {
 /// goes if its leader has been lost or started again, which may have ruled before any other.
 pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last: bool) -> Option<Declaration> {
     let readings_of = |replica: &str| before.iter().chain(after).filter(|it| it.replica == replica).collect::<Vec<_>>();
-    let rulings = after.iter().filter(|it| it.declared_at != Time(0)).flat_map(|said| {
+    let early_verdicts = after.iter().filter(|it| it.declared_at != Time(0)).flat_map(|said| {
         let place = |it: &Reading| Some((it.place(said.declared_at.0, it.theirs.monotonic.0, kill)?, it.error));
         readings_of(&said.replica).into_iter().filter_map(place)
     });
-    let (ruled, error) = rulings.min()?;
+    let (ruled, error) = early_verdicts.min()?;
 
     // A stamp that falls outside these bounds is from another leader, or from a clock that was set meanwhile.
     let leader = before.iter().find(|it| it.leads);
@@ -149,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn the_stamp_stands_for_a_ruling_that_nobody_remembers() {
+    fn the_stamp_stands_for_a_early_verdict_that_nobody_remembers() {
         assert_eq!(placed(&[reading(1, 11_000)], STAMP, true), Some((10_011, 10_009, 13)));
         assert_eq!(placed(&[reading(0, 11_000)], STAMP, false), Some((10_011, 10_009, 12)));
     }

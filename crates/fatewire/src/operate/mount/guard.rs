@@ -68,11 +68,13 @@ fn add_user(task: &Task, pid: u32) -> bool {
                 cli::complain(&format!("refused an open: {refusal}"));
                 break false;
             }
-            Err(error) => task.gate().set_waiting(&format!("a program waits to open its first file here: {error}")),
+            Err(error) => {
+                task.control_page().set_waiting(&format!("a program waits to open its first file here: {error}"))
+            }
         }
         std::thread::sleep(RETRY_DELAY);
     };
-    task.gate().set_waiting("");
+    task.control_page().set_waiting("");
     accepted
 }
 

@@ -42,7 +42,8 @@ fn a_sibling_gets_what_a_task_has_freed_and_the_pages_that_are_left_stay_right()
 
     step(&mut first, "freed 1");
     wait_until("the charge to fall", || charged(&cluster) <= 64 * MIB || !first.is_running());
-    let placed = |status: fatewire_control_state::status::Status| status.parts.iter().map(|part| part.placed_bytes).sum::<u64>();
+    let placed =
+        |status: fatewire_control_state::status::Status| status.parts.iter().map(|part| part.placed_bytes).sum::<u64>();
     cluster.wait_for("the blades to have the room back", |status| (placed(status) <= 2 * 64 * MIB).then_some(()));
     assert!(start(&cluster, &program, "sibling", "88").finish().ok().ends_with("right\n"));
 

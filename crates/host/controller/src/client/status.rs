@@ -6,9 +6,9 @@
 use super::{Client, Heard, News, RETRY_DELAY, Reading, Unreached, WAIT_STEP, why_not};
 use crate::calls::{self, Call, Report};
 use crate::roster::{self, Reports};
-use fatewire_net::now;
 use fatewire_control_state::query::Answer;
 use fatewire_control_state::status::Status;
+use fatewire_net::now;
 use fatewire_wire::command::Refusal;
 use fatewire_wire::{RackId, Time};
 use std::cmp::Reverse;

@@ -8,7 +8,7 @@
 //! still has both its switches lets the others put its lull off.
 
 use super::Mail;
-use fatewire_control_state::Ruling;
+use fatewire_control_state::EarlyVerdict;
 use fatewire_wire::command::Reply;
 use fatewire_wire::controller::{FromController, Interest};
 use fatewire_wire::view::{Change, Update, View};
@@ -37,8 +37,8 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn reign(&self) -> Option<SwitchEpoch> {
-        self.view.as_ref()?.reigning().map(|(active, _)| active.epoch)
+    pub fn switch_epoch(&self) -> Option<SwitchEpoch> {
+        self.view.as_ref()?.active_switch().map(|(active, _)| active.epoch)
     }
 
     pub fn subscribe(&mut self, link: LinkId, interest: Interest, io: &mut impl Io<Mail>) {
@@ -67,8 +67,14 @@ impl Feed {
         self.view = Some(view);
     }
 
-    /// Passes a ruling on. Unless this replica `leads`, processors get their notices from the update that follows.
-    pub fn rule(&mut self, now: Time, Ruling { mut notices, declared }: Ruling, leads: bool, io: &mut impl Io<Mail>) {
+    /// Passes an early verdict on. Unless this replica `leads`, processors get their notices from the update that follows.
+    pub fn rule(
+        &mut self,
+        now: Time,
+        EarlyVerdict { mut notices, declared }: EarlyVerdict,
+        leads: bool,
+        io: &mut impl Io<Mail>,
+    ) {
         if let Some((id, version)) = declared {
             self.tell_switches(&FromController::Outcome(id, Ok(Reply::Done(version))), io);
         }
@@ -82,7 +88,7 @@ impl Feed {
 
     pub fn update(&mut self, update: Update, io: &mut impl Io<Mail>) {
         self.view.as_mut().expect("rows come before updates").apply(&update);
-        // Survivors wait for their processors to hear of a new reign.
+        // Survivors wait for their processors to hear of a new switch epoch.
         let promotes = update.changes.iter().any(|change| matches!(change, Change::Active(_)));
         self.tell_switches(&FromController::Update(update.clone()), io);
         self.backlog.push(update);

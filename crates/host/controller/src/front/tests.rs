@@ -11,7 +11,7 @@ const BLADE: LinkId = LinkId(101);
 const STANDBY: LinkId = LinkId(102);
 const PROCESSOR: PartId = PartId(2);
 const REQUEST: RequestId = RequestId { client: 1, serial: 1 };
-const LIFE: Incarnation = Incarnation { part: PartId(1), epoch: Epoch(1) };
+const INCARNATION: Incarnation = Incarnation { part: PartId(1), epoch: Epoch(1) };
 
 #[derive(Default)]
 struct Asked {
@@ -63,7 +63,7 @@ struct Scene {
 fn switch_row(state: PartState) -> PartRow {
     let (name, address) = ("switch".to_owned(), ([127, 0, 0, 1], 1).into());
     let (kind, detect) = (PartKind::Switch, Default::default());
-    PartRow { name, kind, epoch: LIFE.epoch, boot: Boot(1), address, state, drained: false, detect }
+    PartRow { name, kind, epoch: INCARNATION.epoch, boot: Boot(1), address, state, drained: false, detect }
 }
 
 impl Scene {
@@ -77,11 +77,11 @@ impl Scene {
         scene
     }
 
-    fn reigning() -> Self {
+    fn active_switch() -> Self {
         let mut scene = Self::new(Identity::Part("switch".into()));
         assert!(!scene.grants(1), "it has not caught up");
-        let active = Some(Active { switch: LIFE, epoch: SwitchEpoch(1), lease_changes: 0 });
-        let view = View { active, parts: [(LIFE.part, switch_row(PartState::Live))].into(), ..View::default() };
+        let active = Some(Active { switch: INCARNATION, epoch: SwitchEpoch(1), lease_changes: 0 });
+        let view = View { active, parts: [(INCARNATION.part, switch_row(PartState::Live))].into(), ..View::default() };
         let said = scene.event(Event::Mail(Mail::Rows(RACK, Box::new(view.clone()))));
         assert_eq!(said, [FromController::Snapshot(view)]);
         scene
@@ -89,7 +89,7 @@ impl Scene {
 
     /// Applies a declaration that fails a task of a processor, and returns what that processor may hear of it.
     fn declared(leads: bool) -> (Self, [FromController; 2]) {
-        let mut scene = Self::reigning();
+        let mut scene = Self::active_switch();
         scene.add_standby();
         scene.event(Event::Accepted(BLADE, Identity::Part("processor".into())));
         for message in [ToController::Attach(RACK), ToController::Subscribe(Interest::Part(PROCESSOR))] {
@@ -97,8 +97,9 @@ impl Scene {
         }
         scene.links.blade_heard.clear();
         let notices = vec![(TaskId(5), "it died".to_owned())];
-        let ruling = Ruling { notices: [(PROCESSOR, notices.clone())].into(), declared: Some((REQUEST, Version(1))) };
-        let said = scene.event(Event::Mail(Mail::Ruling(RACK, ruling, leads)));
+        let early_verdict =
+            EarlyVerdict { notices: [(PROCESSOR, notices.clone())].into(), declared: Some((REQUEST, Version(1))) };
+        let said = scene.event(Event::Mail(Mail::EarlyVerdict(RACK, early_verdict, leads)));
         assert_eq!(said, [FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))))]);
         let update = Update { version: Version(1), last_id: 0, changes: vec![Change::Part(PartId(3), None)] };
         let said = scene.event(Event::Mail(Mail::Update(RACK, update.clone())));
@@ -122,8 +123,8 @@ impl Scene {
     /// Moves the time on, and has `rack` rule on a declaration then.
     fn declare_in(&mut self, rack: RackId, now: Time) {
         self.now = now;
-        let ruling = Ruling { notices: BTreeMap::new(), declared: Some((REQUEST, Version(1))) };
-        self.event(Event::Mail(Mail::Ruling(rack, ruling, false)));
+        let early_verdict = EarlyVerdict { notices: BTreeMap::new(), declared: Some((REQUEST, Version(1))) };
+        self.event(Event::Mail(Mail::EarlyVerdict(rack, early_verdict, false)));
     }
 
     fn hears_rows_by(&mut self, now: Time) -> bool {
@@ -135,23 +136,23 @@ impl Scene {
         self.event(Event::Frame(SWITCH, &encode(message)))
     }
 
-    fn grants(&mut self, reign: u32) -> bool {
-        self.say(&ToController::Lease(SwitchEpoch(reign), Time(7)))
-            == [FromController::Granted(SwitchEpoch(reign), Time(7))]
+    fn grants(&mut self, switch_epoch: u32) -> bool {
+        self.say(&ToController::Lease(SwitchEpoch(switch_epoch), Time(7)))
+            == [FromController::Granted(SwitchEpoch(switch_epoch), Time(7))]
     }
 
     fn refuses_promotion(&mut self, urgent: bool) -> bool {
-        let command = Command::Promote { switch: LIFE, replacing: SwitchEpoch(1), urgent };
+        let command = Command::Promote { switch: INCARNATION, replacing: SwitchEpoch(1), urgent };
         self.say(&ToController::Propose(REQUEST, command));
         self.front.backend.borrow_mut().refusals.pop().unwrap().is_some()
     }
 }
 
 #[test]
-fn a_reign_gets_no_lease_once_the_update_that_ends_it_has_left() {
-    let promotion = Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2), lease_changes: 0 });
-    for end in [promotion, Change::Part(LIFE.part, Some(switch_row(PartState::Dead)))] {
-        let mut scene = Scene::reigning();
+fn a_switch_epoch_gets_no_lease_once_the_update_that_ends_it_has_left() {
+    let promotion = Change::Active(Active { switch: INCARNATION, epoch: SwitchEpoch(2), lease_changes: 0 });
+    for end in [promotion, Change::Part(INCARNATION.part, Some(switch_row(PartState::Dead)))] {
+        let mut scene = Scene::active_switch();
         assert!(scene.grants(1) && !scene.grants(2));
         let update = Update { version: Version(1), last_id: 0, changes: vec![end] };
         assert_eq!(scene.event(Event::Mail(Mail::Update(RACK, update.clone()))), [FromController::Update(update)]);
@@ -195,7 +196,7 @@ fn a_lull_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
 
 #[test]
 fn a_promotion_or_an_answer_ends_the_lull_and_follows_what_waited() {
-    let changes = vec![Change::Active(Active { switch: LIFE, epoch: SwitchEpoch(2), lease_changes: 0 })];
+    let changes = vec![Change::Active(Active { switch: INCARNATION, epoch: SwitchEpoch(2), lease_changes: 0 })];
     let promotion = Update { version: Version(2), last_id: 0, changes };
     let answer = FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))));
     for (mail, last) in [
@@ -210,7 +211,7 @@ fn a_promotion_or_an_answer_ends_the_lull_and_follows_what_waited() {
 
 #[test]
 fn only_an_urgent_promotion_overrides_a_fresh_lease() {
-    let mut scene = Scene::reigning();
+    let mut scene = Scene::active_switch();
     assert!(!scene.refuses_promotion(false));
     assert!(scene.grants(1));
     assert!(scene.refuses_promotion(false) && !scene.refuses_promotion(true));
@@ -221,14 +222,14 @@ fn only_an_urgent_promotion_overrides_a_fresh_lease() {
 #[test]
 fn a_tenant_gets_no_feed_and_a_bad_frame_closes_only_its_link() {
     assert!(Scene::new(Identity::Tenant("a".into())).links.closed.contains(&SWITCH));
-    let mut scene = Scene::reigning();
+    let mut scene = Scene::active_switch();
     scene.event(Event::Frame(SWITCH, &[0, 99]));
     assert_eq!(scene.links.closed, [SWITCH]);
 }
 
 #[test]
 fn a_peer_has_crashed_only_when_a_new_dial_is_refused() {
-    let mut scene = Scene::reigning();
+    let mut scene = Scene::active_switch();
     scene.event(Event::Frame(LinkId(1), &encode(&FromController::Pong)));
     scene.event(Event::Closed { link: LinkId(1), refused: false });
     scene.event(Event::Closed { link: LinkId(2), refused: true });

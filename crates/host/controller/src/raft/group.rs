@@ -273,7 +273,7 @@ impl Group {
         Ok(self.reader.read(look).await)
     }
 
-    /// Fails with what this replica waits for, until it has applied all that it could have applied in an earlier life.
+    /// Fails with what this replica waits for, until it has applied all that it could have applied in an earlier incarnation.
     pub fn has_caught_up(&self) -> Result<(), String> {
         if self.reader.caught_up() { Ok(()) } else { Err(self.recovery.reason(&self.peers)) }
     }

@@ -6,7 +6,7 @@
 use super::log::Log;
 use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
 use crate::front::{Mail, Outbox};
-use fatewire_control_state::{Rack, Ruling};
+use fatewire_control_state::{EarlyVerdict, Rack};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::view::{Change, PartKind, Update};
 use fatewire_wire::{RackId, TaskId, Time};
@@ -28,7 +28,7 @@ struct State {
 }
 
 impl State {
-    fn apply(&mut self, entry: &Entry, notify: impl FnMut(Ruling)) -> (Option<Outcome>, Option<Update>) {
+    fn apply(&mut self, entry: &Entry, notify: impl FnMut(EarlyVerdict)) -> (Option<Outcome>, Option<Update>) {
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
@@ -75,7 +75,7 @@ impl Wishes {
     fn of(rack: &Rack) -> Self {
         let view = rack.view();
         let of_kind = |kind| view.parts.iter().filter(move |(_, row)| row.kind == kind);
-        let active = view.reigning().map(|(active, _)| active.switch.part);
+        let active = view.active_switch().map(|(active, _)| active.switch.part);
         let seats = of_kind(PartKind::Controller).filter_map(|(replica, row)| {
             let mut seat = Seat { drained: row.drained, ..Seat::default() };
             for (switch, _) in of_kind(PartKind::Switch).filter(|(switch, _)| rack.share_a_host(*replica, **switch)) {
@@ -113,7 +113,7 @@ impl Reader {
         Arc::new(Self { state, backlog, caught_up, wishes, declared_at, tenants })
     }
 
-    /// Whether this replica has applied all that it could have applied in an earlier life.
+    /// Whether this replica has applied all that it could have applied in an earlier incarnation.
     pub fn caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Acquire)
     }
@@ -203,13 +203,13 @@ impl RaftStateMachine<Types> for StateMachine {
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
             let mut gave_way = false;
-            let (outcome, update) = self.state.apply(&entry, |ruling| {
-                let (declares, leads) = (ruling.declared.is_some(), responder.is_some());
+            let (outcome, update) = self.state.apply(&entry, |early_verdict| {
+                let (declares, leads) = (early_verdict.declared.is_some(), responder.is_some());
                 if declares {
                     *reader.declared_at.lock() = fatewire_net::now();
                 }
                 if reader.caught_up() {
-                    (self.outbox)(Mail::Ruling(self.id, ruling, leads));
+                    (self.outbox)(Mail::EarlyVerdict(self.id, early_verdict, leads));
                 }
                 // If this process is killed, nothing else shows whether it had ruled.
                 if declares && leads {
@@ -224,7 +224,7 @@ impl RaftStateMachine<Types> for StateMachine {
             if gave_way {
                 fatewire_net::run_urgently();
             }
-            // The front hears first, so that it stops granting an ended reign before anyone can learn of its end.
+            // The front hears first, so that it stops granting an ended switch epoch before anyone can learn of its end.
             let caught_up = reader.caught_up();
             let changes = update.iter().flat_map(|update| &update.changes);
             let tasks = changes.filter_map(|change| if let Change::Task(id, _) = change { Some(*id) } else { None });

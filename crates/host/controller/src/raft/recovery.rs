@@ -2,7 +2,7 @@
 //!
 //! A disk cannot prove that it is current, and Raft is unsafe if a voter forgets a vote or an entry. So at every
 //! start the replica asks the others how they stand, and adopts a vote and a log that cover whatever it may have
-//! promised in an earlier life. From then on it is an ordinary member.
+//! promised in an earlier incarnation. From then on it is an ordinary member.
 
 #[cfg(test)]
 mod search;

@@ -90,14 +90,14 @@ fn a_log_from_a_cluster_of_another_size_is_refused() {
 }
 
 #[test]
-fn a_new_life_waits_for_the_last_one_to_let_go_of_the_file() {
-    let (dir, last_life) = disk();
+fn a_new_incarnation_waits_for_the_last_one_to_let_go_of_the_file() {
+    let (dir, last_incarnation) = disk();
     let path = dir.path().join("log");
-    let next_life = std::thread::spawn(move || Disk::open(&path, 3).map(drop));
+    let next_incarnation = std::thread::spawn(move || Disk::open(&path, 3).map(drop));
     std::thread::sleep(Duration::from_millis(100));
-    assert!(!next_life.is_finished());
-    drop(last_life);
-    next_life.join().unwrap().unwrap();
+    assert!(!next_incarnation.is_finished());
+    drop(last_incarnation);
+    next_incarnation.join().unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -109,7 +109,7 @@ async fn a_flood_that_a_processor_relays_counts_against_the_tasks_tenant() {
     let (lone, processor) = (Lone::start().await, Identity::Part("p0".into()));
     let blade = part("p0", PartKind::Processor);
     let joined = lone.propose(processor.clone(), Command::Join(lone.replica.config.join(&blade, blade.bind))).await;
-    let Ok(Reply::Joined(life)) = joined else { panic!("{joined:?}") };
+    let Ok(Reply::Joined(incarnation)) = joined else { panic!("{joined:?}") };
     let map = async |tenant: &str| {
         let task = NewTask {
             name: None,
@@ -121,7 +121,7 @@ async fn a_flood_that_a_processor_relays_counts_against_the_tasks_tenant() {
             memory_on: Vec::new(),
             ..NewTask::default()
         };
-        let admitted = lone.propose(processor.clone(), Command::AddTask { processor: life, task }).await;
+        let admitted = lone.propose(processor.clone(), Command::AddTask { processor: incarnation, task }).await;
         let Ok(Reply::Admitted(admission)) = admitted else { panic!("{admitted:?}") };
         (processor.clone(), Command::Map { task: admission.task, name: "r".into() })
     };

@@ -130,7 +130,7 @@ impl Sheet {
         for part in status.parts.iter().filter(|part| part.kind != PartKind::Controller) {
             let labels = [("part", &*part.name), ("kind", &word(part.kind))];
             self.gauge("part_live", "The part is neither suspect nor dead", &labels, part.state == PartHealth::Live);
-            self.gauge("part_epoch", "The part's life, which rises at each join", &labels, part.epoch.0);
+            self.gauge("part_epoch", "The part's incarnation, which rises at each join", &labels, part.epoch.0);
             match part.kind {
                 PartKind::Processor => self.gauge("tasks", "Tasks on a processor blade", &labels[..1], part.tasks),
                 PartKind::Memory | PartKind::Storage => {
@@ -159,7 +159,7 @@ impl Sheet {
     }
 
     fn switch(&mut self, status: &Status, health: &Health) {
-        self.gauge("tasks_held", "Tasks that wait for a ruling on a death", &[], health.held.len());
+        self.gauge("tasks_held", "Tasks that wait for an early verdict on a death", &[], health.held.len());
         self.gauge("groups_stalled", "Mirror groups whose requests are waiting", &[], health.stalled.len());
         self.gauge("table_backlog", "Table entries that wait for their turn", &[], health.table_backlog);
         self.counter("table_updates", "Table entries changed", &[], health.table_updates);

@@ -250,8 +250,9 @@ fn cohorts(tasks: &[TaskStatus], touches: &BTreeMap<MapId, Edge>, with_names: bo
 /// Who would die with a part.
 pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Toll, String> {
     let (name, missing) = (part.to_owned(), format!("{part} is not a live part of rack {rack}"));
-    let life = replica.running(rack)?.read(move |rack| rack.view().life(rack.view().part_named(&name)?.0)).await?;
-    let parts = [(life.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
+    let incarnation =
+        replica.running(rack)?.read(move |rack| rack.view().incarnation(rack.view().part_named(&name)?.0)).await?;
+    let parts = [(incarnation.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
     let told = replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() });
     let late = |_| "only the active switch knows who touched what, and it did not answer in time".to_owned();
     timeout(PATIENCE + PROCESSOR_PATIENCE + replica.config.timing.slack() * 2, told)

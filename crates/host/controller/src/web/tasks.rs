@@ -1,7 +1,7 @@
 //! The page's list of tasks. The replica filters it and cuts it into pages, so that a browser never needs all of it.
 
-use fatewire_net::Credentials;
 use fatewire_control_state::status::{PartHealth, RegionStatus, Status, TaskHealth, TaskStatus};
+use fatewire_net::Credentials;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! What a turn does with its mail, and with the bytes that have come on a link.
 
 use super::handler::Handler;
-use super::{BELL, Driver};
+use super::{DOORBELL, Driver};
 use crate::error::LinkError;
 use crate::link::{Limits, Link, Phase};
 use crate::polled::{BUSY_WITHIN, READS_WHEN_BUSY, Room};
@@ -95,7 +95,7 @@ impl<Mail> Driver<Mail> {
         if link.reads_left == Some(0) {
             link.reads_left = Some(READS_WHEN_BUSY);
             let is_busy = time.since(mem::replace(&mut link.counted_from, time)) <= BUSY_WITHIN;
-            if is_busy && link.stream.carrier.watched_bell().is_none() {
+            if is_busy && link.stream.carrier.watched_doorbell().is_none() {
                 self.offer_rings(time, id);
             }
         }
@@ -109,7 +109,7 @@ impl<Mail> Driver<Mail> {
             self.fail(stale, LinkError::TimedOut);
         }
         let link = self.links.get(id).expect("it has just been read, and so is not stale");
-        if !matches!(room, Room::None) && link.stream.carrier.offer_rings(&self.poller, BELL).is_ok() {
+        if !matches!(room, Room::None) && link.stream.carrier.offer_rings(&self.poller, DOORBELL).is_ok() {
             self.polled.note_offer(id);
         }
     }

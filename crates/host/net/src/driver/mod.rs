@@ -35,8 +35,8 @@ const EARLY_WRITE_BYTES: usize = 128 << 10;
 
 /// Marks the tokens of the owner's descriptors. No link's id has this bit.
 const WATCHED: u64 = 1 << 63;
-/// The token of the bells of the mailbox and of rings, which only end a wait.
-const BELL: u64 = u64::MAX;
+/// The token of the doorbells of the mailbox and of rings, which only end a wait.
+const DOORBELL: u64 = u64::MAX;
 
 /// What to watch a descriptor for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,7 +110,7 @@ impl<Mail> Driver<Mail> {
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
         fatewire_sys::kernel::require(&[fatewire_sys::kernel::LINK_CALLS])?;
         let (mailbox, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
-        epoll::add(&poller, mailbox.bell(), EventData::new_u64(BELL), EventFlags::IN | EventFlags::ET)?;
+        epoll::add(&poller, mailbox.doorbell(), EventData::new_u64(DOORBELL), EventFlags::IN | EventFlags::ET)?;
         Ok(Self {
             credentials: credentials.clone(),
             tls: None,
@@ -263,7 +263,7 @@ impl<Mail> Driver<Mail> {
             let readable = flags.intersects(EventFlags::IN | EventFlags::HUP | EventFlags::ERR);
             let writable = flags.contains(EventFlags::OUT);
             match token {
-                BELL => {}
+                DOORBELL => {}
                 token if token & WATCHED != 0 => {
                     self.kernel.found_work();
                     self.ready.push(Ready { token: token ^ WATCHED, readable, writable });
@@ -461,10 +461,10 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         })
     }
 
-    fn lifeline(&mut self, id: LinkId) {
+    fn liveness_link(&mut self, id: LinkId) {
         self.write(id);
-        if let Some(Err(error)) = self.remove(id).map(|link| fatewire_sys::lifeline::hold(link.stream.into())) {
-            tracing::warn!("cannot keep a lifeline, so its peer will take this part for dead: {error}");
+        if let Some(Err(error)) = self.remove(id).map(|link| fatewire_sys::liveness_link::hold(link.stream.into())) {
+            tracing::warn!("cannot keep a liveness link, so its peer will take this part for dead: {error}");
         }
     }
 

@@ -93,7 +93,7 @@ impl<Mail> Driver<Mail> {
             kernel.asked = now();
             idle.slept(start, kernel.asked);
         }
-        // An owner may wait on the driver's descriptor between turns, and then the bell must ring.
+        // An owner may wait on the driver's descriptor between turns, and then the doorbell must ring.
         let waits_elsewhere = self.outbox.is_none();
         if !found || waits_elsewhere {
             mailbox.set_asleep(waits_elsewhere);

@@ -182,9 +182,9 @@ impl<Mail, I: Io<Mail>> Io<Mail> for Shaped<'_, I> {
         self.io.post(to, mail);
     }
 
-    fn lifeline(&mut self, link: LinkId) {
+    fn liveness_link(&mut self, link: LinkId) {
         self.links.forget(link);
-        self.io.lifeline(link);
+        self.io.liveness_link(link);
     }
 
     #[inline]

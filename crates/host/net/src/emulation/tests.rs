@@ -64,7 +64,8 @@ struct Rig {
 impl Rig {
     fn new(wrap: fn(Echo, &Arc<Emulator>) -> Emulated<Echo>) -> Self {
         let emulator = Emulator::new("switch", || Ok(7));
-        let row = TaskRow { processor: PartId(1), team: None, state: TaskState::Running, mounts: Default::default() };
+        let row =
+            TaskRow { processor: PartId(1), task_group: None, state: TaskState::Running, mounts: Default::default() };
         emulator.follow(&Update { changes: vec![Change::Task(TaskId(1), Some(row))], ..Update::default() });
         emulator.name_part(PartId(1), "proc");
         let mut rig = Self { lane: wrap(Echo::default(), &emulator), emulator, wire: Wire::default() };

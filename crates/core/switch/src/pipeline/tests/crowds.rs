@@ -41,5 +41,5 @@ fn a_report_says_when_each_blade_last_sent_anything() {
     rig.pass(150);
     let Some(Letter::Report(_, mut report)) = rig.io.letters.pop() else { panic!("no report") };
     report.heard.sort();
-    assert_eq!(report.heard, [(holder(1).life, opened), (holder(2).life, answered)]);
+    assert_eq!(report.heard, [(holder(1).incarnation, opened), (holder(2).incarnation, answered)]);
 }

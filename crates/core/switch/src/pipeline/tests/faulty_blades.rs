@@ -3,8 +3,8 @@
 use super::rig::{PAGES, Rig, assignment, group, holder};
 use crate::mail::{Letter, Testimony};
 use fatewire_wire::blade::{Call, Fetched, FromBlade, Inbound, Mark, Patch, Tag, ToBlade};
-use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::{Op, Status};
+use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
 use rand::prelude::*;
 use zerocopy::IntoBytes;
@@ -66,7 +66,7 @@ fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
         }
         2..5 => {
             let position = Position { term, seq };
-            encode(&FromBlade::Opened { call, position, ledger: Ledger::default(), forebears: Vec::new() })
+            encode(&FromBlade::Opened { call, position, retry_table: RetryTable::default(), forebears: Vec::new() })
         }
         5 | 6 => {
             let corrupt = vec![page; random.random_range(0..2)];
@@ -83,11 +83,11 @@ fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page(
     for seed in 0..1500 {
         let (mut random, mut rig) = (StdRng::seed_from_u64(seed), Rig::new());
         let mut row = assignment(1, random.random(), &[1, 2][..random.random_range(1..=2)]);
-        row.newcomer = random.random::<bool>().then(|| holder(3));
-        row.row.newcomer = row.newcomer.as_ref().map(|it| it.life);
+        row.rebuild_target = random.random::<bool>().then(|| holder(3));
+        row.row.rebuild_target = row.rebuild_target.as_ref().map(|it| it.incarnation);
         if row.row.floor.is_some() && random.random() {
             // Every member has restarted, so the volume opens from its disks.
-            row.row.members.iter_mut().for_each(|life| life.epoch = Epoch(0));
+            row.row.members.iter_mut().for_each(|incarnation| incarnation.epoch = Epoch(0));
         }
         rig.admit(1, 1, 1);
         // Blade 4 has a link to the pipeline, and no copy of the group.

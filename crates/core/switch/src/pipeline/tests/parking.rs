@@ -36,7 +36,7 @@ fn fill_port(pipeline: &mut Pipeline, link: u64, op: Op, body: &[u8]) {
 #[test]
 fn only_so_many_requests_wait_for_rows_that_may_never_come() {
     let tables = Tables::new(TableSizes::default());
-    tables.begin_reign(SwitchEpoch(1));
+    tables.begin_switch_epoch(SwitchEpoch(1));
     let mut pipeline = Pipeline::new(RackId(0), PipelineId(0), tables.clone());
     let ask = |pipeline: &mut Pipeline, link| fill_port(pipeline, link, Op::Read, &[]);
     // The first ones wait for the lease, and only then for their mapping.
@@ -51,7 +51,7 @@ fn only_so_many_requests_wait_for_rows_that_may_never_come() {
 #[test]
 fn only_so_many_pages_are_kept_for_writes_that_wait() {
     let tables = Tables::new(TableSizes::default());
-    tables.begin_reign(SwitchEpoch(1));
+    tables.begin_switch_epoch(SwitchEpoch(1));
     let mut pipeline = Pipeline::new(RackId(0), PipelineId(0), tables);
     let kept = |pipeline: &Pipeline| pipeline.parked.iter().filter_map(Parked::body).map(<[u8]>::len).sum::<usize>();
     (0..20).for_each(|link| fill_port(&mut pipeline, link, Op::Write, &[1; PAGE_SIZE]));

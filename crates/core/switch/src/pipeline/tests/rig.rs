@@ -5,8 +5,8 @@ use crate::tables::{MappingEntry, RegionEntry, Slot, TaskKey};
 use crate::{Pipeline, Tables};
 use arc_swap::ArcSwap;
 use fatewire_wire::blade::{FromBlade, Inbound, ToBlade};
-use fatewire_wire::ledger::Ledger;
 use fatewire_wire::page::{Op, Reply, Request, Status};
+use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::view::{Extent, GroupRow, RegionRow, RegionState, TableSizes};
 use fatewire_wire::*;
 use std::collections::BTreeMap;
@@ -75,7 +75,7 @@ pub struct Rig {
 pub fn holder(blade: u16) -> Holder {
     let (name, address) = (format!("blade{blade}"), ([127, 0, 0, 1], blade).into());
     let endpoint = Endpoint { name, address, lane: Lane::Data(PipelineId(0)) };
-    Holder { life: Incarnation { part: PartId(blade), epoch: Epoch(1) }, boot: Boot(1), endpoint }
+    Holder { incarnation: Incarnation { part: PartId(blade), epoch: Epoch(1) }, boot: Boot(1), endpoint }
 }
 
 /// A group of the region `region`, with a copy on each of `blades`. Each region has a tenant of its own.
@@ -88,14 +88,14 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         pipeline: PipelineId(0),
         epoch: Epoch(1),
         replicas: 2,
-        members: members.iter().map(|holder| holder.life).collect(),
-        newcomer: None,
+        members: members.iter().map(|holder| holder.incarnation).collect(),
+        rebuild_target: None,
         former: Vec::new(),
         floor: durable.then_some(Position { term: 1, seq: 0 }),
         rebuild_rate: 1 << 30,
     };
     let (version, inherited) = (Version(1), MapId(0));
-    Assignment { row, version, members, newcomer: None, inherited, wants_writers: false, memory: None }
+    Assignment { row, version, members, rebuild_target: None, inherited, wants_writers: false, memory: None }
 }
 
 /// The id of one of a region's extents.
@@ -110,7 +110,7 @@ fn mapping(task: u16) -> MapId {
 impl Rig {
     pub fn new() -> Self {
         let tables = Tables::new(TableSizes { tasks: 1024, ..TableSizes::default() });
-        tables.begin_reign(SwitchEpoch(1));
+        tables.begin_switch_epoch(SwitchEpoch(1));
         tables.set_lease(Time::NEVER);
         let pipeline = Pipeline::new(RackId(0), PipelineId(0), tables.clone());
         Self { now: Time(1), tables, pipeline, io: Wires::default(), ports: BTreeMap::new(), serial: 0 }
@@ -151,8 +151,8 @@ impl Rig {
     pub fn open_copies_at(&mut self, seq: u64) {
         for (link, frame) in self.take_frames() {
             if let Ok(Inbound::Control(ToBlade::Open { call, .. })) = Inbound::parse(&frame) {
-                let (position, ledger) = (Position { term: 1, seq }, Ledger::default());
-                self.hear(link, &encode(&FromBlade::Opened { call, position, ledger, forebears: Vec::new() }));
+                let (position, retry_table) = (Position { term: 1, seq }, RetryTable::default());
+                self.hear(link, &encode(&FromBlade::Opened { call, position, retry_table, forebears: Vec::new() }));
             }
         }
     }

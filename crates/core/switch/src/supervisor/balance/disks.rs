@@ -33,8 +33,8 @@ pub struct Disks {
 
 impl Disks {
     pub fn count(&mut self, activity: &Activity) {
-        for (life, lag) in &activity.lags {
-            let sum = self.window.entry(activity.group).or_default().entry(*life).or_default();
+        for (incarnation, lag) in &activity.lags {
+            let sum = self.window.entry(activity.group).or_default().entry(*incarnation).or_default();
             (sum.late, sum.owing) = (sum.late + lag.late, sum.owing + lag.owing);
         }
     }
@@ -42,10 +42,10 @@ impl Disks {
     /// Closes a window of this `length`, and returns the copies that are due to move.
     fn judge(&mut self, length: Duration) -> Vec<(GroupId, Incarnation)> {
         for (group, lags) in std::mem::take(&mut self.window) {
-            for (life, lag) in &lags {
-                let quickest = lags.iter().filter(|(other, _)| *other != life).map(|(_, it)| it.owing).min();
+            for (incarnation, lag) in &lags {
+                let quickest = lags.iter().filter(|(other, _)| *other != incarnation).map(|(_, it)| it.owing).min();
                 let is_slow = lag.late >= length / LATE_FRACTION && quickest.is_some_and(|it| lag.late >= it * SLOWER);
-                let score = self.scores.entry((group, *life)).or_default();
+                let score = self.scores.entry((group, *incarnation)).or_default();
                 *score = if is_slow { *score + 1 } else { score.saturating_sub(1) };
             }
         }
@@ -61,14 +61,18 @@ impl Disks {
         view: &View,
         has_slow_link: impl Fn(PartId) -> bool,
     ) -> Vec<Shift> {
-        self.scores.retain(|(group, life), _| view.groups.get(group).is_some_and(|row| row.members.contains(life)));
+        self.scores.retain(|(group, incarnation), _| {
+            view.groups.get(group).is_some_and(|row| row.members.contains(incarnation))
+        });
         self.distrusted_until.retain(|_, until| now < *until);
         let due = self.judge(length).into_iter();
-        let slow: BTreeSet<_> = due.filter_map(|(group, life)| Some((view.groups.get(&group)?.region, life))).collect();
-        self.distrusted_until.extend(slow.iter().map(|(_, life)| (*life, now + DISTRUST)));
+        let slow: BTreeSet<_> =
+            due.filter_map(|(group, incarnation)| Some((view.groups.get(&group)?.region, incarnation))).collect();
+        self.distrusted_until.extend(slow.iter().map(|(_, incarnation)| (*incarnation, now + DISTRUST)));
         let disks = view.parts.iter().filter(|(id, row)| row.kind == PartKind::Storage && !has_slow_link(**id));
-        let trusted = disks.filter_map(|(id, _)| view.life(*id)).filter(|it| !self.distrusted_until.contains_key(it));
-        let to: Vec<_> = trusted.map(|life| life.part).collect();
+        let trusted =
+            disks.filter_map(|(id, _)| view.incarnation(*id)).filter(|it| !self.distrusted_until.contains_key(it));
+        let to: Vec<_> = trusted.map(|incarnation| incarnation.part).collect();
         let shift = |(region, from): (_, Incarnation)| Shift {
             region,
             neighbours: 0,
@@ -90,7 +94,7 @@ mod tests {
             let lag = |(part, late)| (Incarnation { part: PartId(part), epoch: Epoch(1) }, Lag { late, owing: late });
             let lags = (0..).zip(waits(window).map(Duration::from_millis)).map(lag).collect();
             disks.count(&Activity { group: GroupId(1), requests: 1, lags });
-            disks.judge(Duration::from_secs(1)).first().map(|(_, life)| (window, life.part))
+            disks.judge(Duration::from_secs(1)).first().map(|(_, incarnation)| (window, incarnation.part))
         })
     }
 

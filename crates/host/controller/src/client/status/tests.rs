@@ -3,8 +3,8 @@
 use super::*;
 use crate::RackReport;
 use fatewire_config::{Config, Folder, Part};
-use fatewire_net::{Authority, Credentials, Driver, Listener};
 use fatewire_control_state::status::{PartHealth, RackStatus};
+use fatewire_net::{Authority, Credentials, Driver, Listener};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Event, Io, Version};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -4,7 +4,7 @@
 //! slept there, because its timer and its wake-ups wait for that core too.
 
 use crate::serve::{run_urgently, settle};
-use fatewire_wire::machine::RollCall;
+use fatewire_wire::machine::StallProbe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{io, thread};
@@ -31,11 +31,11 @@ impl Visitor {
                 }
             }
         };
-        Ok(Self { thread: thread::Builder::new().name("roll call".into()).spawn(visit)?.thread().clone(), under_way })
+        Ok(Self { thread: thread::Builder::new().name("stall probe".into()).spawn(visit)?.thread().clone(), under_way })
     }
 }
 
-impl RollCall for Visitor {
+impl StallProbe for Visitor {
     fn begin(&self) {
         self.under_way.store(true, SeqCst);
         self.thread.unpark();

@@ -9,7 +9,7 @@ use crate::{Generation, MapId, PortId, TaskId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The serials in one ledger. At ten bytes each, they leave room in its frame for the writers and a tail of writes.
+/// The serials in one retry table. At ten bytes each, they leave room in its frame for the writers and a tail of writes.
 const SERIALS_MAX: usize = 4 << 20;
 
 /// What a port's name and count take, in serials.
@@ -25,14 +25,14 @@ pub struct Gap {
     pub seq: u64,
     /// They came through this mapping or earlier ones.
     pub last_mapping: MapId,
-    /// The reign that found the gap. A write that carries it was begun afterwards, so cannot lie in it.
+    /// The switch epoch that found the gap. A write that carries it was begun afterwards, so cannot lie in it.
     pub generation: Generation,
 }
 
 /// A group's retry records and writer set. A storage blade's will stores it, so its encoding is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Sent")]
-pub struct Ledger {
+pub struct RetryTable {
     /// For each slot of each port, one more than the serial of the last write applied. A port reuses a slot only
     /// once it has the answer, so one number a slot names every write that may still come again.
     serials: BTreeMap<PortId, Vec<u64>>,
@@ -46,18 +46,18 @@ pub struct Ledger {
 #[derive(Deserialize)]
 struct Sent(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>, Option<Gap>);
 
-impl From<Sent> for Ledger {
+impl From<Sent> for RetryTable {
     fn from(Sent(serials, writers, gap): Sent) -> Self {
         Self { weight: weigh(&serials), serials, writers, gap }
     }
 }
 
-/// A ledger as a will of format 1 stores it. Its gap is the three serials of a port that no task can have.
+/// A retry table as a will of format 1 stores it. Its gap is the three serials of a port that no task can have.
 #[derive(Deserialize)]
-pub struct LedgerV1(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>);
+pub struct RetryTableV1(BTreeMap<PortId, Vec<u64>>, BTreeMap<MapId, Generation>);
 
-impl From<LedgerV1> for Ledger {
-    fn from(LedgerV1(mut serials, writers): LedgerV1) -> Self {
+impl From<RetryTableV1> for RetryTable {
+    fn from(RetryTableV1(mut serials, writers): RetryTableV1) -> Self {
         let gap = serials.remove(&PortId { task: TaskId(u64::MAX), index: 0 }).and_then(|fields| {
             let [seq, last_mapping, generation] = fields[..] else { return None };
             Some(Gap { seq, last_mapping: MapId(last_mapping), generation: Generation(generation.try_into().ok()?) })
@@ -70,8 +70,8 @@ fn weigh(serials: &BTreeMap<PortId, Vec<u64>>) -> usize {
     serials.values().map(|slots| PORT_WEIGHT + slots.len()).sum()
 }
 
-impl Ledger {
-    /// A ledger that starts after `gap`.
+impl RetryTable {
+    /// A retry table that starts after `gap`.
     pub fn after(gap: Gap) -> Self {
         Self { gap: Some(gap), ..Self::default() }
     }
@@ -81,7 +81,7 @@ impl Ledger {
         self.gap
     }
 
-    /// Whether a write from this slot can be recorded. A full ledger still takes those that it has a place for.
+    /// Whether a write from this slot can be recorded. A full retry table still takes those that it has a place for.
     pub fn has_room(&self, port: PortId, slot: u16) -> bool {
         self.weight < SERIALS_MAX || self.has_place(port, slot)
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Lifeline {
+pub struct LivenessLink {
     pub link: Option<LinkId>,
     /// The part has answered on `link`. A dial that fails proves nothing.
     taut: bool,
@@ -19,18 +19,18 @@ pub struct Lifeline {
     dial_at: Time,
 }
 
-impl Lifeline {
+impl LivenessLink {
     /// Dials, if there is no line.
-    pub fn keep(&mut self, now: Time, part: &PartRow, reign: SwitchEpoch, io: &mut impl Io<Mail>) {
+    pub fn keep(&mut self, now: Time, part: &PartRow, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
         if self.link.is_some() || now < self.dial_at {
             return;
         }
         let link = *self.link.insert(io.dial(&part.endpoint(Lane::Control)));
         if part.kind == PartKind::Switch {
-            io.say(link, &ToSwitch::Lifeline);
+            io.say(link, &ToSwitch::LivenessLink);
         } else {
-            io.say(link, &ToBlade::Claim { boot: part.boot, switch: reign });
-            io.say(link, &ToBlade::Lifeline);
+            io.say(link, &ToBlade::Claim { boot: part.boot, switch: switch_epoch });
+            io.say(link, &ToBlade::LivenessLink);
         }
     }
 

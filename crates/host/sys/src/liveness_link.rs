@@ -14,7 +14,7 @@ const STACK_BYTES: usize = 64 << 10;
 
 /// Keeps `socket` open until its peer sends anything or hangs up, or this process ends. The caller does not wait.
 pub fn hold(socket: OwnedFd) -> io::Result<()> {
-    let thread = || thread::Builder::new().name("lifeline".into()).stack_size(STACK_BYTES);
+    let thread = || thread::Builder::new().name("liveness_link".into()).stack_size(STACK_BYTES);
     // The shared table's descriptor must outlive the copying of the table, and only a thread that shares it can close it.
     let hand_over = move || {
         let (number, (copied, wait)) = (socket.as_raw_fd(), mpsc::channel::<()>());
@@ -25,7 +25,7 @@ pub fn hold(socket: OwnedFd) -> io::Result<()> {
             await_peer(unsafe { BorrowedFd::borrow_raw(number) });
             drop(copied);
         });
-        // A closed lifeline reads as a death, so without a thread of its own it stays open here.
+        // A closed liveness link reads as a death, so without a thread of its own it stays open here.
         match holder {
             Ok(_) => _ = wait.recv(),
             Err(_) => await_peer(socket.as_fd()),
@@ -60,7 +60,7 @@ mod tests {
     use std::time::Duration;
 
     #[test]
-    fn a_lifeline_stays_open_until_its_peer_speaks_and_keeps_nothing_else_open() {
+    fn a_liveness_link_stays_open_until_its_peer_speaks_and_keeps_nothing_else_open() {
         let (mut watcher, bystander) = UnixStream::pair().unwrap();
         let (mut peer, line) = UnixStream::pair().unwrap();
         super::hold(line.into()).unwrap();

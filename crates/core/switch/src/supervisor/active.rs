@@ -31,7 +31,7 @@ use std::time::Duration;
 /// Rebuilds pause for this long after any heartbeat is late. They may have filled a link, which must carry it again.
 const REBUILD_PAUSE: Duration = Duration::from_millis(50);
 
-pub struct Reign {
+pub struct ActiveRole {
     epoch: SwitchEpoch,
     began: Time,
     lease: Lease,
@@ -62,12 +62,12 @@ fn has_tasks(view: &View, processor: Incarnation) -> bool {
     view.tasks.values().any(|task| task.processor == processor.part)
 }
 
-impl Reign {
+impl ActiveRole {
     pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
-        tracing::info!(reign = %epoch, "promoted");
+        tracing::info!(switch_epoch = %epoch, "promoted");
         let view = base.uplink.view();
-        base.tables.begin_reign(epoch);
-        base.watch.begin_reign(epoch, io);
+        base.tables.begin_switch_epoch(epoch);
+        base.watch.begin_switch_epoch(epoch, io);
         Self {
             epoch,
             began: now,
@@ -128,20 +128,27 @@ impl Reign {
         self.surveys.answered(now, id, outcome);
     }
 
-    pub fn granted_by_controller(&mut self, now: Time, base: &Base, reign: SwitchEpoch, asked: Time) {
-        self.lease.granted_by_controller(now, base, reign, asked);
+    pub fn granted_by_controller(&mut self, now: Time, base: &Base, switch_epoch: SwitchEpoch, asked: Time) {
+        self.lease.granted_by_controller(now, base, switch_epoch, asked);
     }
 
     /// Takes an opinion that the part called `name` has sent through a replica.
-    pub fn opinion_relayed(&mut self, base: &mut Base, name: &str, reign: SwitchEpoch, opinion: Option<Opinion>) {
+    pub fn opinion_relayed(
+        &mut self,
+        base: &mut Base,
+        name: &str,
+        switch_epoch: SwitchEpoch,
+        opinion: Option<Opinion>,
+    ) {
         let sender = base.uplink.view().part_named(name);
-        if let Some((standby, _)) = sender.filter(|(_, row)| row.kind == PartKind::Switch && reign == self.epoch) {
+        if let Some((standby, _)) = sender.filter(|(_, row)| row.kind == PartKind::Switch && switch_epoch == self.epoch)
+        {
             base.watch.heard_of(standby);
             self.second_opinion.received(base, opinion);
         }
     }
 
-    /// Takes the event if it is on a link that the reign has dialled, and says whether it was.
+    /// Takes the event if it is on a link that the switch epoch has dialled, and says whether it was.
     pub fn handle_dialled(
         &mut self,
         now: Time,
@@ -167,28 +174,31 @@ impl Reign {
         io: &mut impl Io<Mail>,
     ) -> Result<(), Malformed> {
         let view = base.uplink.view();
-        let life = match message {
+        let incarnation = match message {
             ToSwitch::Report { processor, .. } => processor,
             _ => self.processors.on_link(link).ok_or(Malformed)?,
         };
-        let row = view.parts.get(&life.part).filter(|row| row.kind == PartKind::Processor && row.name == name);
-        row.filter(|row| row.epoch >= life.epoch).ok_or(Malformed)?;
-        if view.alive(life).is_none() {
+        let row = view.parts.get(&incarnation.part).filter(|row| row.kind == PartKind::Processor && row.name == name);
+        row.filter(|row| row.epoch >= incarnation.epoch).ok_or(Malformed)?;
+        if view.alive(incarnation).is_none() {
             io.say(link, &ToProcessor::Fenced);
             return Err(Malformed);
         }
         match message {
             ToSwitch::Report { switch, touches, .. } if switch == self.epoch => {
                 let processor_of = |touch: &Touch| Some(view.tasks[&view.mappings.get(&touch.mapping)?.task].processor);
-                touches.iter().filter(|it| processor_of(it) == Some(life.part)).for_each(|it| base.loader.restore(it));
+                touches
+                    .iter()
+                    .filter(|it| processor_of(it) == Some(incarnation.part))
+                    .for_each(|it| base.loader.restore(it));
                 self.case.invalidate();
-                self.processors.report(view, life, link, io).into_iter().for_each(|old| io.close(old));
+                self.processors.report(view, incarnation, link, io).into_iter().for_each(|old| io.close(old));
             }
-            ToSwitch::Beat(asked, leased) => self.processors.beat(life, asked, leased),
-            ToSwitch::Held(serial) => self.processors.confirmed(life, serial),
+            ToSwitch::Beat(asked, leased) => self.processors.beat(incarnation, asked, leased),
+            ToSwitch::Held(serial) => self.processors.confirmed(incarnation, serial),
             _ => return Err(Malformed),
         }
-        base.watch.heard(life.part);
+        base.watch.heard(incarnation.part);
         Ok(())
     }
 
@@ -234,7 +244,7 @@ impl Reign {
         let mut health = Health {
             serving: base.tables.leased(now),
             trouble: base.tables.trouble.load().as_deref().cloned(),
-            suspects: self.doubted.iter().map(|life| life.part).collect(),
+            suspects: self.doubted.iter().map(|incarnation| incarnation.part).collect(),
             held: self.case.held_tasks().collect(),
             ..base.health()
         };
@@ -253,13 +263,13 @@ impl Reign {
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
         let mut unanswered = BTreeMap::<_, Duration>::new();
         for (pipeline, report) in &self.reports {
-            for (life, at) in &report.heard {
-                base.watch.heard_by_pipeline(*life, now.since(*at));
+            for (incarnation, at) in &report.heard {
+                base.watch.heard_by_pipeline(*incarnation, now.since(*at));
             }
-            for (life, wait) in &report.unanswered {
-                unanswered.entry(*life).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
-                if base.watch.returned.contains(life) {
-                    io.post(Lane::Data(*pipeline), Mail(Letter::Redial(*life)));
+            for (incarnation, wait) in &report.unanswered {
+                unanswered.entry(*incarnation).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+                if base.watch.returned.contains(incarnation) {
+                    io.post(Lane::Data(*pipeline), Mail(Letter::Redial(*incarnation)));
                 }
             }
         }
@@ -267,11 +277,11 @@ impl Reign {
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
         self.second_opinion.weigh(base, &self.processors);
-        let is_doubtful = |life: &Incarnation| {
-            let silence = base.uplink.view().parts[&life.part].detect.silence;
-            self.second_opinion.defers(base, *life) || self.lease.may_explain(base, silence)
+        let is_doubtful = |incarnation: &Incarnation| {
+            let silence = base.uplink.view().parts[&incarnation.part].detect.silence;
+            self.second_opinion.defers(base, *incarnation) || self.lease.may_explain(base, silence)
         };
-        seeds.parts.retain(|life, verdict| *verdict != Verdict::Silent || !is_doubtful(life));
+        seeds.parts.retain(|incarnation, verdict| *verdict != Verdict::Silent || !is_doubtful(incarnation));
         // Each crash may bring a program that has a whole lease in which to freeze, so a stream of them could put a
         // declaration off for ever. They wait for the next.
         if self.processors.are_awaited() && self.case.is_unproposed() {
@@ -280,7 +290,7 @@ impl Reign {
         }
 
         let view = base.uplink.view();
-        let unreported: BTreeSet<_> = self.processors.owing_touches().map(|life| life.part).collect();
+        let unreported: BTreeSet<_> = self.processors.owing_touches().map(|incarnation| incarnation.part).collect();
         let unheard: BTreeSet<_> = self.groups.unheard.values().take_while(|_| !unreported.is_empty()).collect();
         let unknowable =
             |row: &MappingRow| unheard.contains(&row.region) && unreported.contains(&view.tasks[&row.task].processor);
@@ -289,12 +299,14 @@ impl Reign {
         }
     }
 
-    /// Whether each end of every edge from before this reign has spoken, is among the dead, or has had its time.
+    /// Whether each end of every edge from before this switch epoch has spoken, is among the dead, or has had its time.
     fn knows_edges(&self, now: Time, base: &Base) -> bool {
         let (view, dead) = (base.uplink.view(), &self.case.seeds().parts);
         let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
         let patience = self.began + Detect::default().silence + base.timing.slack();
-        self.processors.owing_touches().all(|life| dead.contains_key(&life) || !has_tasks(view, life))
+        self.processors
+            .owing_touches()
+            .all(|incarnation| dead.contains_key(&incarnation) || !has_tasks(view, incarnation))
             && (patience <= now || !self.groups.unheard.keys().any(may_speak))
     }
 
@@ -312,7 +324,7 @@ impl Reign {
     /// Surveys the pending steps. After a takeover, that waits until each processor has reported or been declared dead.
     fn survey(&mut self, now: Time, base: &mut Base) -> Time {
         let view = base.uplink.view();
-        if view.pending.is_empty() || self.processors.owing_touches().any(|life| has_tasks(view, life)) {
+        if view.pending.is_empty() || self.processors.owing_touches().any(|incarnation| has_tasks(view, incarnation)) {
             return Time::NEVER;
         }
         self.surveys.propose(now, base, &self.case, self.epoch)
@@ -322,11 +334,11 @@ impl Reign {
         self.hold(now, base, io);
         let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), &self.second_opinion, io);
         if let Some(at) = self.lease.started(now) {
-            self.processors.reign_started(at);
+            self.processors.switch_epoch_started(at);
             self.groups.propose(now, base);
             due = due.min(self.declare(now, base)).min(self.survey(now, base));
             self.departures.propose(now, base, self.epoch);
-            // By now a task that was admitted just before this reign has its marks.
+            // By now a task that was admitted just before this switch epoch has its marks.
             due = due.min(self.inquest.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
         }
         if base.tables.leased(now) {

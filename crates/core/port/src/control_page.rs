@@ -1,9 +1,9 @@
-//! The gate: memory that a processor blade shares with one task, and through which it stops the task's answers.
+//! The control page: memory that a processor blade shares with one task, and through which it stops the task's answers.
 //!
 //! Two orders make it work, and every access in them is sequentially consistent:
 //!
-//! - A port records a touch, *then* looks at the state and the reign ([`Gate::pass`]).
-//! - The processor writes the reign ([`Gate::set_switch`]), *then* reads the touches ([`Gate::touch`]).
+//! - A port records a touch, *then* looks at the state and the switch epoch ([`ControlPage::pass`]).
+//! - The processor writes the switch epoch ([`ControlPage::set_switch`]), *then* reads the touches ([`ControlPage::touch`]).
 //!
 //! So each answer from an old switch is either in the report to the new one, or is never handed over.
 //! The task can write anything here, so the processor keeps its own copy of all that it decides by.
@@ -29,7 +29,7 @@ pub const MAPPINGS_PER_TASK_MAX: usize = 1024;
 
 // The layout, in words. The first cache line is read for every answer, so the task writes nothing there.
 const STATE: usize = 0;
-const REIGN: usize = 1;
+const SWITCH_EPOCH: usize = 1;
 const LEASE: usize = 2;
 const STOP: usize = 3;
 const CELLS_USED: usize = 4;
@@ -58,7 +58,7 @@ pub enum State {
     Open,
     /// The task may be about to fail: answers wait, and a `run` task freezes. Each hold has its own number.
     Held(u32),
-    /// The task has failed, for the reason in [`Gate::cause`].
+    /// The task has failed, for the reason in [`ControlPage::cause`].
     Failed,
     /// The task has ended cleanly.
     Ended,
@@ -69,10 +69,10 @@ pub enum State {
 pub enum Pass {
     /// Hand it over.
     Deliver,
-    /// Keep the request. The bell rings when the hold ends.
+    /// Keep the request. The doorbell rings when the hold ends.
     Held,
-    /// It came from a switch that is not the gate's. Send the request again, to [`Gate::switch`].
-    OtherReign,
+    /// It came from a switch that is not the control page's. Send the request again, to [`ControlPage::switch`].
+    OtherSwitchEpoch,
     /// The task has failed or ended, and gets no more answers.
     Shut,
 }
@@ -80,8 +80,8 @@ pub enum Pass {
 /// The active switch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Switch {
-    /// Its reign.
-    pub reign: SwitchEpoch,
+    /// Its switch epoch.
+    pub switch_epoch: SwitchEpoch,
     /// Its name.
     pub name: String,
     /// Where it listens.
@@ -104,12 +104,12 @@ pub enum Gauge {
     Pid,
 }
 
-/// How a port hears that its gate has changed, or that its processor blade has died.
+/// How a port hears that its control page has changed, or that its processor blade has died.
 ///
 /// Register the descriptor edge-triggered for *both* reading and writing. Then every ring wakes every waiter, even when
-/// another has already read it. After each wake call [`Bell::answer`], and then look at the gate.
-pub trait Bell: AsFd + Send + Sync {
-    /// Takes the rings that have arrived, without blocking. If the processor has gone, this fails the gate.
+/// another has already read it. After each wake call [`Doorbell::answer`], and then look at the control page.
+pub trait Doorbell: AsFd + Send + Sync {
+    /// Takes the rings that have arrived, without blocking. If the processor has gone, this fails the control page.
     fn answer(&self);
 }
 
@@ -119,20 +119,20 @@ pub(crate) fn on_heap(words: usize) -> Words {
     Arc::new((0..words).map(|_| AtomicU64::new(0)).collect::<Vec<_>>())
 }
 
-/// A handle to one task's gate.
+/// A handle to one task's control page.
 #[derive(Clone)]
-pub struct Gate {
+pub struct ControlPage {
     words: Words,
     /// The marks of the task's volumes, as far as this process has mapped them.
     marks: Arc<Mutex<BTreeMap<MapId, Marks>>>,
 }
 
-/// The words of a gate that is followed by the marks of the volumes among `maps`.
+/// The words of a control page that is followed by the marks of the volumes among `maps`.
 fn words_with(maps: &[Attachment]) -> usize {
     WORDS + maps.iter().filter(|it| it.durable).map(|volume| marks::words(volume.extents.len())).sum::<usize>()
 }
 
-impl Gate {
+impl ControlPage {
     fn of(words: Words, maps: &[Attachment]) -> Self {
         let (mut all, mut first) = (BTreeMap::new(), WORDS);
         for volume in maps.iter().filter(|it| it.durable) {
@@ -142,24 +142,24 @@ impl Gate {
         Self { words, marks: Arc::new(Mutex::new(all)) }
     }
 
-    /// An open gate for one process, as in the simulator.
+    /// An open control page for one process, as in the simulator.
     pub fn on_heap(maps: &[Attachment]) -> Self {
         Self::of(on_heap(words_with(maps)), maps)
     }
 
-    /// An open gate for a task that was admitted with `maps`, and the descriptor to pass to that task.
+    /// An open control page for a task that was admitted with `maps`, and the descriptor to pass to that task.
     pub fn create(maps: &[Attachment]) -> io::Result<(Self, OwnedFd)> {
-        let (words, file) = SharedWords::create("fatewire-gate", words_with(maps))?;
+        let (words, file) = SharedWords::create("fatewire-control_page", words_with(maps))?;
         Ok((Self::of(Arc::new(words), maps), file))
     }
 
-    /// The gate that a processor blade has passed along with an admission that has `maps`.
+    /// The control page that a processor blade has passed along with an admission that has `maps`.
     pub fn open(file: impl AsFd, maps: &[Attachment]) -> io::Result<Self> {
         Ok(Self::of(Arc::new(SharedWords::open(file, words_with(maps))?), maps))
     }
 
-    /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `reign`.
-    pub fn pass(&self, cell: Cell, generation: Generation, edge: Edge, reign: SwitchEpoch) -> Pass {
+    /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `switch_epoch`.
+    pub fn pass(&self, cell: Cell, generation: Generation, edge: Edge, switch_epoch: SwitchEpoch) -> Pass {
         if edge != Edge::NONE {
             let fresh = cell.mapping.0 << TAG_SHIFT | u64::from(generation.0) << GENERATION_SHIFT;
             let _ = self.word(CELLS + 2 * cell.index + 1).fetch_update(SeqCst, SeqCst, |old| {
@@ -168,8 +168,8 @@ impl Gate {
             });
         }
         match self.state() {
-            State::Open if self.reign() == reign => Pass::Deliver,
-            State::Open => Pass::OtherReign,
+            State::Open if self.switch_epoch() == switch_epoch => Pass::Deliver,
+            State::Open => Pass::OtherSwitchEpoch,
             State::Held(_) => Pass::Held,
             State::Failed | State::Ended => Pass::Shut,
         }
@@ -185,7 +185,7 @@ impl Gate {
         }
     }
 
-    /// Moves the task on, unless its state is final. [`Gate::fail`] also gives a cause.
+    /// Moves the task on, unless its state is final. [`ControlPage::fail`] also gives a cause.
     pub fn set_state(&self, state: State) {
         let word = match state {
             State::Open => 0,
@@ -209,23 +209,23 @@ impl Gate {
         self.read_text(CAUSE).unwrap_or_default()
     }
 
-    /// The reign whose answers may be handed over. Zero until there has been a switch.
-    pub fn reign(&self) -> SwitchEpoch {
-        SwitchEpoch(halves(self.word(REIGN).load(SeqCst)).1)
+    /// The switch epoch whose answers may be handed over. Zero until there has been a switch.
+    pub fn switch_epoch(&self) -> SwitchEpoch {
+        SwitchEpoch(halves(self.word(SWITCH_EPOCH).load(SeqCst)).1)
     }
 
-    /// The switch to dial. `None` while there is none or it is being changed; the bell rings when there is one.
+    /// The switch to dial. `None` while there is none or it is being changed; the doorbell rings when there is one.
     pub fn switch(&self) -> Option<Switch> {
         let text = self.read_text(SWITCH)?;
         let mut fields = text.splitn(3, ' ');
-        let (reign, address) = (SwitchEpoch(fields.next()?.parse().ok()?), fields.next()?.parse().ok()?);
-        Some(Switch { reign, address, name: fields.next()?.into() })
+        let (switch_epoch, address) = (SwitchEpoch(fields.next()?.parse().ok()?), fields.next()?.parse().ok()?);
+        Some(Switch { switch_epoch, address, name: fields.next()?.into() })
     }
 
-    /// Names the active switch. From here on, no answer from another reign is handed over.
+    /// Names the active switch. From here on, no answer from another switch epoch is handed over.
     pub fn set_switch(&self, switch: &Switch) {
-        self.write_text(SWITCH, &format!("{} {} {}", switch.reign, switch.address, switch.name));
-        self.word(REIGN).store(switch.reign.0.into(), SeqCst);
+        self.write_text(SWITCH, &format!("{} {} {}", switch.switch_epoch, switch.address, switch.name));
+        self.word(SWITCH_EPOCH).store(switch.switch_epoch.0.into(), SeqCst);
     }
 
     /// The time until which a `run` task may run.
@@ -243,7 +243,7 @@ impl Gate {
         Time(self.word(TEARDOWN).load(SeqCst))
     }
 
-    /// Sets that time, ahead of [`Gate::fail`].
+    /// Sets that time, ahead of [`ControlPage::fail`].
     pub fn set_teardown(&self, at: Time) {
         self.word(TEARDOWN).store(at.0, SeqCst);
     }
@@ -367,9 +367,12 @@ impl Gate {
     }
 }
 
-impl fmt::Debug for Gate {
+impl fmt::Debug for ControlPage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Gate").field("state", &self.state()).field("reign", &self.reign()).finish_non_exhaustive()
+        f.debug_struct("ControlPage")
+            .field("state", &self.state())
+            .field("switch_epoch", &self.switch_epoch())
+            .finish_non_exhaustive()
     }
 }
 
@@ -385,19 +388,23 @@ mod tests {
 
     const CELL: Cell = Cell { index: 3, mapping: MapId(77) };
 
-    fn switch(reign: u32) -> Switch {
-        Switch { reign: SwitchEpoch(reign), name: "r0 switch".into(), address: "[::1]:7000".parse().unwrap() }
+    fn switch(switch_epoch: u32) -> Switch {
+        Switch {
+            switch_epoch: SwitchEpoch(switch_epoch),
+            name: "r0 switch".into(),
+            address: "[::1]:7000".parse().unwrap(),
+        }
     }
 
     #[test]
-    fn both_ends_of_a_shared_gate_see_the_same() {
-        let (processor, file) = Gate::create(&[]).unwrap();
-        let task = Gate::open(&file, &[]).unwrap();
+    fn both_ends_of_a_shared_control_page_see_the_same() {
+        let (processor, file) = ControlPage::create(&[]).unwrap();
+        let task = ControlPage::open(&file, &[]).unwrap();
         processor.set_switch(&switch(2));
         processor.assign(CELL);
         assert_eq!((task.switch(), task.cell(MapId(77)), task.cell(MapId(78))), (Some(switch(2)), Some(CELL), None));
         assert_eq!(task.pass(CELL, Generation(0), Edge::READ, SwitchEpoch(2)), Pass::Deliver);
-        assert_eq!(task.pass(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Pass::OtherReign);
+        assert_eq!(task.pass(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Pass::OtherSwitchEpoch);
         assert_eq!(processor.touch(CELL), (Generation(0), Edge::TOUCHED));
         assert!(rustix::fs::ftruncate(&file, 0).is_err(), "a task could fault its processor");
     }
@@ -409,8 +416,8 @@ mod tests {
             let extents = vec![Extent { first: 0, pages: 1, group: GroupId(1), pipeline: PipelineId(0) }; extents];
             Attachment { mapping: MapId(id), region: RegionId(id), bytes: 4096, durable, extents }
         });
-        let (processor, file) = Gate::create(&maps).unwrap();
-        let (task, places) = (Gate::open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);
+        let (processor, file) = ControlPage::create(&maps).unwrap();
+        let (task, places) = (ControlPage::open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);
         for (seq, (id, extent)) in (1..).zip(places) {
             task.marks(MapId(id)).unwrap().raise(extent, Mark::at(seq), Mark(0));
         }
@@ -421,29 +428,29 @@ mod tests {
 
     #[test]
     fn a_cell_keeps_only_its_own_mapping_in_the_latest_generation() {
-        let gate = Gate::on_heap(&[]);
-        gate.assign(CELL);
-        gate.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
-        gate.pass(CELL, Generation(2), Edge::READ, SwitchEpoch(0));
-        gate.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
-        assert_eq!(gate.touch(CELL), (Generation(2), Edge::READ));
+        let control_page = ControlPage::on_heap(&[]);
+        control_page.assign(CELL);
+        control_page.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
+        control_page.pass(CELL, Generation(2), Edge::READ, SwitchEpoch(0));
+        control_page.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
+        assert_eq!(control_page.touch(CELL), (Generation(2), Edge::READ));
 
         let successor = Cell { mapping: MapId(76), ..CELL };
-        gate.assign(successor);
-        gate.pass(CELL, Generation(2), Edge::WROTE, SwitchEpoch(0));
-        assert_eq!(gate.touch(successor).1, Edge::NONE);
+        control_page.assign(successor);
+        control_page.pass(CELL, Generation(2), Edge::WROTE, SwitchEpoch(0));
+        assert_eq!(control_page.touch(successor).1, Edge::NONE);
     }
 
     #[test]
     fn the_first_failure_is_final_and_a_long_cause_is_cut_between_characters() {
-        let gate = Gate::on_heap(&[]);
-        gate.set_state(State::Held(9));
-        assert_eq!(gate.state(), State::Held(9));
+        let control_page = ControlPage::on_heap(&[]);
+        control_page.set_state(State::Held(9));
+        assert_eq!(control_page.state(), State::Held(9));
         let cause = format!("a{}", "é".repeat(2000));
-        gate.fail(&cause);
-        gate.fail("another cause");
-        gate.set_state(State::Open);
-        assert_eq!(gate.pass(CELL, Generation(0), Edge::NONE, SwitchEpoch(0)), Pass::Shut);
-        assert!(gate.cause().len() > 700 && cause.starts_with(&gate.cause()));
+        control_page.fail(&cause);
+        control_page.fail("another cause");
+        control_page.set_state(State::Open);
+        assert_eq!(control_page.pass(CELL, Generation(0), Edge::NONE, SwitchEpoch(0)), Pass::Shut);
+        assert!(control_page.cause().len() > 700 && cause.starts_with(&control_page.cause()));
     }
 }
