@@ -6,7 +6,7 @@ use crate::cli::{FateArgs, Global, complain};
 use crate::units::{self, show_size};
 use anyhow::{Context, bail};
 use fatewire_control_state::status::{RegionStatus, Status};
-use fatewire_wire::command::{Command, Destination, NewRegion, RegionName};
+use fatewire_wire::command::{Command, Destination, NewRegion, RegionName, Reply};
 use fatewire_wire::{PipelineId, RackId};
 use serde_json::json;
 
@@ -93,32 +93,31 @@ pub struct Move {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let mut shelf = Shelf::open(global, false)?;
+    let mut regions = Regions::open(global, false)?;
     match args.action {
-        Action::Common(action) => shelf.act(action),
-        Action::Untaint { name } => shelf.change(&name, "untainted", Command::Untaint),
-        Action::Reset { name } => shelf.change(&name, "reset", Command::Reset),
+        Action::Common(action) => regions.act(action),
+        Action::Untaint { name } => regions.repair(&name, "untainted", Command::Untaint),
+        Action::Reset { name } => regions.repair(&name, "reset", Command::Reset),
     }
 }
 
 /// The caller's regions, or its volumes.
-pub struct Shelf<'g> {
+pub struct Regions<'g> {
     global: &'g Global,
     session: Session,
     durable: bool,
 }
 
-impl<'g> Shelf<'g> {
+impl<'g> Regions<'g> {
     pub fn open(global: &'g Global, durable: bool) -> anyhow::Result<Self> {
         Ok(Self { global, session: Session::open(global)?, durable })
     }
 
     pub fn act(&mut self, action: Common) -> anyhow::Result<()> {
-        let durable = self.durable;
         match action {
             Common::Create(args) => self.create(args),
             Common::List => self.list(),
-            Common::Delete { name } => self.change(&name, "deleted", |name| Command::Delete { name, durable }),
+            Common::Delete { name } => self.delete(&name),
             Common::Move(args) => self.relocate(args),
         }
     }
@@ -151,8 +150,7 @@ impl<'g> Shelf<'g> {
             (None, Some(blade)) => self.session.rack_of(blade)?,
             (rack, _) => self.session.config.rack(rack)?,
         };
-        let full_name = RegionName { tenant: self.session.tenant(), name: name.clone() };
-        let new = NewRegion { name: full_name, class, bytes, durable: self.durable, on, spread };
+        let new = NewRegion { name: self.full_name(&name), class, bytes, durable: self.durable, on, spread };
         self.session.commit(rack, Command::Create(new))?;
         // It exists now, even if the controller is gone before it can say where.
         match self.find(&[rack], &name).ok().and_then(|mut found| found.pop()) {
@@ -174,9 +172,30 @@ impl<'g> Shelf<'g> {
         self.global.print(&listed, || region_table(&self.noun().to_uppercase(), listed.iter().collect()))
     }
 
-    fn change(&mut self, name: &str, verb: &str, command: impl FnOnce(RegionName) -> Command) -> anyhow::Result<()> {
+    fn full_name(&self, name: &str) -> RegionName {
+        RegionName { tenant: self.session.tenant(), name: name.to_owned() }
+    }
+
+    fn delete(&mut self, name: &str) -> anyhow::Result<()> {
         let rack = self.rack_of(name)?;
-        self.session.commit(rack, command(RegionName { tenant: self.session.tenant(), name: name.to_owned() }))?;
+        self.session.commit(rack, Command::Delete { name: self.full_name(name), durable: self.durable })?;
+        self.done(name, rack, "deleted")
+    }
+
+    /// Commits a change to a region that tasks may have mapped, and returns only once the switch has applied it.
+    ///
+    /// Until then the switch serves the old contents, so a reset would erase a write that began after the command returned.
+    fn repair(&mut self, name: &str, verb: &str, command: fn(RegionName) -> Command) -> anyhow::Result<()> {
+        let rack = self.rack_of(name)?;
+        let Reply::Done(version) = self.session.client.propose(rack, command(self.full_name(name)))? else {
+            bail!("the controller gave an unexpected answer; is it of another release?");
+        };
+        if let Err(why) = self.session.client.await_applied(rack, version) {
+            bail!(
+                "region {name} will be {verb}, but that is not in force yet: {why}; repeat the command before \
+                 using the region"
+            );
+        }
         self.done(name, rack, verb)
     }
 

@@ -1,6 +1,6 @@
 //! `fatewire volume`.
 
-use super::region::{Common, Shelf};
+use super::region::{Common, Regions};
 use crate::cli::Global;
 use std::process::ExitCode;
 
@@ -25,7 +25,7 @@ enum Action {
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
-        Action::Common(action) => Shelf::open(global, true)?.act(action).map(|()| ExitCode::SUCCESS),
+        Action::Common(action) => Regions::open(global, true)?.act(action).map(|()| ExitCode::SUCCESS),
         Action::Guard(args) => super::mount::guard::run(args).map(|()| ExitCode::SUCCESS),
         Action::Mount(args) => super::mount::run(global, args),
     }

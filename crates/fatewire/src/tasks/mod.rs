@@ -16,10 +16,11 @@ use fatewire_controller::Client;
 use fatewire_net::{Connection, Credentials};
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a processor blade may take over a question that waits for nothing.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+const LOOKUP_RETRY: Duration = Duration::from_millis(50);
 
 /// A link to a processor blade.
 pub struct Processor {
@@ -71,6 +72,26 @@ impl Survey {
         let racks = if global.rack.is_some() { vec![config.rack(global.rack)?] } else { config.racks() };
         let status = client.status(&racks, tasks)?;
         Ok(Self { config, credentials, client, status })
+    }
+
+    /// Takes a survey and looks `name` up in it.
+    ///
+    /// Replicas that are still catching up list no tasks, so only a status that a majority confirms shows that there is
+    /// no such task. This asks again until the command deadline, and then fails with the reason.
+    fn locate(global: &Global, name: &str) -> anyhow::Result<(Self, Target)> {
+        let start = Instant::now();
+        loop {
+            let survey = Self::take(global, true)?;
+            let target = survey.find(global, name)?;
+            let stale = survey.status.racks.iter().find_map(|rack| rack.stale.as_ref());
+            match stale.filter(|_| target.task.is_none()) {
+                None => return Ok((survey, target)),
+                Some(why) if start.elapsed() > survey.config.timing.command_deadline() => {
+                    bail!("cannot look up a task named {name:?}: {why}")
+                }
+                Some(_) => std::thread::sleep(LOOKUP_RETRY),
+            }
+        }
     }
 
     /// A running task goes before one that has ended. Several that run under one name are the caller's to tell apart.

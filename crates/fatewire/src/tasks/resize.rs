@@ -27,8 +27,9 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, Args { name, cap }: Args) -> anyhow::Result<()> {
-    let (cap, survey) = (cap.cap()?, Survey::take(global, true)?);
-    let task = match survey.find(global, &name)?.task {
+    let cap = cap.cap()?;
+    let (survey, target) = Survey::locate(global, &name)?;
+    let task = match target.task {
         Some(task) if task.state == TaskHealth::Running => task,
         Some(_) => bail!("{name} has ended, and only a running task can be resized"),
         None => bail!("there is no task named {name:?}; `fatewire status` lists them"),

@@ -43,8 +43,7 @@ fn timeout(text: &str) -> Result<Duration, String> {
 }
 
 pub fn run(global: &Global, Args { name, limit }: Args) -> anyhow::Result<()> {
-    let mut survey = Survey::take(global, true)?;
-    let mut target = survey.find(global, &name)?;
+    let (mut survey, mut target) = Survey::locate(global, &name)?;
     let was_running = target.task.as_ref().is_some_and(|task| task.state == TaskHealth::Running);
     let removal = Command::RemoveService { tenant: target.tenant.clone(), name: name.clone() };
     let detached = match survey.client.propose(target.rack, removal) {
@@ -54,8 +53,7 @@ pub fn run(global: &Global, Args { name, limit }: Args) -> anyhow::Result<()> {
     };
     if detached {
         // It may have been started again meanwhile.
-        survey = Survey::take(global, true)?;
-        target = survey.find(global, &name)?;
+        (survey, target) = Survey::locate(global, &name)?;
     }
     let (killed, text) = match &target.task {
         Some(task) if task.state == TaskHealth::Running => {

@@ -2,7 +2,9 @@
 
 use crate::harness::{Background, Cluster, PATIENCE, output, process_state, signal, wait_until};
 use crate::tenant::{self, SMALL};
+use fatewire_client::{Options, Task};
 use fatewire_control_state::status::{PartHealth, Role};
+use fatewire_wire::view::PartKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -37,6 +39,25 @@ fn begin(cluster: &Cluster, plan: &str, steps: usize) -> Background {
 fn declared(cluster: &Cluster) -> Vec<String> {
     let events = cluster.events().into_iter().filter(|event| event["event"] == "declared");
     events.filter_map(|event| Some(event["part"].as_str()?.to_owned())).collect()
+}
+
+#[test]
+fn a_reset_is_in_force_when_it_returns_although_the_switch_hears_of_it_late() {
+    let cluster = Cluster::up_with(SMALL);
+    cluster.ok(&["region", "create", "scratch", "--size", "1MiB"]);
+    let task = Task::open(cluster.dir(), &Options { maps: vec!["scratch".into()], ..Options::default() }).unwrap();
+    let (mut port, region) = (task.port().unwrap(), &task.maps()[0]);
+    let replicas = cluster.parts(PartKind::Controller).join(",");
+    let delay = begin(&cluster, &format!("0s delay {replicas} to active by 200ms for 1m"), 1);
+    for round in 1..=4 {
+        port.write(region, 0, &[round]).unwrap();
+        cluster.ok(&["region", "reset", "scratch"]);
+        let mut byte = [0xff];
+        port.read(region, 0, &mut byte).unwrap();
+        assert_eq!(byte, [0], "round {round} read what the reset had erased");
+    }
+    signal(delay.pid(), Signal::TERM);
+    delay.finish();
 }
 
 #[test]

@@ -8,6 +8,7 @@ use fatewire_control_state::status::{TaskHealth, TaskStatus};
 use fatewire_net::Connection;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::processor::{Answer, Question};
+use fatewire_wire::view::PartKind;
 use fatewire_wire::{Endpoint, Lane};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -191,4 +192,22 @@ fn metrics_name_a_tenants_tasks_only_to_a_token_that_may_see_them() {
         assert!(text.contains("fatewire_control_state_serving") && !text.contains("alice"), "{text}");
     }
     assert!(scrape("stale").starts_with("HTTP/1.1 401"));
+}
+
+#[test]
+fn a_task_is_not_called_unknown_while_the_replicas_cannot_say() {
+    let cluster = Cluster::up_with(SMALL);
+    let _run = cluster.spawn(&["run", "--local", "16MiB", "--name", "job", "--", "sleep", "1d"]);
+    job(&cluster);
+    let replicas = cluster.parts(PartKind::Controller);
+    cluster.kill_all(&replicas);
+    let first = cluster.spawn(&["start", &replicas[0]]);
+    wait_until("one replica to answer", || !cluster.run(&["status", "--json"]).stdout.is_empty());
+    cluster.run(&["resize", "job", "--local", "32MiB"]).refused("cannot look up");
+    cluster.run(&["stop", "job"]).refused("cannot look up");
+    let others: Vec<_> = replicas[1..].iter().map(|name| cluster.spawn(&["start", name])).collect();
+    for start in others.into_iter().chain([first]) {
+        start.finish();
+    }
+    cluster.ok(&["resize", "job", "--local", "32MiB"]);
 }

@@ -8,7 +8,7 @@ use fatewire_wire::Time;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
-use fatewire_wire::{Identity, Malformed, RackId};
+use fatewire_wire::{Identity, Malformed, RackId, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -35,6 +35,8 @@ pub enum Call {
     Read { rack: RackId, query: Query, fresh: bool },
     /// Answered by the leader, which asks the switch, with the caller's share of the domain.
     WhatIf(RackId, Seeds),
+    /// Succeeds only if the switch that holds the rack's lease has applied the rows up to this version.
+    CheckApplied(RackId, Version),
     /// Answered with a [`Report`].
     Report,
     /// The operator's order to stop waiting for this replica's log.

@@ -12,7 +12,7 @@ use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
-use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time};
+use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -90,6 +90,13 @@ impl Client {
         let heard = self.gather(&call, deadline, true, |heard| heard.iter().flatten().any(settled));
         let why = why_not(&heard);
         heard.into_iter().flatten().max_by_key(settled).unwrap_or(Err(Refusal::NoMajority(why)))
+    }
+
+    /// Waits, up to the command deadline, until every new page request meets the rows of `version` or later ones.
+    pub fn await_applied(&mut self, rack: RackId, version: Version) -> Result<(), Unreached> {
+        let (call, deadline) = (Call::CheckApplied(rack, version), self.config.timing.command_deadline());
+        let heard = self.gather::<()>(&call, deadline, true, |heard| heard.iter().any(Result::is_ok));
+        if heard.iter().any(Result::is_ok) { Ok(()) } else { Err(Unreached::Said(why_not(&heard))) }
     }
 
     /// Asks the leader, or without a majority any replica that has caught up since it started.

@@ -16,7 +16,7 @@ use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, RequestId};
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::switch::{self as to_switch, Question};
-use fatewire_wire::{Identity, LinkId, Malformed, RackId, encode};
+use fatewire_wire::{Identity, LinkId, Malformed, RackId, Version, encode};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -235,6 +235,18 @@ impl Replica {
         }
     }
 
+    /// Fails unless a switch that holds the lease has applied the rows up to `version`.
+    ///
+    /// The lease matters because a deposed switch may serve from older rows until its successor gets one.
+    async fn check_applied(&self, rack: RackId, version: Version) -> Result<(), String> {
+        let active = self.running(rack)?.read(|rack| switch::active(rack.view())).await?;
+        match switch::health(&self.credentials, self.config.timing, active, switch::PATIENCE).await {
+            Some(health) if health.serving && health.version >= version => Ok(()),
+            Some(health) if health.serving => Err("the active switch has not heard of it from the controller".into()),
+            _ => Err(format!("no switch of rack {rack} serves")),
+        }
+    }
+
     /// Every replica's account of itself, as far as it comes `within` this time.
     pub async fn reports(&self, within: Duration) -> Reports {
         let (peers, deadline) = (&self.peers, Instant::now() + within);
@@ -323,6 +335,13 @@ impl Replica {
                     let _permit = self.admit_query(&caller).await?;
                     self.group(rack)?.confirm().await.map_err(words)?;
                     self.what_if(rack, caller, seeds).await
+                };
+                calls::frame(serial, &answer.await)
+            }
+            Call::CheckApplied(rack, version) => {
+                let answer = async {
+                    let _permit = self.admit_query(&caller).await?;
+                    self.check_applied(rack, version).await
                 };
                 calls::frame(serial, &answer.await)
             }
