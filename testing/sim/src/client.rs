@@ -1,7 +1,7 @@
 //! A task: the shipped port and control page, a small workload, and the task's side of the talk with its processor.
 
-use crate::diary::{Diary, HALF, place};
-use crate::world::{Clock, Porter, ProcessId, Shared};
+use crate::history::{HALF, History, place};
+use crate::world::{Clock, ProcessId, Shared, WorldHandle};
 use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{self, Action, Mapping, NEVER, Nanos, Outcome, RegionIndex, Span, TaskIndex};
 use fatewire_check::{Promise, stamp};
@@ -58,7 +58,7 @@ pub enum Order {
 
 /// A processor's host, whose clients are processes of the world.
 pub struct SimulatedHost {
-    pub porter: Porter,
+    pub world_handle: WorldHandle,
     pub control_pages: BTreeMap<ClientId, ControlPage>,
     pub marks: Option<Marks>,
 }
@@ -98,7 +98,7 @@ impl Host for SimulatedHost {
             (FromProcessor::Answer(Ok(Answer::Attached(volume))), Some(marks)) => Order::Volume(volume, marks),
             (message, _) => Order::Processor(message, self.control_pages.remove(&client)),
         };
-        self.porter.post(process_of(client), order);
+        self.world_handle.post(process_of(client), order);
     }
 
     fn signal(&mut self, _: ClientId, _: Signal) {}
@@ -118,7 +118,7 @@ pub struct Setup {
     pub task: TaskIndex,
     pub id: ClientId,
     pub processor: ProcessId,
-    pub wish: NewTask,
+    pub spec: NewTask,
     pub clock: Clock,
     pub identity: Shared<Identity>,
     /// Requests that it keeps in flight.
@@ -129,8 +129,8 @@ pub struct Setup {
 
 pub struct Client {
     pub setup: Setup,
-    porter: Porter,
-    diary: Shared<Diary>,
+    world_handle: WorldHandle,
+    history: Shared<History>,
     random: SmallRng,
     port: Option<(Core, ControlPage)>,
     attached: BTreeMap<RegionIndex, Attachment>,
@@ -153,11 +153,11 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(setup: Setup, porter: Porter, diary: Shared<Diary>, random: SmallRng) -> Self {
+    pub fn new(setup: Setup, world_handle: WorldHandle, history: Shared<History>, random: SmallRng) -> Self {
         let mut client = Self {
             setup,
-            porter,
-            diary,
+            world_handle,
+            history,
             random,
             port: None,
             attached: BTreeMap::new(),
@@ -173,7 +173,7 @@ impl Client {
             mapping_since: 0,
             unmarked: false,
         };
-        let task = client.setup.wish.clone();
+        let task = client.setup.spec.clone();
         client.call(Asked::Open, Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task });
         client
     }
@@ -185,7 +185,7 @@ impl Client {
 
     /// Whether it had this mapping while the group still answered some task, and may be told more.
     pub fn was_attached(&self, mapping: MapId, group: GroupId) -> bool {
-        let record = &self.diary.borrow().record;
+        let record = &self.history.borrow().record;
         let (task, mut regions) = (&record.tasks[self.setup.task], self.attached.iter());
         let Some((&region, attachment)) = regions.find(|(_, it)| it.mapping == mapping) else { return false };
         let since = task.mappings.iter().rfind(|it| it.region == region).map_or(0, |it| it.attached.end);
@@ -197,7 +197,7 @@ impl Client {
 
     /// Whether one of its mappings may have gone without marks for as long as a takeover lasts.
     pub fn lacks_marks(&self) -> bool {
-        self.unmarked || self.is_mapping() && self.porter.now() > self.mapping_since + MAPPING_TIME
+        self.unmarked || self.is_mapping() && self.world_handle.now() > self.mapping_since + MAPPING_TIME
     }
 
     fn is_mapping(&self) -> bool {
@@ -210,28 +210,28 @@ impl Client {
 
     /// Whether its program's threads may be running.
     pub fn program_runs(&self) -> bool {
-        self.setup.clock.read(self.porter.now()) < self.runs_until
+        self.setup.clock.read(self.world_handle.now()) < self.runs_until
     }
 
     fn tell(&self, message: FromTask) {
-        self.porter.post(self.setup.processor, Local::Message(self.setup.id, message));
+        self.world_handle.post(self.setup.processor, Local::Message(self.setup.id, message));
     }
 
     fn call(&mut self, asked: Asked, call: Call) {
         if matches!(asked, Asked::Open | Asked::Map(_)) {
-            self.mapping_since = self.porter.now();
+            self.mapping_since = self.world_handle.now();
         }
         self.asked = Some(asked);
         self.tell(FromTask::Call(call));
     }
 
     fn note(&self, change: impl FnOnce(&mut record::Task, Nanos)) {
-        change(&mut self.diary.borrow_mut().record.tasks[self.setup.task], self.porter.now());
+        change(&mut self.history.borrow_mut().record.tasks[self.setup.task], self.world_handle.now());
     }
 
     fn leave(&mut self) {
         self.over = true;
-        self.porter.post(self.setup.processor, Local::Gone(self.setup.id));
+        self.world_handle.post(self.setup.processor, Local::Gone(self.setup.id));
     }
 
     fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, control_page: Option<ControlPage>) {
@@ -264,7 +264,7 @@ impl Client {
         tracing::info!("is task {}", admission.task);
         *self.setup.identity.borrow_mut() = Identity::Port(RACK, PortId { task: admission.task, index: 0 });
         let options = Options {
-            deadline: (self.setup.wish.kind != TaskKind::Run).then(|| timing.request_deadline()),
+            deadline: (self.setup.spec.kind != TaskKind::Run).then(|| timing.request_deadline()),
             links_max: self.random.random_range(1..=3),
             direct_after: self.random.random_range(0..4),
             ..Options::default()
@@ -281,15 +281,15 @@ impl Client {
 
     /// Lets its port use the mapping that has this index in the record.
     fn attach(&mut self, index: usize, attachment: Attachment) {
-        let region = self.diary.borrow().record.tasks[self.setup.task].mappings[index].region;
+        let region = self.history.borrow().record.tasks[self.setup.task].mappings[index].region;
         if self.port.as_mut().is_some_and(|(core, _)| core.attach(&attachment).is_ok()) {
             self.attached.insert(region, attachment);
         }
     }
 
     fn toggle(&mut self, region: RegionIndex) {
-        let (now, diary) = (self.porter.now(), self.diary.clone());
-        let record = &mut diary.borrow_mut().record;
+        let (now, history) = (self.world_handle.now(), self.history.clone());
+        let record = &mut history.borrow_mut().record;
         let mappings = &mut record.tasks[self.setup.task].mappings;
         let last = mappings.iter().rposition(|mapping| mapping.region == region && mapping.attached != Span::NEVER);
         match (self.attached.remove(&region), last) {
@@ -308,7 +308,7 @@ impl Client {
 
     fn random_request(&mut self) -> Option<Order> {
         let (&region, attachment) = self.attached.iter().choose(&mut self.random)?;
-        let pages = &self.diary.borrow().pages[region];
+        let pages = &self.history.borrow().pages[region];
         let busy = if self.random.random_ratio(1, 8) { pages.len() } else { pages.len().min(3) };
         // Some tasks only read a region and some only write it, so that the kind of an edge matters.
         let verb = match ((self.setup.task + region) % 5, self.random.random_range(0..20)) {
@@ -324,8 +324,8 @@ impl Client {
     fn request(&mut self, now: Time, verb: Verb, region: RegionIndex, page: u64, io: &mut impl Io<Order>) {
         let (Some((core, _)), Some(attachment)) = (&mut self.port, self.attached.get(&region)) else { return };
         let Some(extent) = Extent::find(&attachment.extents, page) else { return };
-        let diary = &mut *self.diary.borrow_mut();
-        let (value, mut image) = (diary.fresh_value(), [0; PAGE_SIZE]);
+        let history = &mut *self.history.borrow_mut();
+        let (value, mut image) = (history.fresh_value(), [0; PAGE_SIZE]);
         if matches!(verb, Verb::Write | Verb::WriteHalf(_)) {
             (page * 2..)
                 .zip(image.chunks_mut(HALF))
@@ -345,17 +345,17 @@ impl Client {
             Verb::Flush => (Op::Flush { page }, Action::Flush, extent.first * 2..extent.end() * 2),
         };
         if core.submit(now, value, attachment.mapping, op, io).is_ok() {
-            let first = diary.record.ops.len();
-            let used = diary.pages[region].iter().flat_map(|page| [page * 2, page * 2 + 1]);
+            let first = history.record.ops.len();
+            let used = history.pages[region].iter().flat_map(|page| [page * 2, page * 2 + 1]);
             for cell in used.filter(|cell| cells.contains(cell)).collect::<Vec<_>>() {
-                diary.begin(record::Op::begin(self.setup.task, region, cell, action, self.porter.now()));
+                history.begin(record::Op::begin(self.setup.task, region, cell, action, self.world_handle.now()));
             }
-            self.in_flight.insert(value, first..diary.record.ops.len());
+            self.in_flight.insert(value, first..history.record.ops.len());
         }
     }
 
     fn complete(&mut self, token: u64, result: Result<&[u8], Error>) {
-        let (diary, now) = (&mut *self.diary.borrow_mut(), self.porter.now());
+        let (history, now) = (&mut *self.history.borrow_mut(), self.world_handle.now());
         let ops = self.in_flight.remove(&token).expect("one completion to each request");
         let outcome = match &result {
             Ok(_) => Outcome::Done,
@@ -365,16 +365,16 @@ impl Client {
         };
         if let Err(error) = &result {
             tracing::debug!("request {token} failed: {error}");
-            let region = diary.record.ops[ops.start].region;
+            let region = history.record.ops[ops.start].region;
             let expected = !matches!(error, Error::Invalid(_))
-                || !diary.record.regions[region].emptied.is_empty()
-                || diary.record.tasks[self.setup.task]
+                || !history.record.regions[region].emptied.is_empty()
+                || history.record.tasks[self.setup.task]
                     .mappings
                     .iter()
                     .any(|it| it.region == region && it.detached.start != NEVER);
-            diary.record.expect(Promise::Resumes, expected, || format!("request {token} was refused: {error}"));
+            history.record.expect(Promise::Resumes, expected, || format!("request {token} was refused: {error}"));
         }
-        ops.for_each(|op| diary.finish(op, now, outcome, result.as_deref().unwrap_or_default()));
+        ops.for_each(|op| history.finish(op, now, outcome, result.as_deref().unwrap_or_default()));
     }
 
     /// Does what the library or the pager does when the control page changes.
@@ -385,7 +385,7 @@ impl Client {
             return;
         };
         self.seen = state;
-        let runs_program = self.setup.wish.kind == TaskKind::Run;
+        let runs_program = self.setup.spec.kind == TaskKind::Run;
         match state {
             State::Held(hold) if runs_program => self.tell(FromTask::Frozen(hold)),
             State::Failed => {
@@ -409,8 +409,8 @@ impl Client {
                 None => break,
                 Some(Order::Request(verb, region, page)) => self.request(now, verb, region, page, io),
                 Some(Order::ReadAll) => {
-                    let diary = self.diary.borrow();
-                    let pages = self.attached.keys().flat_map(|it| diary.pages[*it].iter().map(|page| (*it, *page)));
+                    let history = self.history.borrow();
+                    let pages = self.attached.keys().flat_map(|it| history.pages[*it].iter().map(|page| (*it, *page)));
                     pages.for_each(|(region, page)| self.orders.push_front(Order::Request(Verb::Read, region, page)));
                 }
                 Some(Order::Toggle(region)) => self.toggle(region),
@@ -472,7 +472,7 @@ impl Machine for Client {
         let Some((core, control_page)) = &mut self.port else { return Time::NEVER };
         // `run` closes its task only once the program's last process has gone.
         let exited = matches!(self.asked, Some(Asked::Close));
-        let runs = self.setup.wish.kind == TaskKind::Run && self.seen == State::Open && !exited;
+        let runs = self.setup.spec.kind == TaskKind::Run && self.seen == State::Open && !exited;
         self.runs_until = if runs { control_page.lease() } else { Time(0) };
         let lapse = if now < self.runs_until { self.runs_until } else { Time::NEVER };
         let mut failed = Vec::new();

@@ -4,7 +4,7 @@
 //! any prefix of what the old leader left open. A restarted replica counts for nothing until it has caught up from a
 //! majority of the others, or until all have met.
 
-use crate::world::{Porter, ProcessId, Shared, SiteId, World};
+use crate::world::{ProcessId, Shared, SiteId, World, WorldHandle};
 use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{NEVER, Nanos};
 use fatewire_control_state::Rack;
@@ -65,7 +65,7 @@ pub struct Consensus {
     pub rack: Rack,
     /// The longest time that a commit or an append takes.
     pub lag: Nanos,
-    porter: Porter,
+    world_handle: WorldHandle,
     random: SmallRng,
     inbox: Shared<Vec<(ProcessId, Proposal)>>,
     replicas: Vec<Replica>,
@@ -80,11 +80,11 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(rack: Rack, porter: Porter, random: SmallRng) -> Self {
+    pub fn new(rack: Rack, world_handle: WorldHandle, random: SmallRng) -> Self {
         Self {
             rack,
             lag: MILLISECOND,
-            porter,
+            world_handle,
             random,
             inbox: Shared::default(),
             replicas: Vec::new(),
@@ -236,14 +236,14 @@ impl Consensus {
                     FromController::NotLeader(id, name.ok_or_else(|| "there is no leader".to_owned()))
                 }
             };
-            self.porter.post(process, Mail::Send(link, encode(&answer)));
+            self.world_handle.post(process, Mail::Send(link, encode(&answer)));
         }
     }
 
     fn commit(&mut self, now: Nanos, leader: usize, entry: Entry) -> Commit {
         let Entry { id, sender, command, asker, .. } = entry;
         let notify = |early_verdict| {
-            self.porter.post(self.replicas[leader].process, Mail::EarlyVerdict(RACK, early_verdict, true))
+            self.world_handle.post(self.replicas[leader].process, Mail::EarlyVerdict(RACK, early_verdict, true))
         };
         let (outcome, update) = self.rack.apply_notifying(now, id, &sender, command.clone(), notify);
         if !update.changes.is_empty() {
@@ -255,7 +255,7 @@ impl Consensus {
             self.catch_up(leader);
         }
         if let Some((process, link)) = asker {
-            self.porter.post(process, Mail::Send(link, encode(&FromController::Outcome(id, outcome.clone()))));
+            self.world_handle.post(process, Mail::Send(link, encode(&FromController::Outcome(id, outcome.clone()))));
         }
         Commit { id, command, outcome, update }
     }
@@ -275,9 +275,9 @@ impl Consensus {
         // A replica that is some way behind may get a snapshot.
         match missed.filter(|missed| missed.len() < 3 || self.random.random()) {
             Some(missed) => {
-                missed.iter().for_each(|it| self.porter.post(replica.process, Mail::Update(RACK, it.clone())))
+                missed.iter().for_each(|it| self.world_handle.post(replica.process, Mail::Update(RACK, it.clone())))
             }
-            None => self.porter.post(replica.process, Mail::Rows(RACK, Box::new(self.rack.view().clone()))),
+            None => self.world_handle.post(replica.process, Mail::Rows(RACK, Box::new(self.rack.view().clone()))),
         }
     }
 }

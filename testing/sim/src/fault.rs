@@ -110,14 +110,14 @@ impl Rig {
                 for part in parts {
                     self.cut_power(*part);
                     if self.parts[*part].kind == PartKind::Storage {
-                        self.witness.disk_damaged = true;
+                        self.observer.disk_damaged = true;
                         self.parts[*part].disk.wipe();
                     }
                 }
             }
             Fault::Wipe(part) | Fault::OldDisk(part) => {
                 self.kill(part);
-                self.witness.disk_damaged = true;
+                self.observer.disk_damaged = true;
                 match self.parts[part].backup.clone().filter(|_| matches!(fault, Fault::OldDisk(_))) {
                     Some(backup) => self.parts[part].disk.restore(backup),
                     None => self.parts[part].disk.wipe(),
@@ -125,7 +125,7 @@ impl Rig {
             }
             Fault::DiskFails(part) => self.parts[part].disk.set_failing(true),
             Fault::Rot(part) => {
-                (self.witness.disk_damaged, self.witness.rotted) = (true, true);
+                (self.observer.disk_damaged, self.observer.rotted) = (true, true);
                 self.parts[part].disk.rot(&mut self.random);
             }
             Fault::Pause(part) => self.world.pause(self.parts[part].process, self.random.random()),
@@ -198,7 +198,7 @@ impl Rig {
         let site = self.parts[part].site;
         let processes = self.world.processes_at(site);
         for (task, _) in self.tasks.iter().enumerate().filter(|(_, task)| processes.contains(&task.process)) {
-            self.diary.borrow_mut().record.tasks[task].crashed = self.now();
+            self.history.borrow_mut().record.tasks[task].crashed = self.now();
         }
         self.world.cut_power(site);
         self.parts[part].disk.lose_power(&mut self.random);
@@ -220,8 +220,8 @@ impl Rig {
                 PartKind::Processor => deaf.push(Some(part.name.clone())),
                 PartKind::Controller => deaf.push(None),
                 PartKind::Storage => {
-                    self.witness.storage_faults = (self.witness.storage_faults.0 + usize::from(begins), now);
-                    self.witness.storage_crashed |= matches!(
+                    self.observer.storage_faults = (self.observer.storage_faults.0 + usize::from(begins), now);
+                    self.observer.storage_crashed |= matches!(
                         fault,
                         Fault::Crash(_)
                             | Fault::PowerLoss(_)
@@ -235,7 +235,7 @@ impl Rig {
                 PartKind::Memory | PartKind::Switch => {}
             }
         }
-        let outages = &mut self.diary.borrow_mut().record.outages;
+        let outages = &mut self.history.borrow_mut().record.outages;
         for processor in deaf {
             if begins {
                 outages.push(Outage { processor, during: Span::open(now) });

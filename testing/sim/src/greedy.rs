@@ -3,7 +3,7 @@
 use crate::Rig;
 use crate::client::{Order, client_of};
 use crate::parts::PartIndex;
-use crate::world::{Launch, Porter, ProcessId, Shared, share};
+use crate::world::{Launch, ProcessId, Shared, WorldHandle, share};
 use fatewire_processor::Local;
 use fatewire_wire::command::{NewTask, Refusal, TaskKind};
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
@@ -19,7 +19,7 @@ const BATCH: usize = 50;
 
 /// What a greedy tenant has obtained.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Takings {
+pub struct GreedyTotals {
     /// Answers on the links that ask one question at a time.
     pub answers: u64,
     /// The most answers on any link that did not wait for them.
@@ -33,12 +33,12 @@ pub struct Greedy(Shared<Process>);
 
 struct Process {
     id: ProcessId,
-    porter: Porter,
+    world_handle: WorldHandle,
     processor: (ProcessId, Endpoint),
     /// For each link that does not wait, its answers so far.
     batches: BTreeMap<LinkId, u64>,
     connections: u32,
-    takings: Takings,
+    totals: GreedyTotals,
     ended: bool,
 }
 
@@ -48,23 +48,23 @@ impl Greedy {
         let process = &mut *self.0.borrow_mut();
         for _ in 0..count {
             process.connections += 1;
-            process.takings.admissions += 1;
+            process.totals.admissions += 1;
             let client = client_of(process.id, process.connections);
             let (name, class, group, private_pages, memory_on) = Default::default();
             let (tenant, kind, maps) = (TENANT.into(), TaskKind::Library, vec!["missing".into()]);
             let task =
                 NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps, ..NewTask::default() };
             let open = Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task };
-            process.porter.post(process.processor.0, Local::Message(client, FromTask::Call(open)));
-            process.porter.post(process.processor.0, Local::Gone(client));
+            process.world_handle.post(process.processor.0, Local::Message(client, FromTask::Call(open)));
+            process.world_handle.post(process.processor.0, Local::Gone(client));
         }
     }
 
     /// Ends its process, and says what it obtained.
-    pub fn end(self) -> Takings {
+    pub fn end(self) -> GreedyTotals {
         let process = &mut *self.0.borrow_mut();
         process.ended = true;
-        process.takings
+        process.totals
     }
 }
 
@@ -75,14 +75,14 @@ impl Machine for Process {
         match event {
             Event::Frame(link, _) if let Some(answers) = self.batches.get_mut(&link) => {
                 *answers += 1;
-                self.takings.longest_batch = self.takings.longest_batch.max(*answers);
+                self.totals.longest_batch = self.totals.longest_batch.max(*answers);
             }
             Event::Frame(link, _) if !self.ended => {
-                self.takings.answers += 1;
+                self.totals.answers += 1;
                 io.say(link, &Question::Tasks);
             }
             Event::Mail(Order::Processor(FromProcessor::Answer(Err(Refusal::Busy(_))), ..)) => {
-                self.takings.admissions -= 1;
+                self.totals.admissions -= 1;
             }
             _ => {}
         }
@@ -109,11 +109,11 @@ impl Rig {
         let endpoint = Endpoint { name: part.name.clone(), address: row.address, lane: Lane::Control };
         let process = share(Process {
             id: self.world.next_process(),
-            porter: self.world.porter(),
+            world_handle: self.world.world_handle(),
             processor: (part.process, endpoint),
             batches: BTreeMap::new(),
             connections: 0,
-            takings: Takings::default(),
+            totals: GreedyTotals::default(),
             ended: false,
         });
         let (identity, control) = (share(Identity::Tenant(TENANT.into())), Box::new(process.clone()));

@@ -73,16 +73,16 @@ impl Rig {
     }
 
     /// Checks that no move costs a copy, and that the rack counts every colocated group as degraded.
-    pub(crate) fn witness_hosts(&mut self, commit: &Commit) {
+    pub(crate) fn observer_hosts(&mut self, commit: &Commit) {
         // Only a death, or a volume's finding that a disk has fallen behind, may take a copy from a group.
         if !matches!(commit.command, Command::Declare { .. } | Command::Settle { .. } | Command::Resume { .. }) {
-            let (before, view) = (&self.witness.before, self.view());
+            let (before, view) = (&self.observer.before, self.view());
             for change in &commit.update.changes {
                 let Change::Group(id, Some(row)) = change else { continue };
                 let had = before.groups.get(id).map_or(0, |row| copies(before, row).len());
                 let has = copies(view, row).len();
                 let complaint = || format!("group {id} went from {had} copies to {has}, and no blade died");
-                self.diary.borrow_mut().record.expect(promise_for(row), has >= had, complaint);
+                self.history.borrow_mut().record.expect(promise_for(row), has >= had, complaint);
             }
         }
         if self.shape.layout == Layout::PartPerHost {
@@ -96,7 +96,7 @@ impl Rig {
             let degraded = view.groups.values().filter(is_degraded).count() as u64;
             let told = self.consensus.rack.status(&Identity::Operator, false).racks[0].degraded_groups;
             let complaint = || format!("{degraded} groups are short or colocated, and the rack calls {told} degraded");
-            self.diary.borrow_mut().record.expect(Promise::Resumes, told == degraded, complaint);
+            self.history.borrow_mut().record.expect(Promise::Resumes, told == degraded, complaint);
         }
     }
 
@@ -104,7 +104,7 @@ impl Rig {
     pub(crate) fn check_copies_apart(&mut self) {
         for (id, row) in &self.view().groups {
             let complaint = || format!("group {id} rests on {:?}, which share a host", copies(self.view(), row));
-            self.diary.borrow_mut().record.expect(promise_for(row), !self.is_colocated(row), complaint);
+            self.history.borrow_mut().record.expect(promise_for(row), !self.is_colocated(row), complaint);
         }
     }
 
@@ -117,7 +117,7 @@ impl Rig {
         let view = self.view();
         let mirrored: BTreeSet<_> = view.groups.values().filter(|row| row.replicas > 1).map(|row| row.region).collect();
         // Nothing can save a volume that has one copy, or whose other copy has a rotten page.
-        let fragile = self.witness.rotted || view.groups.values().any(|row| row.floor.is_some() && row.replicas == 1);
+        let fragile = self.observer.rotted || view.groups.values().any(|row| row.floor.is_some() && row.replicas == 1);
         let fault = if fragile { Fault::PowerLoss(host) } else { Fault::DisksLost(host) };
         self.cover("hosts lost at the end");
         self.inject(&fault);
@@ -129,7 +129,7 @@ impl Rig {
         for id in &mirrored {
             let lost = self.view().regions.get(id).is_some_and(|row| matches!(row.state, RegionState::Lost(_)));
             let complaint = || format!("mirrored region {id} was lost with one host");
-            self.diary.borrow_mut().record.expect(Promise::WritesSurvive, !lost, complaint);
+            self.history.borrow_mut().record.expect(Promise::WritesSurvive, !lost, complaint);
         }
     }
 }

@@ -5,27 +5,27 @@
 
 mod client;
 mod consensus;
-mod diary;
 mod disk;
 mod fault;
 mod greedy;
+mod history;
 mod hosts;
+mod observer;
 mod parts;
 mod recovery;
 mod rig;
 mod storm;
 mod takeover;
 pub mod trace;
-mod witness;
 mod world;
 
 pub use client::Verb;
 pub use fault::Fault;
-pub use greedy::{Greedy, Takings};
+pub use greedy::{Greedy, GreedyTotals};
 pub use hosts::Layout;
 pub use parts::{PartIndex, Shape};
 pub use recovery::Report;
-pub use rig::{Rig, TaskWish};
+pub use rig::{Rig, TaskSpec};
 pub use storm::storm;
 
 use fatewire_check::record::Nanos;

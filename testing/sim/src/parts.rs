@@ -207,8 +207,11 @@ impl Rig {
                 (Box::new(share(Front::new(self.consensus.door(site, part.process), timing, []))), None)
             }
             PartKind::Processor => {
-                let host =
-                    SimulatedHost { porter: self.world.porter(), control_pages: Default::default(), marks: None };
+                let host = SimulatedHost {
+                    world_handle: self.world.world_handle(),
+                    control_pages: Default::default(),
+                    marks: None,
+                };
                 let processor = part.processor.insert(share(Processor::new(RACK, controllers, timing, join, host)));
                 (Box::new(processor.clone()), None)
             }
@@ -248,7 +251,7 @@ impl Rig {
     /// Tells a processor's clients that its process has gone.
     pub(crate) fn orphan_clients(&mut self, processor: ProcessId) {
         for task in self.tasks.iter().filter(|task| task.client.borrow().setup.processor == processor) {
-            self.world.porter().post(task.process, Order::ProcessorGone);
+            self.world.world_handle().post(task.process, Order::ProcessorGone);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The end of every run: with all faults lifted, the rack must heal, serve everything, and keep nothing it should not.
 
 use crate::client::{Order, Verb};
-use crate::rig::{PATIENCE, TaskWish};
-use crate::world::{Launch, Weather, share};
+use crate::rig::{PATIENCE, TaskSpec};
+use crate::world::{Latency, Launch, share};
 use crate::{Layout, MILLISECOND, Rig, SECOND};
 use fatewire_blade::Store;
 use fatewire_check::oracle::Class;
@@ -123,14 +123,14 @@ impl Rig {
 
     /// Requires recovery, reads everything back, and judges the run. Every fault must have been lifted.
     pub fn finish(mut self) -> Report {
-        let slowest = self.world.weather().stall.max(self.world.weather().hop).max(self.consensus.lag);
+        let slowest = self.world.latency().stall.max(self.world.latency().hop).max(self.consensus.lag);
         let recovery = self.recover();
-        self.diary.borrow_mut().record.expect(Promise::Resumes, recovery.is_ok(), || recovery.unwrap_err());
+        self.history.borrow_mut().record.expect(Promise::Resumes, recovery.is_ok(), || recovery.unwrap_err());
 
-        let record = &self.diary.borrow().record;
+        let record = &self.history.borrow().record;
         // A paused client cannot see its deadline pass, so that is left to the wait for recovery.
         let limits = Limits { notice: 10 * MILLISECOND + 8 * slowest, answer: NEVER };
-        let mut coverage = self.witness.coverage;
+        let mut coverage = self.observer.coverage;
         let acknowledged = record.ops.iter().filter(|op| op.outcome == Outcome::Done).count();
         coverage.extend([
             ("half-page operations acknowledged", acknowledged as u64),
@@ -143,7 +143,7 @@ impl Rig {
     fn recover(&mut self) -> Result<(), String> {
         tracing::info!("RECOVERY");
         (self.stir, self.consensus.lag) = (0, MILLISECOND);
-        self.world.set_weather(Weather::CALM);
+        self.world.set_latency(Latency::CALM);
         (0..self.tasks.len()).for_each(|task| self.order(task, Order::Rest));
         // A verdict that was reached during a fault may still be on its way to the controller.
         self.run_for(SECOND / 5);
@@ -171,13 +171,13 @@ impl Rig {
     }
 
     pub(crate) fn named_regions(&self) -> Vec<RegionIndex> {
-        let regions = &self.diary.borrow().record.regions;
-        self.witness.regions.keys().copied().filter(|region| regions[*region].name.starts_with('r')).collect()
+        let regions = &self.history.borrow().record.regions;
+        self.observer.regions.keys().copied().filter(|region| regions[*region].name.starts_with('r')).collect()
     }
 
     /// The command that makes a broken region usable again.
     pub fn remedy(&self, region: RegionIndex) -> Option<Command> {
-        match self.view().regions[&self.witness.regions[&region]].state {
+        match self.view().regions[&self.observer.regions[&region]].state {
             RegionState::Sound => None,
             RegionState::Tainted(_) => Some(Command::Untaint(self.region_name(region))),
             RegionState::Lost(_) => Some(Command::Reset(self.region_name(region))),
@@ -189,19 +189,19 @@ impl Rig {
         if let Some(remedy) = self.remedy(region) {
             self.command(remedy).map_err(|refusal| format!("r{region} cannot be healed: {refusal}"))?;
         }
-        let (first, page) = (self.diary.borrow().record.ops.len(), self.diary.borrow().pages[region][0]);
+        let (first, page) = (self.history.borrow().record.ops.len(), self.history.borrow().pages[region][0]);
         let processor = self.parts(PartKind::Processor)[0];
         let task =
-            self.start_task(TaskWish { class: Class::INDEPENDENT, depth: 1, ..TaskWish::on(processor, &[region]) });
+            self.start_task(TaskSpec { class: Class::INDEPENDENT, depth: 1, ..TaskSpec::on(processor, &[region]) });
         self.order(task, Order::ReadAll);
         [Verb::Write, Verb::Flush].into_iter().for_each(|verb| self.request(task, verb, region, page));
         self.run_until(PATIENCE, |rig| rig.task_idle(task));
         self.close_task(task);
         self.run_until(PATIENCE, |rig| !rig.task_lives(task));
 
-        let record = &self.diary.borrow().record;
+        let record = &self.history.borrow().record;
         // A page that rots on one copy is gone if the other is dropped before a repair.
-        let excused = record.regions[region].durable && self.witness.rotted && self.witness.storage_faults.0 > 0;
+        let excused = record.regions[region].durable && self.observer.rotted && self.observer.storage_faults.0 > 0;
         let ops = &record.ops[first..];
         let served = !ops.is_empty() && ops.iter().all(|op| op.outcome == Outcome::Done || excused);
         if served { Ok(()) } else { Err(format!("t{task} was not served from r{region}")) }
@@ -217,14 +217,14 @@ impl Rig {
             let rotten = copies.iter().flat_map(BTreeMap::values).any(Option::is_none);
             let scrub = scrubbed.iter().find(|it| it.group == *id);
             let agreed = scrub.is_some_and(|it| it.copies == row.replicas && (it.differing > 0) == rotten);
-            let promise = match (row.floor, self.witness.disk_damaged) {
+            let promise = match (row.floor, self.observer.disk_damaged) {
                 (None, _) => Promise::WritesSurvive,
                 (Some(_), false) => Promise::FlushesSurvive,
                 (Some(_), true) => Promise::OldDisksCatchUp,
             };
             let equal = copies.iter().all(|copy| *copy == copies[0]);
             let complaint = || format!("group {id}'s copies are equal: {equal}; the scrub found {scrub:?}");
-            self.diary.borrow_mut().record.expect(promise, equal && agreed, complaint);
+            self.history.borrow_mut().record.expect(promise, equal && agreed, complaint);
         }
         Ok(())
     }

@@ -2,9 +2,9 @@
 
 use crate::client::{Client, Order, Setup, Verb};
 use crate::consensus::{Commit, Consensus};
-use crate::diary::Diary;
+use crate::history::History;
+use crate::observer::Observer;
 use crate::parts::{Cores, Part, PartIndex, Shape};
-use crate::witness::Witness;
 use crate::world::{Launch, ProcessId, Shared, Step, World, share};
 use crate::{MILLISECOND, RACK, SECOND, trace};
 use fatewire_check::Promise;
@@ -39,7 +39,7 @@ const TURNS_MAX: u64 = 20_000_000;
 
 /// A task to start.
 #[derive(Clone, Debug)]
-pub struct TaskWish {
+pub struct TaskSpec {
     /// Its processor blade.
     pub processor: PartIndex,
     /// Its fate class.
@@ -56,7 +56,7 @@ pub struct TaskWish {
     pub trickle: Option<Nanos>,
 }
 
-impl TaskWish {
+impl TaskSpec {
     /// A library task of the default class that does only as it is told.
     pub fn on(processor: PartIndex, maps: &[RegionIndex]) -> Self {
         Self {
@@ -85,8 +85,8 @@ pub struct Rig {
     pub(crate) parts: Vec<Part>,
     /// In the order of the record's.
     pub(crate) tasks: Vec<Tenant>,
-    pub(crate) diary: Shared<Diary>,
-    pub(crate) witness: Witness,
+    pub(crate) history: Shared<History>,
+    pub(crate) observer: Observer,
     pub(crate) cores: Cores,
     /// The size of the burst of requests that follows a commit, to race whatever the commit starts.
     pub(crate) stir: u32,
@@ -106,13 +106,13 @@ impl Rig {
         let rack = Rack::new(Settings { rack: RACK, pipelines: shape.pipelines, tables: shape.tables });
         let mut rig = Self {
             shape,
-            consensus: Consensus::new(rack, world.porter(), SmallRng::from_rng(&mut random)),
+            consensus: Consensus::new(rack, world.world_handle(), SmallRng::from_rng(&mut random)),
             parts: shape.parts().map(|(name, kind, host)| Part::new(name, kind, host, world.add_site())).collect(),
             world,
             random,
             tasks: Vec::new(),
-            diary: Shared::default(),
-            witness: Witness::default(),
+            history: Shared::default(),
+            observer: Observer::default(),
             cores: Cores::default(),
             stir: 0,
             outcomes: BTreeMap::new(),
@@ -234,7 +234,7 @@ impl Rig {
     }
 
     fn committed(&mut self, commit: Commit) {
-        self.witness_commit(&commit);
+        self.observer_commit(&commit);
         if !commit.update.changes.is_empty() && self.stir > 0 {
             self.burst(self.stir);
         }
@@ -248,7 +248,7 @@ impl Rig {
         let part = &self.parts[index];
         tracing::info!("{} exits: {exit:?}", part.name);
         let expected = exit == Exit::Fenced || part.troubled && part.kind == PartKind::Storage;
-        self.diary
+        self.history
             .borrow_mut()
             .record
             .expect(Promise::Resumes, expected, || format!("{} gave up: {exit:?}", part.name));
@@ -285,22 +285,22 @@ impl Rig {
         pages: Vec<u64>,
         adjust: impl FnOnce(&mut NewRegion),
     ) -> Option<RegionIndex> {
-        let name = format!("r{}", self.diary.borrow().pages.len());
+        let name = format!("r{}", self.history.borrow().pages.len());
         let bytes = (pages.iter().max().expect("some page is used") + 1) * PAGE_SIZE as u64;
-        let mut wish = NewRegion { class: Some(class.name.into()), ..NewRegion::new(&name, bytes) };
-        adjust(&mut wish);
-        let region = self.diary.borrow_mut().add_region(Region::new(name, class, wish.durable), pages);
-        self.command(Command::Create(wish)).is_ok().then_some(region)
+        let mut spec = NewRegion { class: Some(class.name.into()), ..NewRegion::new(&name, bytes) };
+        adjust(&mut spec);
+        let region = self.history.borrow_mut().add_region(Region::new(name, class, spec.durable), pages);
+        self.command(Command::Create(spec)).is_ok().then_some(region)
     }
 
     /// The name by which commands know a region.
     pub fn region_name(&self, region: RegionIndex) -> RegionName {
-        RegionName { tenant: DEFAULT_TENANT.into(), name: self.diary.borrow().record.regions[region].name.clone() }
+        RegionName { tenant: DEFAULT_TENANT.into(), name: self.history.borrow().record.regions[region].name.clone() }
     }
 
     /// Starts a task, which then asks to be admitted.
-    pub fn start_task(&mut self, wish: TaskWish) -> TaskIndex {
-        let TaskWish { processor, class, group, program, maps, depth, trickle } = wish;
+    pub fn start_task(&mut self, spec: TaskSpec) -> TaskIndex {
+        let TaskSpec { processor, class, group, program, maps, depth, trickle } = spec;
         let (index, now, part) = (self.tasks.len(), self.now(), &self.parts[processor]);
         let name = format!("t{index}");
         tracing::info!(
@@ -308,7 +308,7 @@ impl Rig {
             part.name,
             class.name
         );
-        let wish = NewTask {
+        let spec = NewTask {
             name: Some(name.clone()),
             tenant: DEFAULT_TENANT.into(),
             class: Some(class.name.into()),
@@ -319,31 +319,35 @@ impl Rig {
             maps: maps.iter().map(|region| self.region_name(*region).name).collect(),
             ..NewTask::default()
         };
-        let mut diary = self.diary.borrow_mut();
-        let private = program.then(|| diary.add_region(Region::new(name.clone(), class, false), vec![0, 1]));
+        let mut history = self.history.borrow_mut();
+        let private = program.then(|| history.add_region(Region::new(name.clone(), class, false), vec![0, 1]));
         let mapping = |region| Mapping { region, attached: Span::open(now), detached: Span::NEVER };
         let mappings = private.into_iter().chain(maps).map(mapping).collect();
-        diary.record.tasks.push(Task {
+        history.record.tasks.push(Task {
             group,
             private,
             mappings,
             ..Task::new(name.clone(), part.name.clone(), class, now)
         });
-        drop(diary);
+        drop(history);
 
         let (process, identity) = (self.world.next_process(), share(Identity::Operator));
         let setup = Setup {
             task: index,
             id: ClientId(process as u64),
             processor: part.process,
-            wish,
+            spec,
             clock: self.world.clock(part.site),
             identity: identity.clone(),
             depth,
             trickle,
         };
-        let client =
-            share(Client::new(setup, self.world.porter(), self.diary.clone(), SmallRng::from_rng(&mut self.random)));
+        let client = share(Client::new(
+            setup,
+            self.world.world_handle(),
+            self.history.clone(),
+            SmallRng::from_rng(&mut self.random),
+        ));
         let control = Box::new(client.clone());
         self.world.spawn(Launch { name, site: part.site, identity, address: None, control, lanes: None });
         self.tasks.push(Tenant { process, client });
@@ -352,7 +356,7 @@ impl Rig {
 
     /// The task as the record has it.
     pub fn task(&self, task: TaskIndex) -> Task {
-        self.diary.borrow().record.tasks[task].clone()
+        self.history.borrow().record.tasks[task].clone()
     }
 
     /// Whether the task's process is still there.
@@ -372,14 +376,14 @@ impl Rig {
 
     /// Has the operator move a region's first extent to the next pipeline.
     pub fn move_to_next_pipeline(&mut self, region: RegionIndex) {
-        let extent = self.view().regions[&self.witness.regions[&region]].extents[0];
+        let extent = self.view().regions[&self.observer.regions[&region]].extents[0];
         let to = Destination::Pipeline(PipelineId((extent.pipeline.0 + 1) % self.shape.pipelines));
         self.consensus.order(Command::Move { group: extent.group, to });
     }
 
     /// Whether every request of the task has been acknowledged.
     pub fn task_was_served(&self, task: TaskIndex) -> bool {
-        self.diary
+        self.history
             .borrow()
             .record
             .ops
@@ -389,7 +393,7 @@ impl Rig {
 
     pub(crate) fn order(&mut self, task: TaskIndex, order: Order) {
         self.tasks[task].client.borrow_mut().expect_order();
-        self.world.porter().post(self.tasks[task].process, order);
+        self.world.world_handle().post(self.tasks[task].process, order);
     }
 
     /// Has a task make one request, and does not wait for it.
@@ -429,8 +433,8 @@ impl Rig {
             let Tenant { process, client } = &self.tasks[task];
             let Setup { id, processor, .. } = client.borrow().setup;
             self.world.kill(*process);
-            self.world.porter().post(processor, Local::Gone(id));
-            let crashed = &mut self.diary.borrow_mut().record.tasks[task].crashed;
+            self.world.world_handle().post(processor, Local::Gone(id));
+            let crashed = &mut self.history.borrow_mut().record.tasks[task].crashed;
             *crashed = self.now().min(*crashed);
         }
     }

@@ -6,8 +6,8 @@
 
 use crate::client::Verb;
 use crate::rig::{READER, TRIPLE, TRIPLE_VOLUME};
-use crate::world::Weather;
-use crate::{Fault, Layout, MILLISECOND, PartIndex, Report, Rig, SECOND, Shape, TaskWish, log_uniform};
+use crate::world::Latency;
+use crate::{Fault, Layout, MILLISECOND, PartIndex, Report, Rig, SECOND, Shape, TaskSpec, log_uniform};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Nanos, RegionIndex};
 use fatewire_wire::Timing;
@@ -193,12 +193,12 @@ impl Storm {
         let stride = if spread { 1 << 20 } else { self.pick(&[1, 1, 3]) };
         let mut pages: Vec<_> = (0..count).map(|page| page * if large { 1 } else { stride }).collect();
         pages.shuffle(&mut self.random);
-        let created = self.rig.create(class, pages.clone(), |wish| (wish.durable, wish.spread) = (durable, spread));
+        let created = self.rig.create(class, pages.clone(), |spec| (spec.durable, spec.spread) = (durable, spread));
         // A class may ask for more copies than the rack has blades.
         let Some(region) = created else { return self.add_region(first) };
         self.regions.push(region);
         if large {
-            let filler = self.rig.start_task(TaskWish::on(self.rig.part("proc0"), &[region]));
+            let filler = self.rig.start_task(TaskSpec::on(self.rig.part("proc0"), &[region]));
             pages.into_iter().for_each(|page| self.rig.request(filler, Verb::Write, region, page));
         }
     }
@@ -213,7 +213,7 @@ impl Storm {
             false => self.pick(&[Class::MIRRORED, Class::INDEPENDENT]),
         };
         let count = self.random.random_range(1..=3);
-        let wish = TaskWish {
+        let spec = TaskSpec {
             processor,
             class,
             group: self.random.random_ratio(1, 5).then(|| format!("g{}", self.random.random_range(0..3))),
@@ -225,22 +225,22 @@ impl Storm {
                 .random_ratio(1, if self.crowded() { 8 } else { 2 })
                 .then(|| self.span(30 * MILLISECOND, SECOND)),
         };
-        self.rig.start_task(wish);
+        self.rig.start_task(spec);
     }
 
     /// Starts a short job that reads one taintable region and writes another, as the steps of a build do.
     fn add_job(&mut self) {
         let mut regions = self.regions.clone();
-        regions.retain(|region| self.rig.diary.borrow().record.regions[*region].class.taintable);
+        regions.retain(|region| self.rig.history.borrow().record.regions[*region].class.taintable);
         let processor = self.pick(&self.rig.parts(PartKind::Processor));
         let Some(maps) = regions.choose_multiple_array::<_, 2>(&mut self.random) else { return };
         if !self.rig.world.is_alive(self.rig.parts[processor].process) {
             return;
         }
         let (class, program) = (self.pick(&[Class::TAINTED, Class::MIRRORED, READER]), self.random.random());
-        let job = self.rig.start_task(TaskWish { class, program, depth: 1, ..TaskWish::on(processor, &maps) });
+        let job = self.rig.start_task(TaskSpec { class, program, depth: 1, ..TaskSpec::on(processor, &maps) });
         for (verb, region) in [Verb::Read, Verb::Write].into_iter().zip(maps) {
-            let page = self.rig.diary.borrow().pages[region][0];
+            let page = self.rig.history.borrow().pages[region][0];
             self.rig.request(job, verb, region, page);
         }
         let status = self.pick(&[0, 0, 0, 2]);
@@ -248,15 +248,15 @@ impl Storm {
     }
 
     fn blow(&mut self) {
-        let weather = Weather {
+        let latency = Latency {
             hop: self.span(20_000, 400_000),
             stall_chance: self.pick(&[0.0, 0.001, 0.02]),
             stall: self.span(MILLISECOND, 20 * MILLISECOND),
         };
-        self.rig.world.set_weather(weather);
+        self.rig.world.set_latency(latency);
         self.rig.consensus.lag = self.span(MILLISECOND / 4, 40 * MILLISECOND);
         self.rig.stir = self.pick(&[0, 2, 4, 8]);
-        tracing::info!("STORM {weather:?}, commits within {} ns", self.rig.consensus.lag);
+        tracing::info!("STORM {latency:?}, commits within {} ns", self.rig.consensus.lag);
 
         let count = self.random.random_range(2..8);
         let mut kinds: Vec<_> = ALL.choose_multiple(&mut self.random, count).copied().collect();
@@ -318,11 +318,11 @@ impl Storm {
             let (sender, receiver) = self.pass(limit, Some(moment))?;
             tracing::info!("saw {moment} from {sender} to {receiver}");
             let (name, delay) =
-                (self.pick(&[sender, receiver]), self.pick(&[0, 1, 3]) * self.rig.world.weather().hop / 2);
+                (self.pick(&[sender, receiver]), self.pick(&[0, 1, 3]) * self.rig.world.latency().hop / 2);
             self.pass(delay, None);
             return self.rig.parts.iter().position(|part| part.name == name);
         }
-        let (quiet, busy) = (self.span(100_000, SECOND), self.span(10_000, 4 * self.rig.world.weather().hop));
+        let (quiet, busy) = (self.span(100_000, SECOND), self.span(10_000, 4 * self.rig.world.latency().hop));
         self.pass(quiet, None);
         self.rig.burst(8);
         self.pass(busy, None);
@@ -449,11 +449,11 @@ impl Storm {
     fn damage_disk(&mut self) -> Option<Fault> {
         let (rig, blades) = (&self.rig, self.rig.parts(PartKind::Storage));
         let safe = |row: &GroupRow| row.floor.is_none() || (row.replicas > 1 && rig.is_whole(row));
-        let (count, last) = rig.witness.storage_faults;
+        let (count, last) = rig.observer.storage_faults;
         let calm =
             blades.iter().all(|blade| rig.parts[*blade].faults == 0) && (count == 0 || rig.now() > last + SECOND);
         let blade = *blades.choose(&mut self.random)?;
-        if rig.witness.disk_damaged || !calm || !rig.consensus.is_quiet() || !rig.view().groups.values().all(safe) {
+        if rig.observer.disk_damaged || !calm || !rig.consensus.is_quiet() || !rig.view().groups.values().all(safe) {
             return Some(Fault::DiskFails(blade));
         }
         Some(self.pick(&[Fault::Wipe(blade), Fault::OldDisk(blade), Fault::OldDisk(blade), Fault::Rot(blade)]))

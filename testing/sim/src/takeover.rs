@@ -42,7 +42,7 @@ impl Rig {
         self.lift(&fault);
 
         let view = self.view();
-        let record = &mut self.diary.borrow_mut().record;
+        let record = &mut self.history.borrow_mut().record;
         record.expect(Promise::Resumes, serves, || format!("no switch serves under {fault:?}"));
         let switch_epochs = view.active.zip(before.active).map(|(now, before)| now.epoch.0 - before.epoch.0);
         record.expect(Promise::Resumes, switch_epochs == Some(1), || {

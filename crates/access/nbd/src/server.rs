@@ -80,14 +80,17 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
         // One worker always exists, so that a connection has a place even if no other can be started.
         let mut workers = vec![Worker::start(scope, task, catalog, &crowds)?];
         let listener = listener;
-        fatewire_net::hasten(rustix::thread::gettid());
+        fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
         loop {
             while let Some(event) = events.try_next() {
                 match event {
                     Event::Failed(cause) => {
                         // The workers give the notice, and on a busy machine each might wait long for a core.
-                        workers.iter().filter_map(|worker| worker.thread.get().copied()).for_each(fatewire_net::hasten);
-                        fatewire_net::run_ordinarily();
+                        workers
+                            .iter()
+                            .filter_map(|worker| worker.thread.get().copied())
+                            .for_each(fatewire_sys::scheduling::prioritize_notices);
+                        fatewire_sys::scheduling::run_ordinarily();
                         return Err(Error::Failed(cause));
                     }
                     Event::Ended => return Err(Error::Ended),

@@ -15,10 +15,10 @@ use std::time::Duration;
 
 /// A message between two lanes of a switch.
 #[derive(Debug)]
-pub struct Mail(pub(crate) Letter);
+pub struct Mail(pub(crate) Message);
 
 #[derive(Debug)]
-pub(crate) enum Letter {
+pub(crate) enum Message {
     // From the supervisor to a pipeline.
     /// The groups are this pipeline's, as described.
     Assign(Vec<(GroupId, Assignment)>),

@@ -61,7 +61,7 @@ pub(crate) struct TaskKey {
 
 /// Whether a task's requests pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum Access {
     Admitted,
     Held,
     Fenced,
@@ -127,11 +127,11 @@ pub struct Tables {
     lease: AtomicU64,
     stamp: AtomicU64,
     /// Until this time, a large domain's tasks need the cores to freeze and to hear their notices.
-    crowded_until: AtomicU64,
+    polling_resumes: AtomicU64,
     rebuilds_resume: AtomicU64,
     index: RwLock<Index>,
     /// What the supervisor knows to be wrong, and whose fault that is.
-    pub(crate) trouble: ArcSwapOption<String>,
+    pub(crate) diagnosis: ArcSwapOption<String>,
     /// The allow-list: the task that each row admits. Ids are never reused, so a fence takes no room.
     pub(crate) admitted: Box<[AtomicU64]>,
     pub(crate) held_tasks: Bits,
@@ -150,10 +150,10 @@ impl Tables {
             switch_epoch: AtomicU32::new(0),
             lease: AtomicU64::new(0),
             stamp: AtomicU64::new(0),
-            crowded_until: AtomicU64::new(0),
+            polling_resumes: AtomicU64::new(0),
             rebuilds_resume: AtomicU64::new(0),
             index: RwLock::default(),
-            trouble: ArcSwapOption::empty(),
+            diagnosis: ArcSwapOption::empty(),
             admitted: (0..sizes.tasks).map(|_| AtomicU64::new(0)).collect(),
             held_tasks: Bits::new(sizes.tasks),
             fenced_tasks: Bits::new(sizes.tasks),
@@ -172,7 +172,7 @@ impl Tables {
 
     /// The reason why a request waits, with what the supervisor knows of the cause.
     pub fn explain(&self, reason: &str) -> String {
-        self.trouble.load().as_ref().map_or_else(|| reason.to_owned(), |trouble| format!("{reason}; {trouble}"))
+        self.diagnosis.load().as_ref().map_or_else(|| reason.to_owned(), |diagnosis| format!("{reason}; {diagnosis}"))
     }
 
     /// This switch's switch epoch, once it has been promoted.
@@ -192,12 +192,12 @@ impl Tables {
         self.lease.store(until.0, SeqCst);
     }
 
-    pub(crate) fn is_crowded(&self, now: Time) -> bool {
-        now.0 < self.crowded_until.load(SeqCst)
+    pub(crate) fn is_polling_paused(&self, now: Time) -> bool {
+        now.0 < self.polling_resumes.load(SeqCst)
     }
 
-    pub(crate) fn set_crowded(&self, until: Time) {
-        self.crowded_until.store(until.0, SeqCst);
+    pub(crate) fn pause_polling(&self, until: Time) {
+        self.polling_resumes.store(until.0, SeqCst);
     }
 
     /// No rebuild starts a chunk before this.
@@ -218,15 +218,15 @@ impl Tables {
         self.stamp.fetch_add(1, SeqCst);
     }
 
-    pub(crate) fn standing(&self, task: TaskKey) -> Standing {
+    pub(crate) fn access(&self, task: TaskKey) -> Access {
         // The supervisor clears each of these marks only after setting the next, so no task slips between two of them.
         let held = self.held_tasks.get(task.slot);
         if self.fenced_tasks.get(task.slot) || self.admitted[task.slot.0].load(SeqCst) != task.id.0 {
-            Standing::Fenced
+            Access::Fenced
         } else if held {
-            Standing::Held
+            Access::Held
         } else {
-            Standing::Admitted
+            Access::Admitted
         }
     }
 
@@ -235,7 +235,7 @@ impl Tables {
         let region = mapping.region.slot;
         self.held_regions.get(region)
             || (mapping.dies_when_hurt && self.hurt_regions.get(region))
-            || self.standing(mapping.task) != Standing::Admitted
+            || self.access(mapping.task) != Access::Admitted
     }
 
     /// Records a touch, and returns its generation. `None` means that a hold raced it, and the request must wait.

@@ -130,7 +130,7 @@ fn serve(
         task.set_mounted(true)?;
         ready(task).map(|()| guard)
     });
-    fatewire_net::hasten(rustix::thread::gettid());
+    fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
     while !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
         let Ok(guard) = &mut guard else { break };
         if guard.has_died() {

@@ -6,8 +6,9 @@ use fatewire_blade::{Blade, Keeper, MemoryStore, Server, Will};
 use fatewire_config::{Config, Links, Part};
 use fatewire_disk::{DiskStore, leave_will, take_will};
 use fatewire_net::emulation::{Emulated, Emulator};
-use fatewire_net::{Listener, Options, Visitor};
+use fatewire_net::{Listener, Options};
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
+use fatewire_sys::stall_probe::StallProbeThread;
 use fatewire_uplink::Uplink;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::PartKind;
@@ -37,7 +38,11 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
         Options {
             lane_cores,
             spin: part.kind == PartKind::Switch,
-            spare_cores: if part.kind == PartKind::Memory && !has_quota() { config.cores.clone() } else { Vec::new() },
+            polling_cores: if part.kind == PartKind::Memory && !has_quota() {
+                config.cores.clone()
+            } else {
+                Vec::new()
+            },
             shared_memory: config.links == Links::Shared,
             descriptors,
         },
@@ -53,7 +58,7 @@ fn has_quota() -> bool {
 pub fn switch(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let (listener, uplink, _, options) = prepare(config, part)?;
     let (rack, tables) = (part.rack, Tables::new(config.tables));
-    let cores = Visitor::start(config.cores.clone())?;
+    let cores = StallProbeThread::start(config.cores.clone())?;
     let supervisor = Supervisor::new(
         uplink,
         config.timing,

@@ -69,7 +69,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit
     let credentials = &config.authority()?.part(name);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     // Only workers park, so the threads that answer queries and build snapshots stay ordinary.
-    thread_local!(static URGENT: () = fatewire_net::run_urgently());
+    thread_local!(static URGENT: () = fatewire_sys::scheduling::run_urgently());
     builder.on_thread_unpark(|| URGENT.with(|()| ()));
     // A core is left to the front and the network, so that an early verdict does not wait while other racks' rows are applied.
     let spare = std::thread::available_parallelism()?.get() - 1;

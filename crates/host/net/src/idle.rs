@@ -6,9 +6,10 @@
 //! A lane cannot leave its core, so it sleeps with a high weight, and then wakes ahead of whatever has moved in. It polls
 //! with an ordinary one, since a yield from a heavy thread gives a tenant on that core too little.
 
+use crate::migration::{self, Migration};
 use crate::now;
-use crate::spare::{self, SpareCore};
 use fatewire_sys::priority::{self, Priority};
+use fatewire_sys::scheduling::NICE_BOOST;
 use fatewire_wire::Time;
 use rustix::event::epoll::{self, EventFlags};
 use std::mem::MaybeUninit;
@@ -46,9 +47,6 @@ const SLOW_YIELDS_PER_SLICE: u32 = SLOW_YIELDS_EXCUSED + 2;
 /// The longest that polling stops for.
 const BACK_OFF_MAX: Duration = Duration::from_millis(200);
 
-/// How many steps of niceness a lane gains while it does not poll: about ten times an ordinary thread's weight.
-pub const FAVOUR: i32 = 10;
-
 #[derive(Default)]
 pub struct Idle {
     /// The longest that one wait polls.
@@ -57,12 +55,12 @@ pub struct Idle {
     pub is_forbidden: bool,
     /// The thread has done something since its last wait that may have woken another on its core.
     pub woke_peer: bool,
-    /// It is set on a lane that polls only on a core that is spare.
-    pub spare: Option<SpareCore>,
+    /// It is set on a lane that polls only on a core that is migration.
+    pub migration: Option<Migration>,
     next_yield: Time,
     yield_interval: Duration,
-    /// The thread's own niceness, if it may be favoured, and whether it is.
-    favour: Option<(i32, bool)>,
+    /// The thread's own niceness, if it may be boosted, and whether it is.
+    boost: Option<(i32, bool)>,
     not_before: Time,
     doubtful_until: Time,
     /// Slow yields in close succession, and until when the next would be one more of them.
@@ -72,23 +70,23 @@ pub struct Idle {
 
 impl Idle {
     /// Favours the calling thread whenever it does not poll, if it has the privilege.
-    pub fn favour(&mut self) {
-        self.favour = rustix::process::getpriority_process(None).ok().map(|nice| (nice, false));
-        self.set_favoured(true);
+    pub fn boost(&mut self) {
+        self.boost = rustix::process::getpriority_process(None).ok().map(|nice| (nice, false));
+        self.set_boosted(true);
     }
 
     #[inline]
-    fn set_favoured(&mut self, wanted: bool) {
-        if let Some((nice, _)) = self.favour.filter(|(_, favoured)| *favoured != wanted) {
-            let set = priority::set(Priority::Nice(if wanted { nice - FAVOUR } else { nice }));
-            self.favour = set.ok().map(|()| (nice, wanted));
+    fn set_boosted(&mut self, wanted: bool) {
+        if let Some((nice, _)) = self.boost.filter(|(_, boosted)| *boosted != wanted) {
+            let set = priority::set(Priority::Nice(if wanted { nice - NICE_BOOST } else { nice }));
+            self.boost = set.ok().map(|()| (nice, wanted));
         }
     }
 
     /// Polls until `found` is true, or until it is better to sleep.
     pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut(Time) -> bool) -> bool {
-        if let Some(spare) = &mut self.spare {
-            spare.turn(start);
+        if let Some(migration) = &mut self.migration {
+            migration.turn(start);
         }
         if std::mem::take(&mut self.woke_peer) {
             (self.next_yield, self.yield_interval) = (start, Duration::ZERO);
@@ -103,10 +101,10 @@ impl Idle {
                 last = self.give_way(last);
             }
         }
-        if let Some(spare) = self.spare.as_mut().filter(|_| last < until) {
-            spare.go_home();
+        if let Some(migration) = self.migration.as_mut().filter(|_| last < until) {
+            migration.go_home();
         }
-        self.set_favoured(true);
+        self.set_boosted(true);
         false
     }
 
@@ -115,8 +113,8 @@ impl Idle {
     fn poll_until(&self, start: Time) -> Time {
         if self.is_forbidden {
             start
-        } else if self.spare.as_ref().is_some_and(SpareCore::is_away) {
-            start + spare::PERIOD
+        } else if self.migration.as_ref().is_some_and(Migration::is_away) {
+            start + migration::PERIOD
         } else if start < self.not_before {
             start
         } else if start < self.doubtful_until {
@@ -128,7 +126,7 @@ impl Idle {
 
     /// Yields, and returns the time afterwards.
     fn give_way(&mut self, before: Time) -> Time {
-        self.set_favoured(false);
+        self.set_boosted(false);
         std::thread::yield_now();
         let time = now();
         let took = time.since(before);
@@ -138,8 +136,8 @@ impl Idle {
             (2 * self.yield_interval).clamp(SWITCH_MIN, YIELD_INTERVAL_MAX)
         };
         self.next_yield = time + self.yield_interval;
-        if let Some(spare) = self.spare.as_mut().filter(|_| took > SWITCH_MIN) {
-            spare.lost(time, took);
+        if let Some(migration) = self.migration.as_mut().filter(|_| took > SWITCH_MIN) {
+            migration.lost(time, took);
         }
         self.yielded(time, took);
         time

@@ -6,10 +6,10 @@
 //! - [`Authority`], [`Credentials`] and [`Ticket`] say who may be whom.
 //! - [`emulation`] makes links slow, or cuts them, on request.
 
+mod acceptor;
 mod carrier;
 mod connection;
 mod credentials;
-mod door;
 mod driver;
 pub mod emulation;
 mod error;
@@ -18,28 +18,24 @@ mod idle;
 mod link;
 mod local;
 mod mail;
+mod migration;
 mod polled;
-mod precedence;
 mod queue;
+mod read_priority;
 mod ring;
 mod seats;
 mod serve;
 mod socket;
-mod spare;
-mod stall_probe;
 mod stream;
 mod tls;
 
+pub use acceptor::Listener;
 pub use connection::Connection;
 pub use credentials::{Authority, Credentials, CredentialsError, Ticket};
-pub use door::Listener;
 pub use driver::{Driver, Interest, Ready};
 pub use error::LinkError;
 pub use mail::Mailbox;
-pub use serve::{
-    Options, hasten, raise_descriptor_limit, reserve_descriptors, run_favoured, run_ordinarily, run_urgently, serve,
-};
-pub use stall_probe::Visitor;
+pub use serve::{Options, raise_descriptor_limit, reserve_descriptors, serve};
 
 use fatewire_wire::Time;
 use rustix::time::{ClockId, clock_gettime};

@@ -1,8 +1,8 @@
 //! A link's phases and limits, and the table that a thread keeps its links in.
 
 use crate::handshake::Dialling;
-use crate::precedence::Traffic;
 use crate::queue::Queue;
+use crate::read_priority::Traffic;
 use crate::stream::Stream;
 use fatewire_wire::machine::PART_FRAME_BYTES_MAX;
 use fatewire_wire::page::{PORT_FRAME_BYTES_MAX, SLOTS_PER_PORT};
@@ -89,7 +89,7 @@ impl<T> Table<T> {
     }
 
     /// An id that names no entry.
-    pub fn void(&mut self) -> LinkId {
+    pub fn unused_id(&mut self) -> LinkId {
         self.serial += 1;
         LinkId(self.serial << INDEX_BITS)
     }
@@ -97,7 +97,7 @@ impl<T> Table<T> {
     pub fn insert(&mut self, entry: T) -> (LinkId, &mut T) {
         let slot = self.free.pop().unwrap_or(self.slots.len());
         assert!(slot >> INDEX_BITS == 0, "more links than a process has descriptors");
-        let id = LinkId(self.void().0 | slot as u64);
+        let id = LinkId(self.unused_id().0 | slot as u64);
         if slot == self.slots.len() {
             self.slots.push((id, None));
         }

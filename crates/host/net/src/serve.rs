@@ -1,15 +1,14 @@
-//! A whole part: a control lane, data lanes that start when first needed, and a door.
+//! A whole part: a control lane, data lanes that start when first needed, and a acceptor.
 
+use crate::acceptor::{Acceptor, Listener};
 use crate::credentials::Credentials;
-use crate::door::{Door, Listener};
 use crate::driver::Driver;
 use crate::mail::Mailbox;
-use crate::spare::SpareCore;
-use fatewire_sys::priority::{self, Priority};
+use crate::migration::Migration;
+use fatewire_sys::scheduling::pin_to_core;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Lane, Machine, PipelineId, Time};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -21,8 +20,8 @@ const LANE_SPIN: Duration = Duration::from_millis(1);
 
 /// One thread finishes about 12,000 handshakes a second. A part that may get thousands of links at once has a thread
 /// for each so many of them, if it has the cores.
-const DESCRIPTORS_PER_KEEPER: u64 = 4096;
-const PIPELINES_PER_KEEPER: usize = 4;
+const DESCRIPTORS_PER_ACCEPT_THREAD: u64 = 4096;
+const PIPELINES_PER_ACCEPT_THREAD: usize = 4;
 
 /// How a part runs its data lanes.
 #[derive(Clone, Debug, Default)]
@@ -33,7 +32,7 @@ pub struct Options {
     /// Such lanes also start to send a long burst before their turn ends.
     pub spin: bool,
     /// The cores on which a lane that does not spin may poll, while it is busy and they are idle.
-    pub spare_cores: Vec<usize>,
+    pub polling_cores: Vec<usize>,
     /// Busy links from this host to the data lanes move to shared memory.
     pub shared_memory: bool,
     /// The descriptors that it may need all at once. Each costs the kernel 8 bytes until then.
@@ -54,37 +53,6 @@ pub fn reserve_descriptors(count: u64, any: impl AsFd) {
     let last = count.min(getrlimit(Resource::Nofile).current.unwrap_or(count)).saturating_sub(1);
     // The table never shrinks, and without this it grows when it must.
     let _ = rustix::io::fcntl_dupfd_cloexec(any, last.try_into().unwrap_or(0));
-}
-
-/// Runs the calling thread ahead of ordinary ones, where permitted, so that a busy machine does not delay its
-/// leases and heartbeats. Threads and processes that it starts are ordinary.
-pub fn run_urgently() {
-    raise(rustix::thread::gettid(), Priority::RealTime);
-}
-
-/// Makes the calling thread an ordinary one again.
-pub fn run_ordinarily() {
-    // Giving up priority needs no privilege.
-    let _ = priority::set(Priority::Prompt(Duration::ZERO));
-}
-
-/// Lets ordinary threads share the calling one's core, of which it keeps the greater part. It needs the same privilege
-/// as [`run_urgently`], which undoes it.
-pub fn run_favoured() {
-    let _ = priority::set(Priority::Nice(-crate::idle::FAVOUR));
-}
-
-/// Runs a task's thread that hands over notices ahead of ordinary ones, where permitted, and behind those of parts.
-pub fn hasten(thread: Pid) {
-    raise(thread, Priority::Notice);
-}
-
-fn raise(thread: Pid, to: Priority) {
-    if let Err(error) = priority::set_for(thread, to) {
-        tracing::debug!("no real-time priority: {error}");
-        // Short slices need no privilege. They are only a hint, so a refusal changes nothing.
-        let _ = priority::set_for(thread, Priority::Prompt(Duration::from_micros(100)));
-    }
 }
 
 /// Runs a part until its control machine, on the calling thread, says why it must end.
@@ -114,18 +82,19 @@ where
             failure: OnceLock::new(),
             run: Box::new(move |pipeline, mut driver| {
                 if let Some(core) = options.lane_cores[usize::from(pipeline.0)]
-                    && let Err(error) = settle(core)
+                    && let Err(error) = pin_to_core(core)
                 {
                     tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
                 }
                 driver.offers_rings = options.shared_memory;
                 driver.writes_early = options.spin;
                 driver.preview = Data::preview;
-                driver.idle.favour();
+                driver.idle.boost();
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 }
-                driver.idle.spare = SpareCore::new(options.lane_cores[usize::from(pipeline.0)], &options.spare_cores);
+                driver.idle.migration =
+                    Migration::new(options.lane_cores[usize::from(pipeline.0)], &options.polling_cores);
                 let mut machine = make_lane(pipeline);
                 loop {
                     driver.turn(&mut machine, Time::NEVER);
@@ -134,16 +103,17 @@ where
         });
         driver.outbox = Some(Outbox::new(lanes.clone()));
         let routes = lanes.clone();
-        let keepers = usize::try_from(options.descriptors.div_ceil(DESCRIPTORS_PER_KEEPER)).unwrap_or(usize::MAX);
-        let keepers = keepers.min(usize::from(pipelines) / PIPELINES_PER_KEEPER).max(1);
-        let door = Door::open(listener, credentials, pipelines, keepers, move |lane, peer, stream| {
+        let accept_threads =
+            usize::try_from(options.descriptors.div_ceil(DESCRIPTORS_PER_ACCEPT_THREAD)).unwrap_or(usize::MAX);
+        let accept_threads = accept_threads.min(usize::from(pipelines) / PIPELINES_PER_ACCEPT_THREAD).max(1);
+        let acceptor = Acceptor::open(listener, credentials, pipelines, accept_threads, move |lane, peer, stream| {
             if let Some(mailbox) = routes.mailbox(lane) {
                 mailbox.hand_over(peer, stream);
             }
         })?;
-        io::Result::Ok((driver, lanes, door))
+        io::Result::Ok((driver, lanes, acceptor))
     };
-    let (mut driver, lanes, _door) = match start() {
+    let (mut driver, lanes, _acceptor) = match start() {
         Ok(started) => started,
         Err(error) => return Exit::Failed(format!("cannot start to serve: {error}")),
     };
@@ -154,15 +124,6 @@ where
             return exit;
         }
     }
-}
-
-/// Moves the calling thread to a core, and keeps it there.
-pub(crate) fn settle(core: usize) -> io::Result<()> {
-    let mut cores = CpuSet::new();
-    if core < CpuSet::MAX_CPU {
-        cores.set(core);
-    }
-    Ok(sched_setaffinity(None, &cores)?)
 }
 
 type RunLane<Mail> = dyn Fn(PipelineId, Driver<Mail>) + Send + Sync;

@@ -1,6 +1,6 @@
 //! What can go wrong in the world.
 
-use super::net::Weather;
+use super::net::Latency;
 use super::{ProcessId, SiteId, Thread, World};
 use fatewire_check::record::Nanos;
 use fatewire_wire::{Lane, PipelineId};
@@ -20,12 +20,12 @@ pub(super) enum Ending {
 }
 
 impl World {
-    pub fn weather(&self) -> Weather {
-        self.net.weather
+    pub fn latency(&self) -> Latency {
+        self.net.latency
     }
 
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.net.weather = weather;
+    pub fn set_latency(&mut self, latency: Latency) {
+        self.net.latency = latency;
     }
 
     pub fn set_back_off(&mut self, span: Nanos) {
@@ -48,7 +48,7 @@ impl World {
             return;
         }
         let site = process.site;
-        (process.lanes, process.paused, process.gagged) = (None, false, false);
+        (process.lanes, process.paused, process.output_held) = (None, false, false);
         for index in 0..self.net.pipes.len() {
             let pipe = &self.net.pipes[index];
             let dial_unanswered = self.net.pipes[index & !1].to.is_none();
@@ -69,17 +69,17 @@ impl World {
     /// Stops a process. If `mid_turn`, what it has sent and nobody has yet received leaves only when it resumes.
     pub fn pause(&mut self, process: ProcessId, mid_turn: bool) {
         if self.is_alive(process) {
-            (self.processes[process].paused, self.processes[process].gagged) = (true, mid_turn);
+            (self.processes[process].paused, self.processes[process].output_held) = (true, mid_turn);
         }
     }
 
     pub fn resume(&mut self, process: ProcessId) {
-        (self.processes[process].paused, self.processes[process].gagged) = (false, false);
+        (self.processes[process].paused, self.processes[process].output_held) = (false, false);
         let data = (0..).map(|pipeline| Lane::Data(PipelineId(pipeline)));
         for lane in [Lane::Control].into_iter().chain(data).take(self.processes[process].runners.len()) {
             self.wake(Thread { process, lane }, self.net.now);
         }
-        self.net.retry_stuck(self.net.weather.hop);
+        self.net.retry_stuck(self.net.latency.hop);
     }
 
     /// Holds back whatever `from` sends to `to`.

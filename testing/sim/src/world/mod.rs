@@ -8,7 +8,7 @@ mod net;
 mod program;
 
 pub use clock::Clock;
-pub use net::{Sent, Weather};
+pub use net::{Latency, Sent};
 pub use program::{Program, Shared, share};
 
 use fatewire_check::record::{NEVER, Nanos};
@@ -52,19 +52,19 @@ enum Due {
 
 /// The world's time, and a way to post to any process, for code that runs inside a turn.
 #[derive(Clone, Default)]
-pub struct Porter {
+pub struct WorldHandle {
     now: Rc<Cell<Nanos>>,
-    letters: Shared<Vec<(ProcessId, Box<dyn Any>)>>,
+    mail: Shared<Vec<(ProcessId, Box<dyn Any>)>>,
 }
 
-impl Porter {
+impl WorldHandle {
     pub fn now(&self) -> Nanos {
         self.now.get()
     }
 
     /// Posts to a process's control lane. Letters to one process keep their order.
     pub fn post(&self, to: ProcessId, mail: impl Any) {
-        self.letters.borrow_mut().push((to, Box::new(mail)));
+        self.mail.borrow_mut().push((to, Box::new(mail)));
     }
 }
 
@@ -102,7 +102,7 @@ struct Process {
     runners: Vec<Option<Runner>>,
     paused: bool,
     /// It was paused with output that it had yet to write.
-    gagged: bool,
+    output_held: bool,
 }
 
 struct Site {
@@ -116,7 +116,7 @@ pub enum Step {
     Idle,
     /// Something moved.
     Busy,
-    /// A process ended by its own wish.
+    /// A process ended by its own spec.
     Exited(ProcessId, Exit),
 }
 
@@ -124,7 +124,7 @@ pub struct World {
     net: Net,
     sites: Vec<Site>,
     processes: Vec<Process>,
-    porter: Porter,
+    world_handle: WorldHandle,
     /// Turns taken so far.
     pub turns: u64,
 }
@@ -138,15 +138,21 @@ fn slot(lane: Lane) -> usize {
 
 impl World {
     pub fn new(random: SmallRng) -> Self {
-        Self { net: Net::new(random), sites: Vec::new(), processes: Vec::new(), porter: Porter::default(), turns: 0 }
+        Self {
+            net: Net::new(random),
+            sites: Vec::new(),
+            processes: Vec::new(),
+            world_handle: WorldHandle::default(),
+            turns: 0,
+        }
     }
 
     pub fn now(&self) -> Nanos {
         self.net.now
     }
 
-    pub fn porter(&self) -> Porter {
-        self.porter.clone()
+    pub fn world_handle(&self) -> WorldHandle {
+        self.world_handle.clone()
     }
 
     pub fn add_site(&mut self) -> SiteId {
@@ -166,7 +172,7 @@ impl World {
     pub fn spawn(&mut self, launch: Launch) -> ProcessId {
         let Launch { name, site, identity, address, control, lanes } = launch;
         let process =
-            Process { name, site, identity, address, lanes, runners: Vec::new(), paused: false, gagged: false };
+            Process { name, site, identity, address, lanes, runners: Vec::new(), paused: false, output_held: false };
         self.processes.push(process);
         self.net.sites.push(site);
         self.sites[site].powered = true;
@@ -218,13 +224,13 @@ impl World {
 
     /// Does the next thing that is due by `until`.
     pub fn step(&mut self, until: Nanos) -> Step {
-        for (process, mail) in self.porter.letters.take() {
+        for (process, mail) in self.world_handle.mail.take() {
             let thread = Thread { process, lane: Lane::Control };
             self.net.post(thread, thread, mail);
         }
         let next = self.net.agenda.peek().map(|Reverse(next)| *next).filter(|(at, _)| *at <= until);
         self.net.now = next.map_or(until, |(at, _)| at).max(self.net.now);
-        self.porter.now.set(self.net.now);
+        self.world_handle.now.set(self.net.now);
         crate::trace::set_time(self.net.now);
         let Some((at, due)) = next else { return Step::Idle };
         self.net.agenda.pop();
@@ -274,7 +280,7 @@ impl World {
         let Some(to) = pipe.to.or_else(|| self.answer_dial(index)) else { return };
         let pipe = &self.net.pipes[index];
         let (sender, receiver) = (&self.processes[pipe.from.process], &self.processes[to.process]);
-        let cut = sender.gagged
+        let cut = sender.output_held
             || !self.sites[receiver.site].powered
             || self.net.cuts.contains(&(sender.site, receiver.site));
         if cut && !pipe.local {

@@ -14,7 +14,7 @@ const DIAL_TIMEOUT: Nanos = 5_000_000_000;
 
 /// How long things take.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct Latency {
     /// The usual time from one thread to another.
     pub hop: Nanos,
     /// The chance that a hop, or a thread's waking, takes far longer.
@@ -23,7 +23,7 @@ pub struct Weather {
     pub stall: Nanos,
 }
 
-impl Weather {
+impl Latency {
     /// A quiet loopback.
     pub const CALM: Self = Self { hop: 40_000, stall_chance: 0.0, stall: 1 };
 }
@@ -53,7 +53,7 @@ pub struct Sent {
 pub(super) struct Net {
     pub now: Nanos,
     pub random: SmallRng,
-    pub weather: Weather,
+    pub latency: Latency,
     pub agenda: BinaryHeap<Reverse<(Nanos, Due)>>,
     pub pipes: Vec<Pipe>,
     /// Pipes whose first packet could not get through.
@@ -76,7 +76,7 @@ impl Net {
         Self {
             now: 0,
             random,
-            weather: Weather::CALM,
+            latency: Latency::CALM,
             agenda: BinaryHeap::new(),
             pipes: Vec::new(),
             stuck: Vec::new(),
@@ -95,7 +95,7 @@ impl Net {
 
     /// The time for one hop or one waking.
     pub fn delay(&mut self) -> Nanos {
-        let Weather { hop, stall_chance, stall } = self.weather;
+        let Latency { hop, stall_chance, stall } = self.latency;
         let longest = if self.random.random_bool(stall_chance) { stall } else { hop };
         self.random.random_range(1..=longest)
     }

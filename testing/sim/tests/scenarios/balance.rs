@@ -1,7 +1,7 @@
 //! Two regions that are in use share a pipeline and its blades, and the rack parts them.
 
 use fatewire_check::oracle::Class;
-use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND, Shape, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND, Shape, TaskSpec};
 use fatewire_wire::view::GroupRow;
 
 /// Regions take the two pipelines in turn, so the first and the third meet.
@@ -9,7 +9,7 @@ fn crowded(seed: u64) -> Rig {
     let mut rig = Rig::new(Shape { memory: 4, touchy: true, ..Shape::default() }, seed);
     let regions = [(); 3].map(|()| rig.create(Class::MIRRORED, (0..8).collect(), |_| {}).unwrap());
     for (processor, region) in [("proc0", regions[0]), ("proc1", regions[2])] {
-        rig.start_task(TaskWish { trickle: Some(5 * MILLISECOND), ..TaskWish::on(rig.part(processor), &[region]) });
+        rig.start_task(TaskSpec { trickle: Some(5 * MILLISECOND), ..TaskSpec::on(rig.part(processor), &[region]) });
     }
     let [first, third] = rivals(&rig);
     assert_eq!((first.pipeline, &first.members), (third.pipeline, &third.members));

@@ -4,7 +4,7 @@ use crate::scene::{Scene, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec};
 use fatewire_wire::command::Command;
 
 fn play(script: impl Fn(&mut Scene)) {
@@ -17,7 +17,7 @@ fn play(script: impl Fn(&mut Scene)) {
 /// Starts a job on `p1` that reads `source` and writes a new region, and returns both.
 fn copy(it: &mut Scene, source: RegionIndex) -> (TaskIndex, RegionIndex) {
     let output = it.rig.create(Class::TAINTED, vec![0], |_| {}).unwrap();
-    let job = it.rig.start_task(TaskWish::on(it.p1, &[source, output]));
+    let job = it.rig.start_task(TaskSpec::on(it.p1, &[source, output]));
     it.rig.request(job, Read, source, 0);
     it.rig.request(job, Write, output, 0);
     it.answered(job);
@@ -53,7 +53,7 @@ fn taint_follows_a_chain_of_finished_jobs_across_a_failover_and_a_controller_res
         let blackout = it.fault(Fault::PowerLoss(it.controllers()));
         it.rig.run_for(10 * MILLISECOND);
         it.lift(&blackout);
-        let user = it.rig.start_task(TaskWish::on(it.p0, &[second]));
+        let user = it.rig.start_task(TaskSpec::on(it.p0, &[second]));
         it.rig.request(user, Read, second, 0);
         it.answered(user);
         assert_eq!(crash(it, it.t0, [first, second]), [true; 2]);
@@ -86,7 +86,7 @@ fn a_link_ends_with_the_last_writer_and_not_before() {
 fn a_job_s_outputs_are_not_derived_from_each_other() {
     play(|it| {
         let [binary, log] = [(); 2].map(|()| it.rig.create(Class::TAINTED, vec![0], |_| {}).unwrap());
-        let [job, logger] = [(); 2].map(|()| it.rig.start_task(TaskWish::on(it.p1, &[it.region, binary, log])));
+        let [job, logger] = [(); 2].map(|()| it.rig.start_task(TaskSpec::on(it.p1, &[it.region, binary, log])));
         it.complete(job, Read, 0);
         [binary, log].into_iter().for_each(|output| it.rig.request(job, Write, output, 0));
         it.answered(job);
@@ -104,7 +104,7 @@ fn a_reset_ends_the_links_further_down() {
         let second = derive(it, first);
         it.rig.command(Command::Reset(it.rig.region_name(it.region))).unwrap();
         assert!(it.rig.view().links.is_empty(), "the answer did not wait for the survey");
-        let writer = it.rig.start_task(TaskWish::on(it.p0, &[first]));
+        let writer = it.rig.start_task(TaskSpec::on(it.p0, &[first]));
         it.rig.request(writer, Write, first, 0);
         it.answered(writer);
         assert_eq!(crash(it, writer, [first, second]), [true, false]);
@@ -161,7 +161,7 @@ fn a_new_switch_surveys_only_once_the_job_s_processor_has_said_what_it_read() {
 fn an_error_taints_only_where_the_class_says_so() {
     for (class, status, taints) in [(Class::TAINTED, 2, true), (Class::TAINTED, 0, false), (Class::PROCESS, 2, false)] {
         play(|it| {
-            let job = it.visitor(TaskWish { class, ..TaskWish::on(it.p1, &[it.region]) }, Write, 1);
+            let job = it.visitor(TaskSpec { class, ..TaskSpec::on(it.p1, &[it.region]) }, Write, 1);
             it.rig.exit_task(job, status);
             it.rig.run_for(SECOND);
             assert_eq!(it.rig.remedy(it.region).is_some(), taints);
@@ -178,7 +178,7 @@ fn output_that_was_untainted_is_no_longer_derived() {
             it.rig.command(Command::Untaint(it.rig.region_name(region))).unwrap();
         }
         it.rig.run_for(20 * MILLISECOND);
-        let writer = it.visitor(TaskWish::on(it.p0, &[it.region]), Write, 0);
+        let writer = it.visitor(TaskSpec::on(it.p0, &[it.region]), Write, 0);
         assert_eq!(crash(it, writer, [it.region, output]), [true, false]);
     });
 }

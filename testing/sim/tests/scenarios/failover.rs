@@ -132,7 +132,7 @@ fn the_old_switch_s_late_proposal_is_refused() {
 fn a_rack_without_its_controller_serves_but_admits_nobody_and_fails_nothing_over() {
     play(|it| {
         it.fault(Fault::PowerLoss(it.controllers()[1..].into()));
-        let refused = it.rig.start_task(fatewire_sim::TaskWish::on(it.p0, &[it.region]));
+        let refused = it.rig.start_task(fatewire_sim::TaskSpec::on(it.p0, &[it.region]));
         it.rig.run_for(4 * SECOND);
         assert!(!it.rig.task_lives(refused) && it.rig.task(refused).admitted.end == u64::MAX);
         it.complete(it.t0, Write, 0);

@@ -3,10 +3,10 @@
 use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec};
 
-fn process(it: &Scene) -> TaskWish {
-    TaskWish { class: Class::PROCESS, ..TaskWish::on(it.p1, &[it.region]) }
+fn process(it: &Scene) -> TaskSpec {
+    TaskSpec { class: Class::PROCESS, ..TaskSpec::on(it.p1, &[it.region]) }
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn the_switch_or_the_leader_may_die_or_pause_at_each_step_from_hold_to_notice() 
 #[test]
 fn a_program_on_a_cut_off_processor_is_frozen_before_it_is_declared_dead() {
     play(|it| {
-        let program = it.visitor(TaskWish { program: true, ..process(it) }, Read, 0);
+        let program = it.visitor(TaskSpec { program: true, ..process(it) }, Read, 0);
         it.rig.run_for(200 * MILLISECOND);
         it.fault(Fault::Split(vec![it.p1], [it.controllers(), vec![it.s0]].concat()));
         it.fault(Fault::Crash(it.a));
@@ -123,7 +123,7 @@ fn a_proposed_hold_stays_although_the_suspect_comes_back() {
 #[test]
 fn a_task_that_has_been_declared_dead_cannot_write_while_the_news_is_on_its_way() {
     play(|it| {
-        let mate = |it: &Scene| TaskWish { group: Some("pair".into()), ..TaskWish::on(it.p1, &[it.region]) };
+        let mate = |it: &Scene| TaskSpec { group: Some("pair".into()), ..TaskSpec::on(it.p1, &[it.region]) };
         let [first, second] = [(); 2].map(|()| it.visitor(mate(it), Read, 0));
         it.rig.crash_task(first);
         it.until("Declare");
@@ -137,7 +137,7 @@ fn a_task_that_has_been_declared_dead_cannot_write_while_the_news_is_on_its_way(
 #[test]
 fn an_edge_that_untaint_dropped_does_not_come_back_with_a_failover() {
     play_on(Class::TAINTED, false, |it| {
-        let writer = it.visitor(TaskWish { class: Class::INDEPENDENT, ..process(it) }, Write, 0);
+        let writer = it.visitor(TaskSpec { class: Class::INDEPENDENT, ..process(it) }, Write, 0);
         it.complete(it.t0, Write, 0);
         it.rig.crash_task(it.t0);
         it.rig.run_for(100 * MILLISECOND);
@@ -152,7 +152,7 @@ fn an_edge_that_untaint_dropped_does_not_come_back_with_a_failover() {
 #[test]
 fn a_new_switch_waits_out_the_lease_that_the_old_one_gave_a_program() {
     play(|it| {
-        it.visitor(TaskWish { program: true, ..process(it) }, Read, 0);
+        it.visitor(TaskSpec { program: true, ..process(it) }, Read, 0);
         it.rig.run_for(200 * MILLISECOND);
         it.fault(Fault::Pause(it.p1));
         it.fault(Fault::DeclareDead(it.p1));
@@ -197,8 +197,8 @@ fn an_answer_that_was_on_its_way_when_the_hold_came_is_not_handed_over() {
 #[test]
 fn a_program_that_never_confirms_its_hold_freezes_no_neighbour() {
     play(|it| {
-        let laggard = it.visitor(TaskWish { program: true, ..process(it) }, Read, 0);
-        let neighbour = it.rig.start_task(TaskWish { program: true, ..TaskWish::on(it.p1, &[]) });
+        let laggard = it.visitor(TaskSpec { program: true, ..process(it) }, Read, 0);
+        let neighbour = it.rig.start_task(TaskSpec { program: true, ..TaskSpec::on(it.p1, &[]) });
         it.rig.run_for(200 * MILLISECOND);
         it.fault(Fault::PauseTask(laggard));
         it.fault(Fault::Crash(it.a));
@@ -214,8 +214,8 @@ fn a_program_that_never_confirms_its_hold_freezes_no_neighbour() {
 fn a_stream_of_programs_that_never_confirm_does_not_put_off_a_declaration() {
     play(|it| {
         let pairs = [1, 2, 3, 4, 5, 6, 7, 8].map(|group| {
-            let wish = |program| TaskWish { program, group: Some(format!("g{group}")), ..TaskWish::on(it.p1, &[]) };
-            [false, true].map(wish).map(|wish| it.rig.start_task(wish))
+            let spec = |program| TaskSpec { program, group: Some(format!("g{group}")), ..TaskSpec::on(it.p1, &[]) };
+            [false, true].map(spec).map(|spec| it.rig.start_task(spec))
         });
         it.rig.run_for(200 * MILLISECOND);
         pairs.iter().for_each(|[_, laggard]| _ = it.fault(Fault::PauseTask(*laggard)));

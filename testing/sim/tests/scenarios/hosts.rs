@@ -2,7 +2,7 @@
 
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
-use fatewire_sim::{Fault, Layout, PartIndex, Rig, SECOND, Shape, TaskWish, Verb};
+use fatewire_sim::{Fault, Layout, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
 
 const PAGES: u64 = 80;
 
@@ -20,7 +20,7 @@ impl Story {
         let mut create =
             |durable| rig.create(Class::MIRRORED, (0..PAGES).collect(), |it| it.durable = durable).unwrap();
         let stores = [create(false), create(true)];
-        let task = rig.start_task(TaskWish { program: true, ..TaskWish::on(rig.part("proc0"), &stores) });
+        let task = rig.start_task(TaskSpec { program: true, ..TaskSpec::on(rig.part("proc0"), &stores) });
         let mut story = Self { rig, task, stores };
         story.use_everything();
         story
@@ -89,7 +89,7 @@ fn three_copies_on_two_hosts_need_one_move_to_reach_three() {
     // The first copy is alone on its host, and the other two share one.
     let on = ["mem1", "mem0", "mem3"].map(String::from).into();
     let triple = Class { name: "triple", taintable: true, ..Class::MIRRORED };
-    rig.create(triple, vec![0], |wish| wish.on = on).unwrap();
+    rig.create(triple, vec![0], |spec| spec.on = on).unwrap();
     rig.require("the copies to move apart", |rig| rig.colocated_groups() == 0);
     let row = rig.view().groups.values().next().unwrap();
     let blades: Vec<_> = row.members.iter().map(|incarnation| &*rig.view().parts[&incarnation.part].name).collect();

@@ -4,7 +4,7 @@ use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::TaskIndex;
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskSpec};
 use fatewire_wire::Incarnation;
 
 /// Reads a page, and requires the answer within this many milliseconds.
@@ -35,7 +35,7 @@ fn reads_go_on_at_the_other_copy_while_writes_wait_for_the_declaration() {
 #[test]
 fn a_write_that_comes_during_a_silence_holds_up_no_reader_of_its_page() {
     play(|it| {
-        let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Write, 1);
+        let late = it.visitor(TaskSpec::on(it.p1, &[it.region]), Write, 1);
         it.delay(it.s0, it.b);
         it.stuck(it.t0, Write, 0);
         it.rig.run_for(60 * MILLISECOND);

@@ -3,7 +3,7 @@
 use crate::scene::{Scene, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Flush, Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskSpec};
 
 /// Plays a script on a volume whose page 0 `t0` has written and flushed.
 fn play(script: impl Fn(&mut Scene)) {
@@ -257,7 +257,7 @@ fn a_task_that_arrives_during_the_outage_is_not_blamed() {
         write_without_a_flush(it);
         let cut = cut(it, &[]);
         it.await_takeover(it.s0);
-        let late = it.rig.start_task(TaskWish::on(it.p1, &[it.region]));
+        let late = it.rig.start_task(TaskSpec::on(it.p1, &[it.region]));
         restore(it, &cut);
         assert!(it.has_failed(it.t0));
         it.complete(late, Read, 0);

@@ -3,7 +3,7 @@
 use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Discard, Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec};
 
 #[test]
 fn a_read_waits_for_a_write_that_one_replica_lacks() {
@@ -51,7 +51,7 @@ fn a_dead_task_s_write_absorbs_no_later_one() {
 #[test]
 fn a_dead_task_s_discard_undoes_no_later_write() {
     play(|it| {
-        let late = it.visitor(TaskWish::on(it.p1, &[it.region]), Read, 0);
+        let late = it.visitor(TaskSpec::on(it.p1, &[it.region]), Read, 0);
         // With only one copy silent, the later write would not be sequenced.
         let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
         it.stuck(it.t1, Write, 0);
@@ -160,7 +160,7 @@ fn a_live_task_s_retry_record_outlasts_a_sweep_of_the_retry_table() {
         // The pipeline goes idle, so that its next round of housekeeping comes after all of these.
         it.rig.run_for(SECOND);
         for _ in 0..40 {
-            let visitor = it.visitor(TaskWish::on(it.p1, &[it.region]), Write, 1);
+            let visitor = it.visitor(TaskSpec::on(it.p1, &[it.region]), Write, 1);
             it.rig.close_task(visitor);
         }
         it.until("Forget");
@@ -197,7 +197,7 @@ fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_lin
 #[test]
 fn a_retry_is_refused_after_a_reset_and_a_survivor_s_new_write_is_not() {
     play_on(Class::INDEPENDENT, false, |it| {
-        let survivor = TaskWish { class: Class::INDEPENDENT, ..TaskWish::on(it.p0, &[it.region]) };
+        let survivor = TaskSpec { class: Class::INDEPENDENT, ..TaskSpec::on(it.p0, &[it.region]) };
         it.t0 = it.visitor(survivor.clone(), Read, 0);
         let idle = it.visitor(survivor.clone(), Read, 0);
         it.write_and_lose_the_answer();

@@ -3,7 +3,7 @@
 use crate::scene::{PAGES, Scene, play};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, PartIndex, TaskWish};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, TaskSpec};
 use fatewire_wire::command::NewRegion;
 
 /// The messages of a rebuild, after the one at which its rebuild target joins. Some come once for each chunk.
@@ -190,9 +190,9 @@ fn a_rebuild_leaves_the_cores_to_a_deaths_notices_first() {
 fn chunks_are_cut_smaller_only_beside_tenants() {
     for (idle, chunks) in [(0, 14..19), (200 * MILLISECOND, 6..10)] {
         play(|it| {
-            let on = |wish: &mut NewRegion| wish.on = vec!["mem0".into(), "mem1".into()];
+            let on = |spec: &mut NewRegion| spec.on = vec!["mem0".into(), "mem1".into()];
             let region = it.rig.create(Class::MIRRORED, (0..4 * PAGES).collect(), on).unwrap();
-            let task = it.rig.start_task(TaskWish::on(it.p0, &[region]));
+            let task = it.rig.start_task(TaskSpec::on(it.p0, &[region]));
             for page in 0..4 * PAGES {
                 it.rig.request(task, Write, region, page);
                 it.answered(task);

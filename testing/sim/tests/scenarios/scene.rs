@@ -2,7 +2,7 @@
 
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
-use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskWish, Verb};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
 use fatewire_wire::view::PartKind;
 
 /// Each scenario runs once for each way to cast three blades as A, B and C.
@@ -49,14 +49,14 @@ impl Scene {
     fn new(seed: u64, cast: [usize; 3], class: Class, durable: bool) -> Self {
         let mut rig = Rig::new(Shape { storage: if durable { 3 } else { 0 }, ..Shape::default() }, seed);
         let [a, b, c] = cast.map(|index| format!("{}{index}", if durable { "disk" } else { "mem" }));
-        let place = |wish: &mut fatewire_wire::command::NewRegion| {
-            (wish.durable, wish.on) = (durable, vec![a.clone(), b.clone()])
+        let place = |spec: &mut fatewire_wire::command::NewRegion| {
+            (spec.durable, spec.on) = (durable, vec![a.clone(), b.clone()])
         };
         let region = rig.create(class, (0..PAGES).collect(), place).unwrap();
         let [a, b, c, p0, p1] = [&a, &b, &c, "proc0", "proc1"].map(|name| rig.part(name));
         let s0 = rig.active_switch();
         let s1 = rig.parts(PartKind::Switch).into_iter().find(|switch| *switch != s0).unwrap();
-        let [t0, t1] = [p0, p1].map(|processor| rig.start_task(TaskWish::on(processor, &[region])));
+        let [t0, t1] = [p0, p1].map(|processor| rig.start_task(TaskSpec::on(processor, &[region])));
         let mut scene = Self { rig, region, a, b, c, s0, s1, p0, p1, t0, t1, faults: Vec::new() };
         // Both ports dial, so that a later cut holds frames and not a handshake.
         [t0, t1].into_iter().for_each(|task| scene.complete(task, Verb::Read, 0));
@@ -95,8 +95,8 @@ impl Scene {
     }
 
     /// Starts another task, and has it make one request.
-    pub fn visitor(&mut self, wish: TaskWish, verb: Verb, page: u64) -> TaskIndex {
-        let task = self.rig.start_task(wish);
+    pub fn visitor(&mut self, spec: TaskSpec, verb: Verb, page: u64) -> TaskIndex {
+        let task = self.rig.start_task(spec);
         self.complete(task, verb, page);
         task
     }

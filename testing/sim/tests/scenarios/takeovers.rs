@@ -2,7 +2,7 @@
 
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, Nanos, RegionIndex, TaskIndex};
-use fatewire_sim::{Fault, Layout, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskWish, Verb};
+use fatewire_sim::{Fault, Layout, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
 use fatewire_wire::switch::{Answer, Question};
 use fatewire_wire::view::PartKind;
 
@@ -34,7 +34,7 @@ impl Story {
         let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), ..Shape::default() }, seed);
         let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
         let tasks = ["proc0", "proc1", "proc0"]
-            .map(|name| rig.start_task(TaskWish { program: true, ..TaskWish::on(rig.part(name), &[region]) }));
+            .map(|name| rig.start_task(TaskSpec { program: true, ..TaskSpec::on(rig.part(name), &[region]) }));
         let standby = rig.parts(PartKind::Switch).into_iter().find(|it| *it != rig.active_switch()).unwrap();
         let (active, standby) = (rig.host_of(rig.active_switch()), rig.host_of(standby));
         let mut story = Self { rig, region, tasks, active, standby, faults: Vec::new() };

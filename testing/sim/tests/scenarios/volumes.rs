@@ -3,7 +3,7 @@
 use crate::scene::{Scene, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Flush, Read, Write};
-use fatewire_sim::{Fault, PartIndex, SECOND, TaskWish};
+use fatewire_sim::{Fault, PartIndex, SECOND, TaskSpec};
 
 /// Plays a script on a volume whose page 0 has been written and flushed since A's disk was copied.
 fn play(script: impl Fn(&mut Scene)) {
@@ -38,7 +38,7 @@ fn an_old_or_empty_disk_never_serves_while_the_current_one_is_away() {
                 it.fail_over();
             }
             it.lift(&damaged);
-            let reader = it.rig.start_task(TaskWish::on(it.p1, &[it.region]));
+            let reader = it.rig.start_task(TaskSpec::on(it.p1, &[it.region]));
             it.begin(reader, Read, 0);
             it.rig.run_for(20 * SECOND);
             assert!(!it.rig.task_idle(reader));

@@ -1,7 +1,7 @@
 //! Making a volume's writes durable: for a task that asks, and for one that has left.
 
 use super::Group;
-use crate::mail::{Commit, Letter, Mail};
+use crate::mail::{Commit, Mail, Message};
 use crate::pipeline::batch::Body;
 use crate::pipeline::{Caller, Turn};
 use fatewire_wire::blade::{Mark, Tag};
@@ -74,7 +74,7 @@ impl Group {
         };
         if done {
             self.departed = None;
-            turn.tell(Letter::Flushed(self.id, version));
+            turn.tell(Message::Flushed(self.id, version));
         }
     }
 

@@ -23,8 +23,8 @@ mod sequence;
 mod transfer;
 mod validate;
 
-use crate::mail::{Activity, Assignment, Commit, Holder, Letter, Mail, Report};
-use crate::pipeline::{Parked, ROUNDS_PER_EXCUSE, Turn};
+use crate::mail::{Activity, Assignment, Commit, Holder, Mail, Message, Report};
+use crate::pipeline::{Parked, ROUNDS_PER_WAIT_REASON, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::page::Status;
 use fatewire_wire::retry_table::RetryTable;
@@ -182,7 +182,7 @@ impl Group {
         let members = self.intact().count();
         self.assignment = Assignment { wants_writers: self.assignment.wants_writers, ..assignment };
         if self.intact().count() < members {
-            turn.shared.pace.member_lost(turn.now);
+            turn.shared.throttle.member_lost(turn.now);
         }
         self.committing = self.committing.filter(|epoch| *epoch == self.assignment.row.epoch);
         if self.serving() {
@@ -255,7 +255,7 @@ impl Group {
         let Some(call) = answer.call() else { return };
         // Even from an abandoned opening: while one member is dead, every opening is abandoned until it is declared.
         if let (FromBlade::Opened { retry_table, .. }, true) = (&answer, self.assignment.wants_writers) {
-            turn.tell(Letter::Writers(self.id, retry_table.writers().collect()));
+            turn.tell(Message::Writers(self.id, retry_table.writers().collect()));
         }
         if matches!(&self.phase, Phase::Opening(opening) if opening.call == call) {
             self.opening_answered(turn, from, answer);
@@ -272,7 +272,7 @@ impl Group {
     fn commit(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, commit: Commit) {
         let epoch = self.assignment.row.epoch;
         if self.committing.replace(epoch).is_none() {
-            turn.tell(Letter::Commit(self.id, epoch, commit));
+            turn.tell(Message::Commit(self.id, epoch, commit));
         }
     }
 
@@ -333,7 +333,7 @@ impl Group {
         }
         if self.stalled_rounds > 1 {
             let excuse = self.excuse();
-            if self.stalled_rounds.is_multiple_of(ROUNDS_PER_EXCUSE) {
+            if self.stalled_rounds.is_multiple_of(ROUNDS_PER_WAIT_REASON) {
                 self.stream.callers().for_each(|caller| turn.answer(caller, Status::Waiting, excuse.as_bytes()));
             }
             report.stalled.push((self.id, excuse));

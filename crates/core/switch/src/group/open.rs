@@ -9,7 +9,7 @@
 use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level, vouch};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
-use crate::mail::{Commit, Exposed, Holder, Letter, Mail, Testimony};
+use crate::mail::{Commit, Exposed, Holder, Mail, Message, Testimony};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::retry_table::{Gap, RetryTable};
@@ -226,7 +226,7 @@ impl Group {
         let last_mapping = self.past.as_ref().map_or(self.assignment.inherited, |past| past.last_mapping);
         let in_doubt = lost_writes && self.past.is_none();
         if in_doubt && opening.testimony.is_none() {
-            turn.tell(Letter::Inquire(self.id));
+            turn.tell(Message::Inquire(self.id));
             opening.obstacle = Some(INQUIRING);
             return None;
         }

@@ -1,7 +1,7 @@
 //! Building a new copy while the group serves.
 //!
 //! The rebuild target joins at a mark in the sequence, with the retry table as of that mark, and from there every write waits
-//! for it too. The older pages follow in chunks, at the pipeline's [pace](crate::pipeline::pace). It answers
+//! for it too. The older pages follow in chunks, at the pipeline's [throttle](crate::pipeline::throttle). It answers
 //! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
 //! never pass for a copy. Any stop starts it again.
 
@@ -120,9 +120,9 @@ impl Group {
             mark: 0,
             step: Step::Idle(turn.now),
         });
-        let pace = &mut turn.shared.pace;
-        let in_pieces = pace.has_tenants(turn.now) && rebuild.quickest < FAR && !self.durable();
-        let (start, next_chunk) = (pace.start(), pace.next_chunk().max(turn.shared.tables.rebuilds_resume()));
+        let throttle = &mut turn.shared.throttle;
+        let in_pieces = throttle.has_tenants(turn.now) && rebuild.quickest < FAR && !self.durable();
+        let (start, next_chunk) = (throttle.start(), throttle.next_chunk().max(turn.shared.tables.rebuilds_resume()));
         match rebuild.step {
             Step::Idle(at) if at.max(start) > turn.now => turn.wake_at(at.max(start), self.id),
             Step::Idle(_) => {
@@ -142,7 +142,7 @@ impl Group {
                 // The last chunk may be a long run of holes, which is not worth cutting.
                 if in_pieces && range.end < self.assignment.row.pages {
                     range.end = range.start + range.end.saturating_sub(range.start).div_ceil(PIECES);
-                    pace.piece_started(turn.now);
+                    throttle.piece_started(turn.now);
                 }
                 rebuild.step = Step::Copying(turn.now);
                 self.transfer(
@@ -179,7 +179,7 @@ impl Group {
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
             (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {
                 rebuild.imports = rebuild.imports.saturating_sub(1);
-                turn.shared.pace.chunk_imported(turn.now, rebuild.pages);
+                turn.shared.throttle.chunk_imported(turn.now, rebuild.pages);
             }
             _ => {}
         }

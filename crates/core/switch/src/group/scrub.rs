@@ -3,7 +3,7 @@
 //! Each member is asked for digests at the same point of the sequence, so they must match whatever is being written.
 
 use super::Group;
-use crate::mail::{Letter, Mail};
+use crate::mail::{Mail, Message};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, Digest, FromBlade, ToBlade};
 use fatewire_wire::switch::Scrubbed;
@@ -37,7 +37,7 @@ impl Group {
 
     pub(super) fn abandon_scrub(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         if let Some(scrub) = self.scrub.take() {
-            turn.tell(Letter::Scrubbed(Scrubbed { group: self.id, copies: 0, ..scrub.result }));
+            turn.tell(Message::Scrubbed(Scrubbed { group: self.id, copies: 0, ..scrub.result }));
         }
     }
 
@@ -55,7 +55,7 @@ impl Group {
         let Some(mut scrub) = self.scrub.take_if(|scrub| ready && scrub.call.is_none()) else { return };
         let range = scrub.cursor..self.assignment.row.pages;
         if range.is_empty() {
-            return turn.tell(Letter::Scrubbed(Scrubbed { group: self.id, ..scrub.result }));
+            return turn.tell(Message::Scrubbed(Scrubbed { group: self.id, ..scrub.result }));
         }
         let call = turn.call(self.id);
         for member in self.replicas.iter().filter(|replica| replica.whole) {

@@ -19,7 +19,7 @@ use crate::mail::Mail;
 use crate::pipeline::batch::Body;
 use crate::pipeline::scheduler::{Channel, Direction};
 use crate::pipeline::{Caller, Turn};
-use crate::tables::{Standing, Tables, TaskKey};
+use crate::tables::{Access, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
 use fatewire_wire::page::{self, Op, Request, Status};
 use fatewire_wire::retry_table::Gap;
@@ -153,7 +153,7 @@ impl Stream {
     fn absorbs(&self, tables: &Tables, task: TaskKey, page: u32) -> bool {
         let Some(&seq) = self.dirty.get(&page).filter(|seq| **seq > self.last_discard) else { return false };
         let last = &self.writes[self.writes.partition_point(|write| write.seq < seq)];
-        last.whole && last.caller.task.id != task.id && tables.standing(last.caller.task) == Standing::Admitted
+        last.whole && last.caller.task.id != task.id && tables.access(last.caller.task) == Access::Admitted
     }
 
     pub fn past(&self, last_mapping: MapId) -> Past {

@@ -3,18 +3,18 @@
 pub(crate) mod batch;
 mod blades;
 mod budget;
-pub(crate) mod pace;
 mod parked;
 mod ports;
 pub(crate) mod scheduler;
 mod stages;
+pub(crate) mod throttle;
 
 pub(crate) use blades::Blades;
 pub(crate) use parked::Parked;
 pub(crate) use ports::{Caller, Ports};
 
 use crate::group::Group;
-use crate::mail::{Letter, Mail, Origin, Report};
+use crate::mail::{Mail, Message, Origin, Report};
 use crate::{Map, Tables};
 use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
@@ -24,7 +24,7 @@ use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
     Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, TenantId, Time,
 };
-use parked::Lot;
+use parked::BodyQuota;
 use scheduler::{Channel, Direction, Scheduler};
 use stages::{Stages, Stop};
 use std::collections::{BTreeSet, VecDeque};
@@ -38,7 +38,7 @@ const PARKED_POLL: Duration = Duration::from_micros(500);
 pub(crate) const ROUND: Duration = Duration::from_millis(250);
 
 /// A request that has waited for this many rounds is told why, and again after as many more.
-pub(crate) const ROUNDS_PER_EXCUSE: u32 = 4;
+pub(crate) const ROUNDS_PER_WAIT_REASON: u32 = 4;
 
 /// Requests that wait for rows which may never come. Any more go back to their ports, to be sent again.
 const UNHEARD_MAX: usize = 2048;
@@ -57,7 +57,7 @@ pub(crate) struct Shared {
     pub ports: Ports,
     pub blades: Blades,
     pub counters: Counters,
-    pub pace: pace::Pace,
+    pub throttle: throttle::RebuildThrottle,
     pub budget: budget::Budget,
     pub scheduler: Scheduler,
     timers: BTreeSet<(Time, GroupId)>,
@@ -90,14 +90,14 @@ impl<I: Io<Mail>> Turn<'_, I> {
         self.shared.timers.insert((at, group));
     }
 
-    pub fn tell(&mut self, letter: Letter) {
-        self.io.post(Lane::Control, Mail(letter));
+    pub fn tell(&mut self, message: Message) {
+        self.io.post(Lane::Control, Mail(message));
     }
 
     /// Acknowledges, if the lease and the task still allow it. Otherwise the port asks again, and admission decides.
     pub fn acknowledge(&mut self, caller: &Caller, mark: Mark, body: Body<'_>) {
         let tables = &self.shared.tables;
-        if tables.leased(self.now) && tables.standing(caller.task) == crate::tables::Standing::Admitted {
+        if tables.leased(self.now) && tables.access(caller.task) == crate::tables::Access::Admitted {
             let reply = Reply { mark: mark.0.into(), ..caller.reply(Status::Ok) };
             self.shared.ports.reply(caller.origin, reply, body, self.io);
         } else {
@@ -120,7 +120,7 @@ pub struct Pipeline {
     shared: Shared,
     /// Requests that wait for a lease, a rule or the end of a hold.
     parked: VecDeque<Parked>,
-    lot: Lot,
+    body_quota: BodyQuota,
     /// At most this many of them wait for rows that the switch has not heard of.
     unheard: usize,
     /// The tables' stamp when the parked requests were last tried. `None` forces another try.
@@ -136,15 +136,15 @@ impl Pipeline {
             ports: Ports::new(rack, id),
             blades: Blades::default(),
             counters: Counters::default(),
-            pace: pace::Pace::default(),
+            throttle: throttle::RebuildThrottle::default(),
             budget: budget::Budget::default(),
             scheduler: Scheduler::default(),
             timers: BTreeSet::new(),
             serial: 0,
         };
-        let lot = Lot::new(tables.sizes);
+        let body_quota = BodyQuota::new(tables.sizes);
         let (stages, groups, parked) = (Stages::new(tables), Map::default(), VecDeque::new());
-        Self { id, stages, groups, shared, parked, lot, unheard: 0, tried_at: None, next_round: Time::NEVER }
+        Self { id, stages, groups, shared, parked, body_quota, unheard: 0, tried_at: None, next_round: Time::NEVER }
     }
 
     /// Runs a request through the stages. Unless it has to wait, it is on its way or has been answered.
@@ -253,14 +253,14 @@ impl Pipeline {
     }
 
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
-        self.shared.pace.request_arrived();
+        self.shared.throttle.request_arrived();
         if let Some(wait) = self.run(now, origin, &request, Some(body), true, io) {
             // A whole backlog is asked for again at once, so most of a long one would come back only to wait again.
             let is_deep = |group: &mut Group| {
                 group.backlog.queue(Direction::Write).requests.len() >= Direction::Write.extent_share()
             };
             let must_keep = matches!(wait, Wait::Group(id) if self.groups.get_mut(&id).is_some_and(is_deep));
-            self.park(&wait, self.lot.park(origin, request, body, must_keep), VecDeque::push_back);
+            self.park(&wait, self.body_quota.park(origin, request, body, must_keep), VecDeque::push_back);
         }
     }
 
@@ -286,7 +286,7 @@ impl Pipeline {
         for mut parked in requests {
             let Some(wait) = self.run(now, parked.origin, &parked.request, parked.body(), false, io) else { continue };
             parked.rounds += u32::from(round);
-            if round && parked.rounds % ROUNDS_PER_EXCUSE == 0 {
+            if round && parked.rounds % ROUNDS_PER_WAIT_REASON == 0 {
                 let reason = match wait {
                     Wait::Tables(reason) => reason.to_owned(),
                     Wait::Group(id) | Wait::Turn(id, _) => self.groups[&id].excuse(),
@@ -399,18 +399,18 @@ impl Pipeline {
         self.shared.scheduler.review();
     }
 
-    fn mail(&mut self, now: Time, letter: Letter, io: &mut impl Io<Mail>) {
-        match letter {
-            Letter::Requests(batch) => {
+    fn mail(&mut self, now: Time, message: Message, io: &mut impl Io<Mail>) {
+        match message {
+            Message::Requests(batch) => {
                 batch.iter().for_each(|((origin, request), body)| self.arrive(now, origin, request, body, io));
             }
-            Letter::Replies(batch) => {
+            Message::Replies(batch) => {
                 for ((link, reply), body) in batch.iter() {
                     self.shared.ports.deliver(link, reply, Body::Own(body), io);
                 }
             }
-            Letter::HungUp(pipeline, link) => self.forget_link(pipeline, link),
-            Letter::Assign(assignments) => {
+            Message::HungUp(pipeline, link) => self.forget_link(pipeline, link),
+            Message::Assign(assignments) => {
                 for (id, mut assignment) in assignments {
                     let memory = assignment.memory.take();
                     self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone(), memory));
@@ -418,33 +418,33 @@ impl Pipeline {
                 }
                 self.tried_at = None;
             }
-            Letter::Release(id) => {
+            Message::Release(id) => {
                 let turn = &mut Turn { now, io, shared: &mut self.shared };
                 let (backlog, memory) = self.groups.remove(&id).map(|group| group.release(turn)).unwrap_or_default();
                 self.parked.extend(backlog);
-                turn.tell(Letter::Released(id, memory));
+                turn.tell(Message::Released(id, memory));
                 self.tried_at = None;
             }
-            Letter::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
-            Letter::Flush(id, version) => self.visit(now, id, io, |group, turn| group.flush_departed(turn, version)),
-            Letter::Testimony(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
-            Letter::Redial(incarnation) => {
+            Message::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
+            Message::Flush(id, version) => self.visit(now, id, io, |group, turn| group.flush_departed(turn, version)),
+            Message::Testimony(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
+            Message::Redial(incarnation) => {
                 if let Some(link) = self.shared.blades.owing(incarnation) {
                     io.close(link);
                     self.closed(now, link, io);
                 }
             }
-            Letter::Scrub(id) if self.groups.contains_key(&id) => self.visit(now, id, io, Group::scrub),
-            Letter::Scrub(group) => {
-                io.post(Lane::Control, Mail(Letter::Scrubbed(Scrubbed { group, ..Scrubbed::default() })));
+            Message::Scrub(id) if self.groups.contains_key(&id) => self.visit(now, id, io, Group::scrub),
+            Message::Scrub(group) => {
+                io.post(Lane::Control, Mail(Message::Scrubbed(Scrubbed { group, ..Scrubbed::default() })));
             }
-            Letter::Released(..)
-            | Letter::Flushed(..)
-            | Letter::Inquire(_)
-            | Letter::Scrubbed(_)
-            | Letter::Writers(..)
-            | Letter::Commit(..)
-            | Letter::Report(..) => {
+            Message::Released(..)
+            | Message::Flushed(..)
+            | Message::Inquire(_)
+            | Message::Scrubbed(_)
+            | Message::Writers(..)
+            | Message::Commit(..)
+            | Message::Report(..) => {
                 unreachable!("the supervisor's mail came to a pipeline")
             }
         }
@@ -469,7 +469,7 @@ impl Pipeline {
         self.shared.ports.replies.trim();
         busy |= self.shared.blades.round(&used, &mut report, io);
         report.counters = self.shared.counters;
-        io.post(Lane::Control, Mail(Letter::Report(self.id, report)));
+        io.post(Lane::Control, Mail(Message::Report(self.id, report)));
         busy
     }
 }
@@ -510,28 +510,28 @@ impl Machine for Pipeline {
                 }
             }
             Event::Closed { link, .. } => self.closed(now, link, io),
-            Event::Mail(Mail(letter)) => self.mail(now, letter, io),
+            Event::Mail(Mail(message)) => self.mail(now, message, io),
         }
         self.take_turns(now, io);
     }
 
     /// A batch holds a frame or two, so one at a time each would cost several cache misses in a row.
     fn preview(mail: &[Mail]) {
-        for Mail(letter) in mail {
-            match letter {
-                Letter::Requests(batch) => batch.touch(),
-                Letter::Replies(batch) => batch.touch(),
+        for Mail(message) in mail {
+            match message {
+                Message::Requests(batch) => batch.touch(),
+                Message::Replies(batch) => batch.touch(),
                 _ => {}
             }
         }
     }
 
     fn may_poll(&self, now: Time) -> bool {
-        !self.shared.tables.is_crowded(now)
+        !self.shared.tables.is_polling_paused(now)
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
-        self.shared.pace.turn_ended(now);
+        self.shared.throttle.turn_ended(now);
         while let Some(&(at, id)) = self.shared.timers.first().filter(|(at, _)| *at <= now) {
             self.shared.timers.remove(&(at, id));
             self.visit(now, id, io, Group::wake);

@@ -28,12 +28,12 @@ impl Parked {
 }
 
 /// Counts the pages that one pipeline's waiting requests keep.
-pub struct Lot {
+pub struct BodyQuota {
     kept: Arc<()>,
     kept_max: usize,
 }
 
-impl Lot {
+impl BodyQuota {
     pub fn new(sizes: TableSizes) -> Self {
         Self { kept: Arc::default(), kept_max: (sizes.tasks / TASKS_PER_PAGE) as usize }
     }

@@ -2,7 +2,7 @@
 
 use super::batch::{Batches, Body};
 use crate::Map;
-use crate::mail::{Letter, Mail, Origin};
+use crate::mail::{Mail, Message, Origin};
 use crate::tables::TaskKey;
 use fatewire_wire::page::{Greeting, PORTS_PER_TASK_MAX, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::{
@@ -77,7 +77,7 @@ impl Ports {
         if waiting {
             self.flush(io);
             for other in &self.crossed_to {
-                io.post(Lane::Data(*other), Mail(Letter::HungUp(self.pipeline, link)));
+                io.post(Lane::Data(*other), Mail(Message::HungUp(self.pipeline, link)));
             }
         }
         waiting
@@ -121,10 +121,10 @@ impl Ports {
     pub fn flush(&mut self, io: &mut impl Io<Mail>) {
         for (to, batch) in self.requests.drain() {
             self.crossed_to.insert(to);
-            io.post(Lane::Data(to), Mail(Letter::Requests(batch)));
+            io.post(Lane::Data(to), Mail(Message::Requests(batch)));
         }
         for (to, batch) in self.replies.drain() {
-            io.post(Lane::Data(to), Mail(Letter::Replies(batch)));
+            io.post(Lane::Data(to), Mail(Message::Replies(batch)));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The stages that only read the tables: admit, translate and protect, and taint.
 
-use crate::tables::{MappingEntry, Standing};
+use crate::tables::{Access, MappingEntry};
 use crate::{Map, Tables};
 use fatewire_wire::page::{Request, Status};
 use fatewire_wire::view::{Extent, RegionState};
@@ -33,11 +33,11 @@ fn fenced() -> Stop {
 }
 
 fn unmapped(tables: &Tables, task: TaskId, mapping: MapId) -> Stop {
-    match tables.index().tasks.get(&task).map(|key| tables.standing(*key)) {
-        Some(Standing::Admitted | Standing::Held) => {
+    match tables.index().tasks.get(&task).map(|key| tables.access(*key)) {
+        Some(Access::Admitted | Access::Held) => {
             Stop::Refuse(Status::Invalid, format!("the task has no mapping {mapping}"))
         }
-        Some(Standing::Fenced) | None => fenced(),
+        Some(Access::Fenced) | None => fenced(),
     }
 }
 
@@ -76,7 +76,7 @@ impl Stages {
         }
         // Before the region's row is read: a hold lifts only once the row says what became of the region.
         if tables.holds(mapping) {
-            return Err(if tables.standing(mapping.task) == Standing::Fenced { fenced() } else { Stop::Wait(HELD) });
+            return Err(if tables.access(mapping.task) == Access::Fenced { fenced() } else { Stop::Wait(HELD) });
         }
         let region = mapping.region.row.load();
         if let RegionState::Tainted(cause) | RegionState::Lost(cause) = &region.state {

@@ -6,19 +6,19 @@
 
 use super::Base;
 use super::balance::Balancer;
-use super::case::Case;
+use super::declaration::Declaration;
 use super::departures::Departures;
+use super::detector::diagnosis;
+use super::detector::second_opinion::SecondOpinion;
+use super::detector::suspects::Suspects;
+use super::failover::announcer::Announcer;
+use super::failover::lease::Lease;
 use super::groups::Groups;
-use super::herald::Herald;
 use super::inquest::Inquest;
-use super::lease::Lease;
 use super::processors::Processors;
 use super::scrub::Scrubs;
-use super::second_opinion::SecondOpinion;
 use super::surveys::Surveys;
-use super::suspects::Suspects;
-use super::trouble;
-use crate::mail::{Letter, Mail, Report};
+use crate::mail::{Mail, Message, Report};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
@@ -38,9 +38,9 @@ pub struct ActiveRole {
     second_opinion: SecondOpinion,
     processors: Processors,
     groups: Groups,
-    case: Case,
+    declaration: Declaration,
     scrubs: Scrubs,
-    herald: Herald,
+    announcer: Announcer,
     inquest: Inquest,
     departures: Departures,
     surveys: Surveys,
@@ -75,9 +75,9 @@ impl ActiveRole {
             second_opinion: SecondOpinion::default(),
             processors: Processors::inherit(view, base.timing.slack()),
             groups: Groups::inherit(view, epoch, io),
-            case: Case::default(),
+            declaration: Declaration::default(),
             scrubs: Scrubs::default(),
-            herald: Herald::new(now),
+            announcer: Announcer::new(now),
             inquest: Inquest::default(),
             departures: Departures::inherit(view),
             surveys: Surveys::default(),
@@ -97,7 +97,7 @@ impl ActiveRole {
         let mut lost_writes = false;
         for change in &update.changes {
             match change {
-                Change::Part(_, Some(row)) if row.kind == PartKind::Processor => self.herald.expect(now),
+                Change::Part(_, Some(row)) if row.kind == PartKind::Processor => self.announcer.expect(now),
                 Change::Task(id, row) => {
                     let cause = row.as_ref().and_then(condemnation);
                     lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));
@@ -119,8 +119,8 @@ impl ActiveRole {
     }
 
     pub fn answered(&mut self, now: Time, view: &View, id: RequestId, outcome: &Outcome, io: &mut impl Io<Mail>) {
-        if self.case.answered(now, view.version, id, outcome) {
-            self.groups.go_on_without(view, &self.case.proposed_parts().collect(), io);
+        if self.declaration.answered(now, view.version, id, outcome) {
+            self.groups.go_on_without(view, &self.declaration.proposed_parts().collect(), io);
         }
         self.groups.answered(id, outcome, io);
         self.lease.answered(id);
@@ -157,11 +157,11 @@ impl ActiveRole {
         io: &mut impl Io<Mail>,
     ) -> bool {
         self.lease.handle(now, base, event, &mut self.second_opinion, io)
-            || self.herald.handle(base, event, io)
+            || self.announcer.handle(base, event, io)
             || self.inquest.handle(now, event, io)
     }
 
-    pub fn visitor_left(&mut self, link: LinkId) {
+    pub fn accepted_link_closed(&mut self, link: LinkId) {
         self.processors.closed(link);
     }
 
@@ -191,7 +191,7 @@ impl ActiveRole {
                     .iter()
                     .filter(|it| processor_of(it) == Some(incarnation.part))
                     .for_each(|it| base.loader.restore(it));
-                self.case.invalidate();
+                self.declaration.invalidate();
                 self.processors.report(view, incarnation, link, io).into_iter().for_each(|old| io.close(old));
             }
             ToSwitch::Beat(asked, leased) => self.processors.beat(incarnation, asked, leased),
@@ -202,25 +202,25 @@ impl ActiveRole {
         Ok(())
     }
 
-    pub fn mail(&mut self, base: &mut Base, letter: Letter, io: &mut impl Io<Mail>) {
+    pub fn mail(&mut self, base: &mut Base, message: Message, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
-        match letter {
-            Letter::Released(group, memory) => {
+        match message {
+            Message::Released(group, memory) => {
                 self.groups.released(view, group, memory, io);
                 self.departures.ask(view, group, &self.groups, io);
             }
-            Letter::Flushed(group, version) => self.departures.flushed(view, group, version),
-            Letter::Inquire(group) => self.inquest.inquire(group),
-            Letter::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
-            Letter::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
-            Letter::Report(pipeline, report) => {
+            Message::Flushed(group, version) => self.departures.flushed(view, group, version),
+            Message::Inquire(group) => self.inquest.inquire(group),
+            Message::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
+            Message::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
+            Message::Report(pipeline, report) => {
                 self.balancer.count(&report.requests);
                 self.reports.insert(pipeline, report);
             }
-            Letter::Writers(group, writers) => {
+            Message::Writers(group, writers) => {
                 writers.iter().for_each(|touch| base.loader.restore(touch));
                 self.groups.unheard.remove(&group);
-                self.case.invalidate();
+                self.declaration.invalidate();
             }
             other => unreachable!("a pipeline's mail came to the supervisor: {other:?}"),
         }
@@ -243,9 +243,9 @@ impl ActiveRole {
     fn health(&self, now: Time, base: &Base) -> Health {
         let mut health = Health {
             serving: base.tables.leased(now),
-            trouble: base.tables.trouble.load().as_deref().cloned(),
+            trouble: base.tables.diagnosis.load().as_deref().cloned(),
             suspects: self.doubted.iter().map(|incarnation| incarnation.part).collect(),
-            held: self.case.held_tasks().collect(),
+            held: self.declaration.held_tasks().collect(),
             ..base.health()
         };
         let mut operations = BTreeMap::new();
@@ -269,11 +269,11 @@ impl ActiveRole {
             for (incarnation, wait) in &report.unanswered {
                 unanswered.entry(*incarnation).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
                 if base.watch.returned.contains(incarnation) {
-                    io.post(Lane::Data(*pipeline), Mail(Letter::Redial(*incarnation)));
+                    io.post(Lane::Data(*pipeline), Mail(Message::Redial(*incarnation)));
                 }
             }
         }
-        let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.case.proposed_parts());
+        let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.declaration.proposed_parts());
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
         self.second_opinion.weigh(base, &self.processors);
@@ -284,8 +284,8 @@ impl ActiveRole {
         seeds.parts.retain(|incarnation, verdict| *verdict != Verdict::Silent || !is_doubtful(incarnation));
         // Each crash may bring a program that has a whole lease in which to freeze, so a stream of them could put a
         // declaration off for ever. They wait for the next.
-        if self.processors.are_awaited() && self.case.is_unproposed() {
-            let known = &self.case.seeds().tasks;
+        if self.processors.are_awaited() && self.declaration.is_unproposed() {
+            let known = &self.declaration.seeds().tasks;
             seeds.tasks.retain(|id, cause| known.contains_key(id) || matches!(cause, Cause::LostWrites(_)));
         }
 
@@ -294,14 +294,14 @@ impl ActiveRole {
         let unheard: BTreeSet<_> = self.groups.unheard.values().take_while(|_| !unreported.is_empty()).collect();
         let unknowable =
             |row: &MappingRow| unheard.contains(&row.region) && unreported.contains(&view.tasks[&row.task].processor);
-        if self.case.hold(now, view, &mut base.loader, seeds, unknowable) {
-            self.processors.hold(view, self.case.held_tasks(), io);
+        if self.declaration.hold(now, view, &mut base.loader, seeds, unknowable) {
+            self.processors.hold(view, self.declaration.held_tasks(), io);
         }
     }
 
     /// Whether each end of every edge from before this switch epoch has spoken, is among the dead, or has had its time.
     fn knows_edges(&self, now: Time, base: &Base) -> bool {
-        let (view, dead) = (base.uplink.view(), &self.case.seeds().parts);
+        let (view, dead) = (base.uplink.view(), &self.declaration.seeds().parts);
         let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
         let patience = self.began + Detect::default().silence + base.timing.slack();
         self.processors
@@ -313,12 +313,12 @@ impl ActiveRole {
     /// Step two: proposes the held domain, once the hold binds everywhere. Returns when to look again.
     fn declare(&mut self, now: Time, base: &mut Base) -> Time {
         // A proposal cannot be taken back, so a rack that is cut off does not stake one on a silence that may end.
-        let answerable = !self.case.rests_on_silence() || self.lease.hears_controller(now, base);
-        if *self.case.seeds() == Seeds::default() || !answerable || !self.knows_edges(now, base) {
+        let answerable = !self.declaration.rests_on_silence() || self.lease.hears_controller(now, base);
+        if *self.declaration.seeds() == Seeds::default() || !answerable || !self.knows_edges(now, base) {
             return Time::NEVER;
         }
         let binds_at = self.processors.hold_binds_at().max(base.loader.holds_bind_at());
-        if binds_at <= now { self.case.propose(now, base, self.epoch) } else { binds_at }
+        if binds_at <= now { self.declaration.propose(now, base, self.epoch) } else { binds_at }
     }
 
     /// Surveys the pending steps. After a takeover, that waits until each processor has reported or been declared dead.
@@ -327,12 +327,12 @@ impl ActiveRole {
         if view.pending.is_empty() || self.processors.owing_touches().any(|incarnation| has_tasks(view, incarnation)) {
             return Time::NEVER;
         }
-        self.surveys.propose(now, base, &self.case, self.epoch)
+        self.surveys.propose(now, base, &self.declaration, self.epoch)
     }
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
-        let mut due = self.lease.tick(now, base, self.case.rests_on_silence(), &self.second_opinion, io);
+        let mut due = self.lease.tick(now, base, self.declaration.rests_on_silence(), &self.second_opinion, io);
         if let Some(at) = self.lease.started(now) {
             self.processors.switch_epoch_started(at);
             self.groups.propose(now, base);
@@ -347,12 +347,12 @@ impl ActiveRole {
         if base.watch.misses_a_heartbeat(base.uplink.view()) {
             base.tables.pause_rebuilds(now + REBUILD_PAUSE);
         }
-        trouble::publish(now, base, &self.lease, &self.second_opinion);
+        diagnosis::publish(now, base, &self.lease, &self.second_opinion);
         self.scrubs.tick(base.uplink.view(), &self.groups, io);
         let calm = self.doubted.is_empty() && self.reports.values().all(|report| report.rebuilding.is_empty());
         self.balancer.tick(now, base, calm);
         let view = base.uplink.view();
         self.departures.start(view, &self.groups, io);
-        due.min(self.herald.tick(now, view, self.processors.unreported(view), io))
+        due.min(self.announcer.tick(now, view, self.processors.unreported(view), io))
     }
 }

@@ -5,7 +5,7 @@
 
 use super::Base;
 use super::groups::Groups;
-use crate::mail::{Letter, Mail};
+use crate::mail::{Mail, Message};
 use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, Update, View};
@@ -58,7 +58,7 @@ impl Departures {
     pub fn ask(&self, view: &View, group: GroupId, groups: &Groups, io: &mut impl Io<Mail>) {
         let round = view.groups.get(&group).and_then(|row| self.rounds.get(&row.region));
         if let Some(round) = round.filter(|round| round.awaited.contains(&group)) {
-            groups.tell(group, Letter::Flush(group, round.version), io);
+            groups.tell(group, Message::Flush(group, round.version), io);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Base;
 use crate::group::Memory;
-use crate::mail::{Assignment, Commit, Exposed, Holder, Letter, Mail};
+use crate::mail::{Assignment, Commit, Exposed, Holder, Mail, Message};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, GroupRow, PartKind, Update, View};
@@ -67,10 +67,10 @@ impl Groups {
         self.owners.get(&group).copied()
     }
 
-    /// Posts a letter to a group's pipeline, unless it is between two.
-    pub fn tell(&self, group: GroupId, letter: Letter, io: &mut impl Io<Mail>) {
+    /// Posts a message to a group's pipeline, unless it is between two.
+    pub fn tell(&self, group: GroupId, message: Message, io: &mut impl Io<Mail>) {
         if let Some(owner) = self.owner(group) {
-            io.post(Lane::Data(owner), Mail(letter));
+            io.post(Lane::Data(owner), Mail(message));
         }
     }
 
@@ -87,7 +87,7 @@ impl Groups {
             if let Some(old) = self.owner(id).filter(|old| Some(*old) != row.map(|row| row.pipeline)) {
                 self.owners.remove(&id);
                 self.moving.insert(id);
-                io.post(Lane::Data(old), Mail(Letter::Release(id)));
+                io.post(Lane::Data(old), Mail(Message::Release(id)));
             }
             match row {
                 Some(row) if !self.moving.contains(&id) => {
@@ -100,7 +100,7 @@ impl Groups {
             }
         }
         for (pipeline, batch) in batches {
-            io.post(Lane::Data(pipeline), Mail(Letter::Assign(batch)));
+            io.post(Lane::Data(pipeline), Mail(Message::Assign(batch)));
         }
         new
     }
@@ -145,7 +145,7 @@ impl Groups {
                 batches.entry(owner).or_default().push((*id, self.assignment(view, *id, &row)));
             }
         }
-        batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Letter::Assign(batch))));
+        batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Message::Assign(batch))));
     }
 
     pub fn released(&mut self, view: &View, group: GroupId, memory: Option<Box<Memory>>, io: &mut impl Io<Mail>) {
@@ -161,7 +161,7 @@ impl Groups {
         let Some(asked) = self.asked.remove(&id) else { return };
         match outcome {
             Err(Refusal::NoMajority(_) | Refusal::Busy(_)) => self.again.push(asked),
-            Err(_) => self.tell(asked.group, Letter::Refused(asked.group, asked.epoch), io),
+            Err(_) => self.tell(asked.group, Message::Refused(asked.group, asked.epoch), io),
             Ok(_) => {}
         }
     }

@@ -5,7 +5,7 @@
 
 use super::groups::Groups;
 use super::processors::living;
-use crate::mail::{Letter, Mail, Testimony};
+use crate::mail::{Mail, Message, Testimony};
 use fatewire_wire::processor::{Answer, Question, Told};
 use fatewire_wire::view::View;
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
@@ -66,7 +66,7 @@ impl Inquest {
         while self.awaited.is_empty() && !(self.heard.is_empty() && self.next.is_empty()) {
             for (group, told) in std::mem::take(&mut self.heard) {
                 let (present, ended) = told.into_iter().partition(|it| view.mappings.contains_key(&it.mapping));
-                groups.tell(group, Letter::Testimony(group, Testimony { present, ended }), io);
+                groups.tell(group, Message::Testimony(group, Testimony { present, ended }), io);
             }
             self.heard = std::mem::take(&mut self.next).into_iter().map(|group| (group, Vec::new())).collect();
             let witnesses = living(view).take_while(|_| !self.heard.is_empty());

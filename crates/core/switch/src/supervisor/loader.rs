@@ -23,14 +23,14 @@ const CROWD_TASKS: usize = 64;
 const CROWD_SPAN: Duration = Duration::from_millis(150);
 
 /// Spaces table updates out in time.
-struct Pace {
+struct RateLimiter {
     each: Duration,
     /// When the updates so far would have finished at the rate.
     done_at: Time,
     total: u64,
 }
 
-impl Pace {
+impl RateLimiter {
     fn charge(&mut self, now: Time, updates: usize) {
         self.done_at = self.done_at.max(now) + self.each * u32::try_from(updates).unwrap_or(u32::MAX);
         self.total += updates as u64;
@@ -69,7 +69,7 @@ pub struct Loader {
     leaving: VecDeque<Row>,
     /// The index's `complete_through`.
     published: u64,
-    pace: Pace,
+    limiter: RateLimiter,
 }
 
 impl Loader {
@@ -85,23 +85,27 @@ impl Loader {
             arriving: BTreeMap::new(),
             leaving: VecDeque::new(),
             published: 0,
-            pace: Pace { each: Duration::from_secs(1) / sizes.updates_per_second.max(1), done_at: Time(0), total: 0 },
+            limiter: RateLimiter {
+                each: Duration::from_secs(1) / sizes.updates_per_second.max(1),
+                done_at: Time(0),
+                total: 0,
+            },
         }
     }
 
     /// Updates made, and updates waiting.
     pub fn progress(&self) -> (u64, u64) {
-        (self.pace.total, (self.arriving.len() + self.leaving.len()) as u64)
+        (self.limiter.total, (self.arriving.len() + self.leaving.len()) as u64)
     }
 
     /// Counts updates made elsewhere against the rate.
     pub fn charge(&mut self, now: Time, updates: usize) {
-        self.pace.charge(now, updates);
+        self.limiter.charge(now, updates);
     }
 
     /// When the holds set so far would all be in force on a switch of this rate.
     pub fn holds_bind_at(&self) -> Time {
-        self.pace.within(2 * BURST)
+        self.limiter.within(2 * BURST)
     }
 
     /// Follows an update that `view` has just taken.
@@ -130,7 +134,7 @@ impl Loader {
     fn fence<'a>(&mut self, now: Time, tasks: impl Iterator<Item = &'a TaskId>) {
         let keys: Vec<_> = tasks.filter_map(|id| self.tasks.remove(id)).collect();
         if !keys.is_empty() {
-            self.pace.charge(now, self.tables.fenced_tasks.add(keys.iter().map(|key| key.slot)));
+            self.limiter.charge(now, self.tables.fenced_tasks.add(keys.iter().map(|key| key.slot)));
         }
         for key in keys {
             self.arriving.remove(&key.id.0);
@@ -183,7 +187,7 @@ impl Loader {
             mappings.for_each(|mapping| mapping.begin(row.generation));
         }
         entry.row.store(Arc::new(row.clone()));
-        self.pace.charge(now, 1);
+        self.limiter.charge(now, 1);
     }
 
     fn add_mapping(&mut self, view: &View, id: MapId) {
@@ -194,7 +198,7 @@ impl Loader {
     }
 
     fn load(&mut self, now: Time, row: &Row) {
-        self.pace.charge(now, 1);
+        self.limiter.charge(now, 1);
         match row {
             Row::Task(key) => _ = self.tables.index_mut().tasks.insert(key.id, *key),
             Row::Mapping(id) => _ = self.tables.index_mut().mappings.insert(*id, self.mappings[id].clone()),
@@ -203,7 +207,7 @@ impl Loader {
     }
 
     fn unload(&mut self, now: Time, row: Row) {
-        self.pace.charge(now, 1);
+        self.limiter.charge(now, 1);
         match row {
             Row::Task(key) => {
                 self.tables.index_mut().tasks.remove(&key.id);
@@ -222,7 +226,7 @@ impl Loader {
 
     /// Does as much waiting work as the rate allows, and returns when to do more.
     pub fn tick(&mut self, now: Time, view: &View) -> Time {
-        while self.pace.within(BURST) <= now {
+        while self.limiter.within(BURST) <= now {
             if let Some((_, row)) = self.arriving.pop_first() {
                 self.load(now, &row);
             } else if let Some(row) = self.leaving.pop_front() {
@@ -236,7 +240,7 @@ impl Loader {
             self.tables.index_mut().complete_through = complete_through;
             self.tables.changed();
         }
-        if self.progress().1 == 0 { Time::NEVER } else { self.pace.within(BURST - BURST / 8) }
+        if self.progress().1 == 0 { Time::NEVER } else { self.limiter.within(BURST - BURST / 8) }
     }
 
     /// What has been done through a mapping.
@@ -258,7 +262,7 @@ impl Loader {
     pub fn hold(&mut self, now: Time, domain: &Domain, only: bool) {
         let tables = &self.tables;
         if domain.failed.len() >= CROWD_TASKS {
-            tables.set_crowded(now + CROWD_SPAN);
+            tables.pause_polling(now + CROWD_SPAN);
         }
         let region = |id| self.regions.get(id).map(|entry| entry.slot);
         let arrays: [(_, Vec<_>); 3] = [
@@ -267,7 +271,7 @@ impl Loader {
             (&tables.hurt_regions, domain.hurt.keys().filter_map(region).collect()),
         ];
         for (bits, slots) in arrays {
-            self.pace.charge(now, if only { bits.replace(slots) } else { bits.add(slots) });
+            self.limiter.charge(now, if only { bits.replace(slots) } else { bits.add(slots) });
         }
         tables.changed();
     }

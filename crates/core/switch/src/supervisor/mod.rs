@@ -1,38 +1,30 @@
 //! A switch's control lane. A switch joins as a standby, may be promoted once, and ends when it is declared dead.
 
 mod active;
-mod attention;
 mod balance;
-mod case;
+mod declaration;
 mod departures;
+mod detector;
+mod failover;
 mod groups;
-mod herald;
 mod inquest;
-mod lease;
-mod lease_length;
-mod liveness_link;
 mod loader;
 mod processors;
 mod scrub;
-mod second_opinion;
-mod standby;
 mod surveys;
-mod suspects;
-mod trouble;
-mod watch;
 
 use crate::{Mail, Tables};
 use active::ActiveRole;
+use detector::watch::Watch;
+use failover::standby::Standby;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::machine::{Exit, StallProbe};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
 use fatewire_wire::view::{Change, Update};
 use fatewire_wire::{Event, Identity, Io, LinkId, Machine, Malformed, Time, Timing, decode};
 use loader::Loader;
-use standby::Standby;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use watch::Watch;
 
 pub use balance::Balancing;
 
@@ -56,7 +48,7 @@ pub struct Supervisor {
     base: Base,
     role: Role,
     /// Links that others have dialled.
-    visitors: BTreeMap<LinkId, Identity>,
+    accepted: BTreeMap<LinkId, Identity>,
     exit: Option<Exit>,
     observer: Box<dyn Fn(&Update)>,
 }
@@ -81,7 +73,7 @@ impl Supervisor {
         Self {
             base,
             role: Role::Standby(Box::default()),
-            visitors: BTreeMap::new(),
+            accepted: BTreeMap::new(),
             exit: None,
             observer: Box::new(|_| {}),
         }
@@ -144,11 +136,11 @@ impl Supervisor {
                 base.uplink.withdraw_broadcast();
                 self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, io)));
             }
-            (Role::Standby(standby), None) => standby.rouse(update, io),
+            (Role::Standby(standby), None) => standby.start_pipelines(update, io),
         }
     }
 
-    fn visitor_frame(
+    fn accepted_frame(
         &mut self,
         now: Time,
         link: LinkId,
@@ -156,9 +148,9 @@ impl Supervisor {
         io: &mut impl Io<Mail>,
     ) -> Result<(), Malformed> {
         let base = &mut self.base;
-        match (decode(frame)?, self.visitors.get(&link).ok_or(Malformed)?, &mut self.role) {
+        match (decode(frame)?, self.accepted.get(&link).ok_or(Malformed)?, &mut self.role) {
             (ToSwitch::LivenessLink, Identity::Part(_), _) => {
-                self.visitors.remove(&link);
+                self.accepted.remove(&link);
                 io.say(link, &ToSwitch::LivenessLink);
                 io.liveness_link(link);
             }
@@ -176,11 +168,11 @@ impl Supervisor {
         Ok(())
     }
 
-    fn visitor_left(&mut self, link: LinkId) {
-        self.visitors.remove(&link);
+    fn accepted_link_closed(&mut self, link: LinkId) {
+        self.accepted.remove(&link);
         match &mut self.role {
             Role::Standby(standby) => standby.closed(link),
-            Role::Active(role) => role.visitor_left(link),
+            Role::Active(role) => role.accepted_link_closed(link),
         }
     }
 }
@@ -215,17 +207,17 @@ impl Machine for Supervisor {
         }
         match (event, &mut self.role) {
             (Event::Accepted(link, who @ (Identity::Part(_) | Identity::Operator)), _) => {
-                _ = self.visitors.insert(link, who)
+                _ = self.accepted.insert(link, who)
             }
             (Event::Accepted(link, _), _) => io.close(link),
             (Event::Frame(link, frame), _) => {
-                if self.visitor_frame(now, link, frame, io).is_err() {
+                if self.accepted_frame(now, link, frame, io).is_err() {
                     io.close(link);
-                    self.visitor_left(link);
+                    self.accepted_link_closed(link);
                 }
             }
-            (Event::Closed { link, .. }, _) => self.visitor_left(link),
-            (Event::Mail(Mail(letter)), Role::Active(role)) => role.mail(base, letter, io),
+            (Event::Closed { link, .. }, _) => self.accepted_link_closed(link),
+            (Event::Mail(Mail(message)), Role::Active(role)) => role.mail(base, message, io),
             // A standby's pipeline that has been woken reports that it has done nothing.
             (Event::Mail(_), Role::Standby(_)) => {}
         }

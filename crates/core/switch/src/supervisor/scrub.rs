@@ -1,7 +1,7 @@
 //! Scrubbing a rack, a few groups at a time.
 
 use super::groups::Groups;
-use crate::mail::{Letter, Mail};
+use crate::mail::{Mail, Message};
 use fatewire_wire::switch::{Answer, Scrubbed};
 use fatewire_wire::view::View;
 use fatewire_wire::{GroupId, Io, Lane, LinkId};
@@ -39,7 +39,7 @@ impl Scrubs {
             match self.waiting.pop().map(|group| (group, groups.owner(group))) {
                 Some((group, Some(owner))) => {
                     self.running.insert(group);
-                    io.post(Lane::Data(owner), Mail(Letter::Scrub(group)));
+                    io.post(Lane::Data(owner), Mail(Message::Scrub(group)));
                 }
                 Some((group, None)) if view.groups.contains_key(&group) => return self.waiting.push(group),
                 Some((_, None)) => {}

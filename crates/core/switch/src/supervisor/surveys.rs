@@ -1,7 +1,7 @@
 //! Telling the controller the edges that it needs for the steps that could make or end derived output.
 
 use super::Base;
-use super::case::Case;
+use super::declaration::Declaration;
 use fatewire_wire::command::{Command, Outcome, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::{Pending, Survey};
@@ -24,7 +24,7 @@ pub struct Surveys {
 
 impl Surveys {
     /// Proposes a survey of the pending steps. Every edge must be known. Returns when to try again.
-    pub fn propose(&mut self, now: Time, base: &mut Base, case: &Case, switch: SwitchEpoch) -> Time {
+    pub fn propose(&mut self, now: Time, base: &mut Base, declaration: &Declaration, switch: SwitchEpoch) -> Time {
         let view = base.uplink.view();
         if self.in_flight.is_some() || view.version < self.not_before.0 {
             return Time::NEVER;
@@ -35,7 +35,7 @@ impl Surveys {
         let mut survey = Survey::of(view, |id| base.loader.touch(id).filter(|touch| touch.edge != Edge::NONE));
         self.first_seen.retain(|task, _| view.pending.contains(&Pending::End(*task)));
         survey.steps.retain(|step| match step {
-            Pending::End(task) => self.mounts_have_outlived(now, base, case, *task),
+            Pending::End(task) => self.mounts_have_outlived(now, base, declaration, *task),
             Pending::Unmap(_) | Pending::Recheck(_) => true,
         });
         if survey.steps.is_empty() {
@@ -47,11 +47,11 @@ impl Surveys {
 
     /// A program may have exited only because one of its mounts is dead. So its end waits until each mount's processor
     /// blade has been heard from since, and while the mount is held.
-    fn mounts_have_outlived(&mut self, now: Time, base: &Base, case: &Case, task: TaskId) -> bool {
+    fn mounts_have_outlived(&mut self, now: Time, base: &Base, declaration: &Declaration, task: TaskId) -> bool {
         let tasks = &base.uplink.view().tasks;
         tasks.get(&task).into_iter().flat_map(|row| &row.mounts).all(|mount| {
             let waited = now.since(*self.first_seen.entry(task).or_insert(now));
-            tasks.get(mount).is_none_or(|row| base.watch.quiet(row.processor) < waited && !case.holds(*mount))
+            tasks.get(mount).is_none_or(|row| base.watch.quiet(row.processor) < waited && !declaration.holds(*mount))
         })
     }
 

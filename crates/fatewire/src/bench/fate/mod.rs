@@ -141,7 +141,7 @@ fn strike(scene: &Scene, client: &mut Client, cast: &mut Cast<'_>, at: Option<Sy
 
     // The kill follows the reading of the clock at once, however busy the machine is.
     let kill = || {
-        fatewire_net::run_urgently();
+        fatewire_sys::scheduling::run_urgently();
         let killed = now();
         kill_process(pid, Signal::KILL).map(|()| killed)
     };

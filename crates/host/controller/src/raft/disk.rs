@@ -214,7 +214,7 @@ fn keys(rack: RackId, slot: Slot, indices: &RangeInclusive<u64>) -> RangeInclusi
 }
 
 fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>) {
-    fatewire_net::run_urgently();
+    fatewire_sys::scheduling::run_urgently();
     while let Ok(first) = queue.recv() {
         let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
         let result = commit(database, &batch).map_err(|error| error.to_string());

@@ -217,12 +217,12 @@ impl RaftStateMachine<Types> for StateMachine {
                 }
                 // Whatever carries the notices may be queued on this core, and must not wait for the rows.
                 if declares {
-                    fatewire_net::run_favoured();
+                    fatewire_sys::scheduling::run_boosted();
                     gave_way = true;
                 }
             });
             if gave_way {
-                fatewire_net::run_urgently();
+                fatewire_sys::scheduling::run_urgently();
             }
             // The front hears first, so that it stops granting an ended switch epoch before anyone can learn of its end.
             let caught_up = reader.caught_up();

@@ -5,8 +5,8 @@ use super::{DOORBELL, Driver};
 use crate::error::LinkError;
 use crate::link::{Limits, Link, Phase};
 use crate::polled::{BUSY_WITHIN, READS_WHEN_BUSY, Room};
-use crate::precedence::Traffic;
 use crate::queue::next_frame;
+use crate::read_priority::Traffic;
 use crate::stream::{Input, Scratch};
 use crate::{handshake, now};
 use fatewire_wire::{Event, Identity, LinkId, Time};
@@ -52,7 +52,7 @@ impl<Mail> Driver<Mail> {
     pub(super) fn read_deferred(&mut self, scratch: &mut Scratch, handle: &mut impl Handler<Mail>) {
         let mut deferred = mem::take(&mut self.deferred);
         for (nth, (id, signalled)) in deferred.drain(..).enumerate() {
-            let quantum = self.precedence.quantum(now(), id);
+            let quantum = self.read_priority.quantum(now(), id);
             if nth == 0 && quantum < Scratch::READ_BYTES {
                 self.send_queued();
             }
@@ -85,11 +85,11 @@ impl<Mail> Driver<Mail> {
         } else if !had_rings {
             self.polled.links.push(id);
         }
-        if let Some(spare) = &mut self.idle.spare {
-            spare.note_input(&link.stream, input.bytes().len());
+        if let Some(migration) = &mut self.idle.migration {
+            migration.note_input(&link.stream, input.bytes().len());
         }
         if let Some(traffic) = link.traffic.as_mut().filter(|_| !input.bytes().is_empty()) {
-            *traffic = self.precedence.observe(time, id, input.bytes().len());
+            *traffic = self.read_priority.observe(time, id, input.bytes().len());
         }
         link.reads_left = link.reads_left.map(|reads| reads - 1);
         if link.reads_left == Some(0) {

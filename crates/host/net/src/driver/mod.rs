@@ -4,16 +4,16 @@ mod handler;
 mod input;
 mod waiting;
 
+use crate::acceptor::{Acceptor, Listener};
 use crate::credentials::Credentials;
-use crate::door::{Door, Listener};
 use crate::error::LinkError;
 use crate::handshake::{self, Dialling};
 use crate::idle::Idle;
 use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
 use crate::mail::{Mailbox, Post};
 use crate::polled::Polled;
-use crate::precedence::Precedence;
 use crate::queue::{Queue, Spares};
+use crate::read_priority::ReadPriority;
 use crate::serve::Outbox;
 use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
@@ -84,7 +84,7 @@ pub struct Driver<Mail = ()> {
     kernel: waiting::KernelSchedule,
     /// It is set on a part's control thread.
     watchdog: Option<Watchdog>,
-    precedence: Precedence,
+    read_priority: ReadPriority,
     /// Links with bulk input, which this turn reads last, and whether each one's socket is readable.
     deferred: Vec<(LinkId, bool)>,
     dirty: Vec<LinkId>,
@@ -102,7 +102,7 @@ pub struct Driver<Mail = ()> {
     pub(crate) outbox: Option<Outbox<Mail>>,
     ready: Vec<Ready>,
     next_tick: Time,
-    door: Option<Door>,
+    acceptor: Option<Acceptor>,
 }
 
 impl<Mail> Driver<Mail> {
@@ -125,7 +125,7 @@ impl<Mail> Driver<Mail> {
             writes_early: false,
             kernel: waiting::KernelSchedule::default(),
             watchdog: None,
-            precedence: Precedence::default(),
+            read_priority: ReadPriority::default(),
             deferred: Vec::new(),
             dirty: Vec::new(),
             spares: Spares::default(),
@@ -139,7 +139,7 @@ impl<Mail> Driver<Mail> {
             outbox: None,
             ready: Vec::new(),
             next_tick: Time::default(),
-            door: None,
+            acceptor: None,
         })
     }
 
@@ -150,7 +150,7 @@ impl<Mail> Driver<Mail> {
     {
         let mailbox = self.mailbox();
         let admit = move |_, peer, stream| mailbox.hand_over(peer, stream);
-        self.door = Some(Door::open(listener, &self.credentials, 0, 1, admit)?);
+        self.acceptor = Some(Acceptor::open(listener, &self.credentials, 0, 1, admit)?);
         Ok(())
     }
 
@@ -409,7 +409,7 @@ impl<Mail> Driver<Mail> {
 impl<Mail> Io<Mail> for Driver<Mail> {
     fn dial(&mut self, to: &Endpoint) -> LinkId {
         self.start_dial(to).unwrap_or_else(|error| {
-            let id = self.links.void();
+            let id = self.links.unused_id();
             self.report(id, error);
             id
         })

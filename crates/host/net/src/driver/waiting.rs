@@ -38,7 +38,7 @@ impl<Mail> Driver<Mail> {
         let started = Watchdog::start();
         self.watchdog =
             started.inspect_err(|error| tracing::warn!("a crowded host may delay heartbeats: {error}")).ok();
-        crate::run_urgently();
+        fatewire_sys::scheduling::run_urgently();
     }
 
     /// Whether a turn that does not wait would do nothing. This makes no system call, so it is false unless the driver
@@ -64,7 +64,7 @@ impl<Mail> Driver<Mail> {
 
     pub(super) fn await_events(&mut self, until: Time) {
         let Self { idle, poller, events, mailbox, polled, links, kernel, watchdog, .. } = self;
-        self.precedence.wakes_peers = idle.woke_peer;
+        self.read_priority.wakes_peers = idle.woke_peer;
         let mut has_work = |time| {
             if polled.links.is_empty() || kernel.is_due(time) {
                 kernel.asked = time;

@@ -1,7 +1,7 @@
 //! What a faulty blade can do to a pipeline.
 
 use super::rig::{PAGES, Rig, assignment, group, holder};
-use crate::mail::{Letter, Testimony};
+use crate::mail::{Message, Testimony};
 use fatewire_wire::blade::{Call, Fetched, FromBlade, Inbound, Mark, Patch, Tag, ToBlade};
 use fatewire_wire::page::{Op, Status};
 use fatewire_wire::retry_table::RetryTable;
@@ -92,7 +92,7 @@ fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page(
         rig.admit(1, 1, 1);
         // Blade 4 has a link to the pipeline, and no copy of the group.
         rig.serve(1, &assignment(2, false, &[4]));
-        rig.mail(Letter::Assign(vec![(group(1, 0), row)]));
+        rig.mail(Message::Assign(vec![(group(1, 0), row)]));
         let (mut calls, mut tickets) = (Vec::new(), Vec::new());
         for slot in 0..256 {
             for (_, frame) in rig.take_frames() {
@@ -107,18 +107,18 @@ fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page(
                     _ => {}
                 }
             }
-            for letter in std::mem::take(&mut rig.io.letters) {
-                match letter {
-                    Letter::Commit(id, epoch, _) if random.random() => rig.mail(Letter::Refused(id, epoch)),
-                    Letter::Inquire(id) => {
-                        rig.mail(Letter::Testimony(id, Testimony { present: vec![], ended: vec![] }))
+            for message in std::mem::take(&mut rig.io.messages) {
+                match message {
+                    Message::Commit(id, epoch, _) if random.random() => rig.mail(Message::Refused(id, epoch)),
+                    Message::Inquire(id) => {
+                        rig.mail(Message::Testimony(id, Testimony { present: vec![], ended: vec![] }))
                     }
                     _ => {}
                 }
             }
             let op = *[Op::Read, Op::Read, Op::Write, Op::Probe, Op::Flush].choose(&mut random).unwrap();
             match (random.random_range(0..20), rig.io.links.values().copied().choose(&mut random)) {
-                (0, _) => rig.mail(Letter::Scrub(GROUP)),
+                (0, _) => rig.mail(Message::Scrub(GROUP)),
                 (1..4, _) => rig.request((1, 0, slot), op, 0, random.random_range(0..3)),
                 (4..6, _) | (_, None) => rig.pass(60),
                 (_, Some(link)) => rig.hear(link, &nonsense(&mut random, &calls, &tickets)),

@@ -1,7 +1,7 @@
 //! One pipeline against scripted ports and blades.
 
-mod crowds;
 mod faulty_blades;
 mod greed;
+mod large_domains;
 mod parking;
 mod rig;

@@ -1,6 +1,6 @@
 //! A pipeline whose tables, ports and blades the test controls.
 
-use crate::mail::{Assignment, Holder, Letter, Mail};
+use crate::mail::{Assignment, Holder, Mail, Message};
 use crate::tables::{MappingEntry, RegionEntry, Slot, TaskKey};
 use crate::{Pipeline, Tables};
 use arc_swap::ArcSwap;
@@ -32,7 +32,7 @@ pub struct Wires {
     pub replies: Vec<(Status, String)>,
     /// The writes that ports have been asked to send again: the port, in the order of first use, and the slot.
     pub retries: Vec<(u16, u16)>,
-    pub letters: Vec<Letter>,
+    pub messages: Vec<Message>,
 }
 
 impl Io<Mail> for Wires {
@@ -58,8 +58,8 @@ impl Io<Mail> for Wires {
         self.links.retain(|_, open| *open != link);
     }
 
-    fn post(&mut self, _: Lane, Mail(letter): Mail) {
-        self.letters.push(letter);
+    fn post(&mut self, _: Lane, Mail(message): Mail) {
+        self.messages.push(message);
     }
 }
 
@@ -143,7 +143,7 @@ impl Rig {
     /// Has the pipeline serve so many empty extents of a region.
     pub fn serve(&mut self, extents: u32, assignment: &Assignment) {
         let region = assignment.row.region.0.try_into().unwrap();
-        self.mail(Letter::Assign((0..extents).map(|nth| (group(region, nth), assignment.clone())).collect()));
+        self.mail(Message::Assign((0..extents).map(|nth| (group(region, nth), assignment.clone())).collect()));
         self.open_copies_at(0);
     }
 
@@ -163,8 +163,8 @@ impl Rig {
         std::mem::take(&mut self.io.to_blades)
     }
 
-    pub fn mail(&mut self, letter: Letter) {
-        self.pipeline.handle(self.now, Event::Mail(Mail(letter)), &mut self.io);
+    pub fn mail(&mut self, message: Message) {
+        self.pipeline.handle(self.now, Event::Mail(Mail(message)), &mut self.io);
     }
 
     pub fn hear(&mut self, link: LinkId, frame: &[u8]) {

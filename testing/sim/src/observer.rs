@@ -1,7 +1,7 @@
 //! What only a simulator can see: each commit as it happens, and what every copy holds at every moment.
 
 use crate::consensus::Commit;
-use crate::diary::value_in;
+use crate::history::value_in;
 use crate::parts::Part;
 use crate::{Rig, trace};
 use fatewire_check::Promise;
@@ -14,7 +14,7 @@ use fatewire_wire::{GroupId, Identity, Incarnation, MapId, Position, RegionId, V
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
-pub(crate) struct Witness {
+pub(crate) struct Observer {
     /// The rows before the commit that is being looked at.
     pub before: View,
     last_event: u64,
@@ -48,10 +48,10 @@ fn index_in(name: &str) -> usize {
 
 impl Rig {
     pub(crate) fn cover(&mut self, what: &'static str) {
-        *self.witness.coverage.entry(what).or_default() += 1;
+        *self.observer.coverage.entry(what).or_default() += 1;
     }
 
-    pub(crate) fn witness_commit(&mut self, commit: &Commit) {
+    pub(crate) fn observer_commit(&mut self, commit: &Commit) {
         let Commit { command, outcome, update, .. } = commit;
         trace::log_commit(commit);
         if matches!(outcome, Err(Refusal::Full(_))) {
@@ -60,7 +60,7 @@ impl Rig {
             self.cover("stale proposals");
         }
         if let (Command::Flushed { volumes, .. }, Ok(_)) = (command, outcome) {
-            self.witness.unaccounted.retain(|id, since| !volumes.iter().any(|(it, at)| it == id && at >= since));
+            self.observer.unaccounted.retain(|id, since| !volumes.iter().any(|(it, at)| it == id && at >= since));
         }
         if update.changes.is_empty() {
             return;
@@ -68,34 +68,34 @@ impl Rig {
         let condemns = update.changes.iter().any(|change| matches!(change, Change::Task(..)));
         let now = self.now();
         match (command, outcome) {
-            (Command::Create(wish), _) => {
+            (Command::Create(spec), _) => {
                 let id = self.view().regions.keys().last().copied();
-                self.witness.regions.extend(id.map(|id| (index_in(&wish.name.name), id)));
+                self.observer.regions.extend(id.map(|id| (index_in(&spec.name.name), id)));
             }
             (Command::AddTask { .. }, Ok(Reply::Admitted(admission))) => {
                 let private = self.task(index_in(&admission.name)).private;
-                self.witness.regions.extend(private.zip(admission.private.as_ref().map(|it| it.region)));
+                self.observer.regions.extend(private.zip(admission.private.as_ref().map(|it| it.region)));
             }
             (Command::Untaint(name) | Command::Reset(name), _) => {
-                let region = &mut self.diary.borrow_mut().record.regions[index_in(&name.name)];
+                let region = &mut self.history.borrow_mut().record.regions[index_in(&name.name)];
                 region.healed.push(Span::at(now));
                 region.emptied.extend(matches!(command, Command::Reset(_)).then_some(Span::at(now)));
             }
             (Command::Settle { group, floor, lost_writes, .. }, _)
-                if self.witness.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
+                if self.observer.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
             {
-                self.witness_restart(*group, !lost_writes.is_empty(), condemns);
+                self.observer_restart(*group, !lost_writes.is_empty(), condemns);
             }
             // Its answers from just before may still be on their way.
             (Command::Settle { group, .. }, _)
-                if self.witness.before.groups[group].floor != Some(Position::default()) =>
+                if self.observer.before.groups[group].floor != Some(Position::default()) =>
             {
-                self.witness.short_handed.insert(*group);
+                self.observer.short_handed.insert(*group);
             }
             (Command::Resume { group, .. }, _) => {
                 self.cover(if condemns { "inquests that ended tasks" } else { "inquests that ended none" });
-                let volume = self.witness_restart(*group, condemns, condemns);
-                self.diary.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
+                let volume = self.observer_restart(*group, condemns, condemns);
+                self.history.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
             (Command::Balance { shift: Shift { way: Way::Pipeline { .. }, .. }, .. }, _) => {
@@ -121,9 +121,9 @@ impl Rig {
             }
             _ => {}
         }
-        self.witness_hosts(commit);
-        self.witness_deaths(commit);
-        self.witness.before.apply(update);
+        self.observer_hosts(commit);
+        self.observer_deaths(commit);
+        self.observer.before.apply(update);
     }
 
     /// The part, if this incarnation of it is its latest process and is running or paused.
@@ -134,9 +134,9 @@ impl Rig {
     }
 
     fn check_cause_of_death(&self, incarnation: Incarnation, verdict: &Verdict) {
-        if let Some(part) = self.holder(&self.witness.before, incarnation).filter(|part| part.kind != PartKind::Switch)
+        if let Some(part) = self.holder(&self.observer.before, incarnation).filter(|part| part.kind != PartKind::Switch)
         {
-            self.diary.borrow_mut().record.expect(Promise::ExactDomain, part.troubled, || {
+            self.history.borrow_mut().record.expect(Promise::ExactDomain, part.troubled, || {
                 format!("{} was declared dead ({verdict}), and nothing was wrong with it", part.name)
             });
         }
@@ -145,42 +145,42 @@ impl Rig {
     /// A volume's group has started again from its disks. It may go back in time only if no task that was attached lives
     /// on. Tasks may fail only if some copy had come further, if a shorter one may have served alone, or if one of them
     /// can no longer say what it was told.
-    fn witness_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) -> RegionIndex {
+    fn observer_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) -> RegionIndex {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
-        let [old, new] = [self.witness.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
+        let [old, new] = [self.observer.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
         let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term) > new.seq);
-        let differed = self.view().groups[&group].members.len() < self.witness.before.groups[&group].members.len();
-        let forked = differed && self.witness.short_handed.contains(&group);
+        let differed = self.view().groups[&group].members.len() < self.observer.before.groups[&group].members.len();
+        let forked = differed && self.observer.short_handed.contains(&group);
         self.cover("volumes restarted from their disks");
-        let (&volume, _) = self.witness.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
+        let (&volume, _) = self.observer.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
         let view = self.consensus.rack.view();
         let mappings = view.mappings.iter().filter(|(_, row)| row.region == id);
         let mut survivors = mappings.filter(|(_, row)| view.tasks[&row.task].state == TaskState::Running);
         let used = |mapping: &MapId| self.tasks.iter().any(|task| task.client.borrow().was_attached(*mapping, group));
         let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
-        let record = &mut self.diary.borrow_mut().record;
+        let record = &mut self.history.borrow_mut().record;
         let mut users = record.tasks.iter().zip(&self.tasks).filter(|(it, _)| maps(it, volume));
         let unknowable =
-            self.witness.unaccounted.contains_key(&id) || users.any(|(_, task)| task.client.borrow().lacks_marks());
+            self.observer.unaccounted.contains_key(&id) || users.any(|(_, task)| task.client.borrow().lacks_marks());
         if may_go_back {
             record.regions[volume].rollbacks.push(Span::at(self.now()));
         }
         if admitted {
             let complaint = || format!("r{volume} lost writes with fewer faults than copies");
-            record.expect(Promise::ExactDomain, self.witness.storage_faults.0 >= copies.into(), complaint);
+            record.expect(Promise::ExactDomain, self.observer.storage_faults.0 >= copies.into(), complaint);
             let complaint = || format!("r{volume} is said to have lost writes, and no storage blade crashed");
-            record.expect(Promise::ExactDomain, self.witness.storage_crashed, complaint);
+            record.expect(Promise::ExactDomain, self.observer.storage_crashed, complaint);
             let complaint = || format!("r{volume} is said to have lost writes, and has all that any copy ever had");
             record.expect(Promise::ExactDomain, !condemns || shorter || forked || unknowable, complaint);
-            self.witness.rolled_back.insert(volume);
+            self.observer.rolled_back.insert(volume);
         }
         volume
     }
 
     /// Records a declaration as the operator reads it in `events`, and checks that the rows agree.
-    fn witness_deaths(&mut self, commit: &Commit) {
-        let events = self.consensus.rack.events(&Identity::Operator, self.witness.last_event);
-        self.witness.last_event = events.last().map_or(self.witness.last_event, |event| event.seq);
+    fn observer_deaths(&mut self, commit: &Commit) {
+        let events = self.consensus.rack.events(&Identity::Operator, self.observer.last_event);
+        self.observer.last_event = events.last().map_or(self.observer.last_event, |event| event.seq);
         let declared: Vec<_> = events.iter().filter(|event| event.event == EventKind::Declared).collect();
         let Some(first) = declared.first() else { return };
         let tasks: Vec<TaskIndex> = first.tasks.iter().map(|name| index_in(name)).collect();
@@ -188,14 +188,14 @@ impl Rig {
             declared: Span::at(self.now()),
             parts: declared.iter().filter_map(|event| event.part.clone()).collect(),
             copies: self
-                .witness
+                .observer
                 .regions
                 .iter()
                 .filter_map(|(region, id)| Some((*region, self.copies_before(*id)?)))
                 .collect(),
-            rolled_back: self.witness.rolled_back.iter().copied().collect(),
+            rolled_back: self.observer.rolled_back.iter().copied().collect(),
             unheard: self
-                .witness
+                .observer
                 .regions
                 .iter()
                 .filter(|(_, id)| self.unheard(**id))
@@ -205,10 +205,10 @@ impl Rig {
             regions: first.regions.iter().map(|name| index_in(name)).collect(),
         };
         self.cover("declarations");
-        for (volume, id) in &self.witness.regions {
+        for (volume, id) in &self.observer.regions {
             let bereaves = |task: &record::Task| maps(task, *volume) && death.parts.contains(&task.processor);
-            if self.diary.borrow().record.tasks.iter().any(bereaves) {
-                self.witness.unaccounted.insert(*id, commit.update.version);
+            if self.history.borrow().record.tasks.iter().any(bereaves) {
+                self.observer.unaccounted.insert(*id, commit.update.version);
             }
         }
         let tainted = |change: &&Change| matches!(change, Change::Region(_, Some(row)) if matches!(row.state, RegionState::Tainted(_)));
@@ -218,21 +218,21 @@ impl Rig {
             let runs =
                 self.world.is_running(self.tasks[task].process) && self.tasks[task].client.borrow().program_runs();
             let complaint = || format!("t{task}'s program was not frozen when it was declared dead");
-            self.diary.borrow_mut().record.expect(Promise::PromptNotice, !runs, complaint);
+            self.history.borrow_mut().record.expect(Promise::PromptNotice, !runs, complaint);
         }
-        self.diary.borrow_mut().record.deaths.push(death);
+        self.history.borrow_mut().record.deaths.push(death);
     }
 
     /// Whether, after a failover, every copy of some extent may have been out of the new switch's reach.
     fn unheard(&self, region: RegionId) -> bool {
-        let view = &self.witness.before;
+        let view = &self.observer.before;
         let silent = |incarnation: &Incarnation| self.holder(view, *incarnation).is_none_or(|part| part.troubled);
         let mut groups = view.groups.values().filter(|row| row.region == region);
         view.active.is_some_and(|active| active.epoch.0 > 1) && groups.any(|row| row.members.iter().all(silent))
     }
 
     fn copies_before(&self, region: RegionId) -> Option<Copies> {
-        let view = &self.witness.before;
+        let view = &self.observer.before;
         let groups =
             || view.regions.get(&region).into_iter().flat_map(|row| &row.extents).map(|it| &view.groups[&it.group]);
         // A storage blade stays listed after its death, and a later incarnation of it has no copy until it has caught up.
@@ -246,20 +246,20 @@ impl Rig {
 
     /// Checks that no live copy of memory is behind what a client has just been told.
     pub(crate) fn audit_copies(&mut self) {
-        let (diary, view) = (&mut *self.diary.borrow_mut(), self.consensus.rack.view());
-        while let Some(cell @ (region, half)) = diary.to_audit.pop() {
-            let row = self.witness.regions.get(&region).and_then(|id| view.regions.get(id));
+        let (history, view) = (&mut *self.history.borrow_mut(), self.consensus.rack.view());
+        while let Some(cell @ (region, half)) = history.to_audit.pop() {
+            let row = self.observer.regions.get(&region).and_then(|id| view.regions.get(id));
             let Some(extent) = row.and_then(|row| Extent::find(&row.extents, half / 2)) else { continue };
             let page = u32::try_from(half / 2 - extent.first).expect("within an extent");
             let members = &view.groups[&extent.group].members;
-            self.witness
+            self.observer
                 .short_handed
                 .extend(members.iter().any(|it| view.alive(*it).is_none()).then_some(extent.group));
             let members = members.iter().filter_map(|incarnation| self.holder(view, *incarnation));
             for part in members.filter(|part| part.kind == PartKind::Memory) {
                 let value = part.disk.peek(extent.group, page).flatten().map_or(0, |image| value_in(&*image, cell));
-                let (fresh, at) = (diary.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));
-                diary.record.expect(Promise::WritesSurvive, fresh, || {
+                let (fresh, at) = (history.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));
+                history.record.expect(Promise::WritesSurvive, fresh, || {
                     format!(
                         "at {at} {} holds {value} in r{region} half-page {half}, and clients know better",
                         part.name

@@ -77,7 +77,7 @@ fn set_of(cores: impl IntoIterator<Item = usize>) -> CpuSet {
 }
 
 /// Moves the calling thread between its lane's core and idle ones.
-pub struct SpareCore {
+pub struct Migration {
     home: usize,
     /// The other cores that it may use.
     others: Vec<usize>,
@@ -89,7 +89,7 @@ pub struct SpareCore {
     not_before: Time,
 }
 
-impl SpareCore {
+impl Migration {
     /// `None` if the lane has no home, or too few other cores.
     pub fn new(home: Option<usize>, cores: &[usize]) -> Option<Self> {
         let home = home.filter(|_| cores.len() > IDLE_CORES_MIN as usize)?;
@@ -179,8 +179,8 @@ mod tests {
         let home = (0..CpuSet::MAX_CPU).find(|core| allowed.is_set(*core)).unwrap();
         // The kernel drops cores that do not exist from a set, so this works on any number of them.
         let (cores, idle) = ([home, 1000, 1001], vec![home, 1000]);
-        let (mut lane, mut now) = (SpareCore::among(home, cores.into()), Time(1));
-        let mut period = |lane: &mut SpareCore, demand, idle: &[usize]| {
+        let (mut lane, mut now) = (Migration::among(home, cores.into()), Time(1));
+        let mut period = |lane: &mut Migration, demand, idle: &[usize]| {
             (now, lane.demand) = (now + PERIOD, demand);
             lane.review(now, |_| idle.to_vec());
             (lane.is_away(), now)

@@ -1,16 +1,16 @@
 //! The active switch's account of what is wrong, which names the part at fault or says that this is not known.
 
-use super::Base;
-use super::lease::Lease;
 use super::second_opinion::SecondOpinion;
+use crate::supervisor::Base;
+use crate::supervisor::failover::lease::Lease;
 use fatewire_wire::Time;
 use std::sync::Arc;
 
 /// Puts the account where the pipelines find it.
 pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) {
     let trouble = describe(now, base, lease, second_opinion);
-    if base.tables.trouble.load().as_deref() != trouble.as_ref() {
-        base.tables.trouble.store(trouble.map(Arc::new));
+    if base.tables.diagnosis.load().as_deref() != trouble.as_ref() {
+        base.tables.diagnosis.store(trouble.map(Arc::new));
     }
 }
 

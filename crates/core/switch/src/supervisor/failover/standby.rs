@@ -4,8 +4,8 @@
 //! It grants for as long as its rows name that switch epoch as the active one. A takeover waits out a full lease from after
 //! the rows have changed, so asking for promotion, and being refused, costs the active switch nothing.
 
-use super::Base;
-use crate::mail::{Letter, Mail};
+use crate::mail::{Mail, Message};
+use crate::supervisor::Base;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::switch::{Condition, Opinion, Renewal, ToSwitch};
@@ -65,7 +65,7 @@ pub struct Standby {
     /// When the next opinion may go straight to the active switch, and when through the replicas.
     opinion_at: [Time; 2],
     /// Pipelines whose threads have been started.
-    roused: BTreeSet<PipelineId>,
+    started: BTreeSet<PipelineId>,
 }
 
 impl Standby {
@@ -127,12 +127,12 @@ impl Standby {
     }
 
     /// Starts the pipelines that a takeover would need. Starting them then would put off the wait for the old lease.
-    pub fn rouse(&mut self, update: &Update, io: &mut impl Io<Mail>) {
+    pub fn start_pipelines(&mut self, update: &Update, io: &mut impl Io<Mail>) {
         for change in &update.changes {
             if let Change::Group(_, Some(row)) = change
-                && self.roused.insert(row.pipeline)
+                && self.started.insert(row.pipeline)
             {
-                io.post(Lane::Data(row.pipeline), Mail(Letter::Assign(Vec::new())));
+                io.post(Lane::Data(row.pipeline), Mail(Message::Assign(Vec::new())));
             }
         }
     }

@@ -3,8 +3,8 @@
 //! A closed link is good evidence and silence is weak. Where a verdict would cost mirrored memory its last copy,
 //! only certainty or a long grace will do; and a blade does not count as a copy if it is in doubt itself.
 
-use super::Base;
-use super::processors::Processors;
+use crate::supervisor::Base;
+use crate::supervisor::processors::Processors;
 use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{PartKind, PartState, View};
 use fatewire_wire::{Incarnation, Time};

@@ -1,6 +1,6 @@
 //! Evidence about the rack's parts: how long each has been quiet, and heartbeats on their control lanes.
 
-use super::attention::Attention;
+use super::clock::DetectorClock;
 use super::liveness_link::LivenessLink;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
@@ -72,7 +72,7 @@ impl Peer {
 }
 
 pub struct Watch {
-    attention: Attention,
+    clock: DetectorClock,
     slack: Duration,
     stale_after: Duration,
     /// Processors send their heartbeats to the active switch, so a standby that wants to hear them must ask.
@@ -102,7 +102,7 @@ impl Watch {
     pub fn new(cores: Box<dyn StallProbe>, slack: Duration) -> Self {
         let stale_after = STALE_AFTER + 2 * slack;
         Self {
-            attention: Attention::new(cores),
+            clock: DetectorClock::new(cores),
             slack,
             stale_after,
             pings_processors: false,
@@ -115,18 +115,18 @@ impl Watch {
 
     /// Moves the detector's clock on.
     pub fn advance(&mut self, now: Time) {
-        self.attention.advance(now);
+        self.clock.advance(now);
     }
 
     /// The detector's clock.
     pub fn clock(&self) -> Time {
-        self.attention.clock()
+        self.clock.now()
     }
 
     /// Has every core answer a stall probe, once this part has been quiet for so long.
     pub fn confirm_silence(&mut self, part: PartId, span: Duration) {
         if let Some(peer) = self.peers.get(&part) {
-            self.attention.confirm(peer.heard_at + span);
+            self.clock.confirm(peer.heard_at + span);
         }
     }
 
@@ -158,7 +158,7 @@ impl Watch {
     fn fresh(&self, incarnation: Incarnation) -> Peer {
         Peer {
             incarnation,
-            heard_at: self.attention.clock(),
+            heard_at: self.clock.now(),
             sent_pages_at: Time(0),
             hung_up: false,
             liveness_link: LivenessLink::default(),
@@ -200,11 +200,11 @@ impl Watch {
     pub fn peers<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a Peer, &'a PartRow, Duration)> {
         self.peers
             .values()
-            .map(|peer| (peer, &view.parts[&peer.incarnation.part], self.attention.clock().since(peer.heard_at)))
+            .map(|peer| (peer, &view.parts[&peer.incarnation.part], self.clock.now().since(peer.heard_at)))
     }
 
     pub fn quiet(&self, part: PartId) -> Duration {
-        self.peers.get(&part).map_or(Duration::ZERO, |peer| self.attention.clock().since(peer.heard_at))
+        self.peers.get(&part).map_or(Duration::ZERO, |peer| self.clock.now().since(peer.heard_at))
     }
 
     /// Whether the blade answers even its heartbeats late, which do not wait for its disk.
@@ -218,7 +218,7 @@ impl Watch {
 
     pub fn heard(&mut self, part: PartId) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
-        (peer.heard_at, peer.greeted, peer.dials) = (self.attention.clock(), true, 0);
+        (peer.heard_at, peer.greeted, peer.dials) = (self.clock.now(), true, 0);
         (peer.hung_up, peer.refused, peer.asked_at) = (false, false, None);
         self.returned.extend(std::mem::take(&mut peer.stale).then_some(peer.incarnation));
     }
@@ -226,20 +226,20 @@ impl Watch {
     /// Notes that a part lives, which says nothing about the links to it.
     pub fn heard_of(&mut self, part: PartId) {
         if let Some(peer) = self.peers.get_mut(&part) {
-            peer.heard_at = self.attention.clock();
+            peer.heard_at = self.clock.now();
         }
     }
 
     /// Notes that a blade sent a pipeline something, so long ago.
     pub fn heard_by_pipeline(&mut self, incarnation: Incarnation, ago: Duration) {
         if let Some(peer) = self.peers.get_mut(&incarnation.part).filter(|peer| peer.incarnation == incarnation) {
-            peer.sent_pages_at = peer.sent_pages_at.max(Time(0) + self.attention.clock().since(Time(0) + ago));
+            peer.sent_pages_at = peer.sent_pages_at.max(Time(0) + self.clock.now().since(Time(0) + ago));
         }
     }
 
     /// How long a part has sent the pipelines nothing. Pages can fill a link so that its heartbeats are lost.
     pub fn quiet_to_pipelines(&self, peer: &Peer) -> Duration {
-        if peer.sent_pages_at == Time(0) { Duration::MAX } else { self.attention.clock().since(peer.sent_pages_at) }
+        if peer.sent_pages_at == Time(0) { Duration::MAX } else { self.clock.now().since(peer.sent_pages_at) }
     }
 
     /// Whether some blade or processor is half an interval late with a heartbeat, and not yet silent.
@@ -317,7 +317,7 @@ impl Watch {
         self.returned.clear();
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
-            self.attention.confirm(peer.heard_at + row.detect.silence / 2);
+            self.clock.confirm(peer.heard_at + row.detect.silence / 2);
             // The active switch needs to hear of a blade's crash at once, and the standby of the active switch's.
             let urgent = if self.switch_epoch.0 == 0 {
                 view.active.is_some_and(|it| it.switch == peer.incarnation)
@@ -331,7 +331,7 @@ impl Watch {
                 continue;
             }
             if peer.due <= now {
-                let clock = self.attention.clock();
+                let clock = self.clock.now();
                 if peer.asked_at.take_if(|at| clock.since(*at) >= self.stale_after).is_some() {
                     // That this end hangs up is no evidence against the blade.
                     peer.link.take().into_iter().for_each(|link| io.close(link));
@@ -360,7 +360,7 @@ impl Watch {
             }
             next = next.min(peer.due);
         }
-        self.attention.plan_turn(next);
+        self.clock.plan_turn(next);
         next
     }
 }

@@ -6,9 +6,9 @@
 //! A link that pages fill loses or delays some heartbeats, and only the active switch's links carry pages. So while this
 //! switch hears anything else from a part's host, it gives way only when that part would otherwise be declared dead.
 
-use super::Base;
-use super::processors::Processors;
 use super::watch::Peer;
+use crate::supervisor::Base;
+use crate::supervisor::processors::Processors;
 use fatewire_wire::domain::{Domain, Seeds, Verdict};
 use fatewire_wire::switch::{Condition, Opinion};
 use fatewire_wire::view::PartKind;

@@ -3,7 +3,7 @@
 //! A switch whose renewals keep coming too late, and that no standby has replaced, can serve only with long ones. The
 //! rows allow that before any is used, and go on saying so until the last has ended. So a successor knows how long to wait.
 
-use super::Base;
+use crate::supervisor::Base;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::Active;

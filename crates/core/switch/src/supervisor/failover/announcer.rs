@@ -5,8 +5,8 @@
 //!
 //! One whose join was committed just as the leader was lost cannot report at all, so it only says that it lives.
 
-use super::Base;
 use crate::Mail;
+use crate::supervisor::Base;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::View;
 use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Time, decode};
@@ -17,12 +17,12 @@ use std::time::Duration;
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 
-pub struct Herald {
+pub struct Announcer {
     links: BTreeMap<Incarnation, LinkId>,
     due: Time,
 }
 
-impl Herald {
+impl Announcer {
     pub fn new(now: Time) -> Self {
         Self { links: BTreeMap::new(), due: now + FIRST_DELAY }
     }

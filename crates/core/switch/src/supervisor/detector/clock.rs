@@ -12,7 +12,7 @@ const LATENESS: Duration = Duration::from_millis(10);
 /// A core that has been away this long is not coming back, and excuses nobody any more.
 const ABSENCE_MAX: Duration = Duration::from_secs(10);
 
-pub struct Attention {
+pub struct DetectorClock {
     clock: Time,
     last_turn: Time,
     planned: Time,
@@ -21,13 +21,13 @@ pub struct Attention {
     called: (Time, Time),
 }
 
-impl Attention {
+impl DetectorClock {
     pub fn new(cores: Box<dyn StallProbe>) -> Self {
         Self { clock: Time(0), last_turn: Time(0), planned: Time(0), cores, called: (Time(0), Time(0)) }
     }
 
     /// The time for which this thread and its host have been attentive.
-    pub fn clock(&self) -> Time {
+    pub fn now(&self) -> Time {
         self.clock
     }
 

@@ -26,14 +26,14 @@ pub enum Traffic {
 }
 
 #[derive(Default)]
-pub struct Precedence {
+pub struct ReadPriority {
     /// The last link that had light traffic, and until when more is expected.
     light: Option<(LinkId, Time)>,
     /// Passing on the last writes took system calls.
     pub wakes_peers: bool,
 }
 
-impl Precedence {
+impl ReadPriority {
     /// Classifies the `bytes` that a port's link has brought.
     #[inline]
     pub fn observe(&mut self, now: Time, link: LinkId, bytes: usize) -> Traffic {
@@ -63,12 +63,12 @@ mod tests {
 
     #[test]
     fn bulk_traffic_is_read_in_small_pieces_only_while_another_link_has_light_traffic() {
-        let (mut precedence, now, [reader, writer]) = (Precedence::default(), Time(1), [LinkId(1), LinkId(2)]);
-        assert!(precedence.observe(now, writer, PAGE_SIZE) == Traffic::Bulk);
-        assert_eq!(precedence.quantum(now, writer), Scratch::READ_BYTES);
-        assert!(precedence.observe(now, reader, 100) == Traffic::Light);
-        assert_eq!(precedence.quantum(now, writer) / PAGE_SIZE, WRITES_POLLED);
-        assert_eq!(precedence.quantum(now, reader), Scratch::READ_BYTES);
-        assert_eq!(precedence.quantum(now + EXPECTED, writer), Scratch::READ_BYTES);
+        let (mut read_priority, now, [reader, writer]) = (ReadPriority::default(), Time(1), [LinkId(1), LinkId(2)]);
+        assert!(read_priority.observe(now, writer, PAGE_SIZE) == Traffic::Bulk);
+        assert_eq!(read_priority.quantum(now, writer), Scratch::READ_BYTES);
+        assert!(read_priority.observe(now, reader, 100) == Traffic::Light);
+        assert_eq!(read_priority.quantum(now, writer) / PAGE_SIZE, WRITES_POLLED);
+        assert_eq!(read_priority.quantum(now, reader), Scratch::READ_BYTES);
+        assert_eq!(read_priority.quantum(now + EXPECTED, writer), Scratch::READ_BYTES);
     }
 }

@@ -21,7 +21,7 @@ struct Freshness {
 }
 
 #[derive(Default)]
-pub struct Diary {
+pub struct History {
     pub record: Record,
     /// For each region, the pages that clients use, the busiest first.
     pub pages: Vec<Vec<u64>>,
@@ -41,7 +41,7 @@ pub fn value_in(image: &[u8], cell: Cell) -> u64 {
     image.chunks(HALF).nth(usize::from(cell.1 % 2 == 1)).map_or(0, |half| stamp::read(half, place(cell)))
 }
 
-impl Diary {
+impl History {
     pub fn add_region(&mut self, region: Region, pages: Vec<u64>) -> RegionIndex {
         self.record.regions.push(region);
         self.pages.push(pages);

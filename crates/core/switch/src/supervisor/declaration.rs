@@ -22,7 +22,7 @@ fn absorb(whole: &mut Domain, mut part: Domain) {
 }
 
 #[derive(Default)]
-pub struct Case {
+pub struct Declaration {
     seeds: Seeds,
     /// The domain of the seeds, and the touches that it rests on.
     domain: Domain,
@@ -39,7 +39,7 @@ pub struct Case {
     not_before: (Version, Time),
 }
 
-impl Case {
+impl Declaration {
     pub fn holds(&self, task: TaskId) -> bool {
         self.held.failed.contains_key(&task)
     }
@@ -147,7 +147,7 @@ impl Case {
         Time::NEVER
     }
 
-    /// Takes an outcome, and says whether [`Case::proposed_parts`] have been declared dead in the version after `seen`.
+    /// Takes an outcome, and says whether [`Declaration::proposed_parts`] have been declared dead in the version after `seen`.
     ///
     /// With a gap, an older row could still arrive, and would make a dead blade a member again.
     pub fn answered(&mut self, now: Time, seen: Version, id: RequestId, outcome: &Outcome) -> bool {

@@ -28,7 +28,7 @@ const NOTICES: Duration = Duration::from_millis(50);
 
 /// Spaces out the chunks of all of a pipeline's rebuilds.
 #[derive(Default)]
-pub struct Pace {
+pub struct RebuildThrottle {
     /// Requests in this turn, and the most in any turn since the last chunk.
     arrived: u32,
     burst: u32,
@@ -37,7 +37,7 @@ pub struct Pace {
     next_chunk: Time,
 }
 
-impl Pace {
+impl RebuildThrottle {
     pub fn request_arrived(&mut self) {
         self.arrived += 1;
     }
@@ -84,13 +84,13 @@ mod tests {
 
     /// The rest after a chunk of 16 pages, which ends `later` than turns with these numbers of requests.
     fn rest(turns: &[u32], later: Duration) -> Duration {
-        let (mut pace, now) = (Pace::default(), Time(1));
+        let (mut throttle, now) = (RebuildThrottle::default(), Time(1));
         for requests in turns {
-            (0..*requests).for_each(|_| pace.request_arrived());
-            pace.turn_ended(now);
+            (0..*requests).for_each(|_| throttle.request_arrived());
+            throttle.turn_ended(now);
         }
-        pace.chunk_imported(now + later, 16);
-        pace.next_chunk().since(now + later)
+        throttle.chunk_imported(now + later, 16);
+        throttle.next_chunk().since(now + later)
     }
 
     #[test]

@@ -3,10 +3,10 @@
 //! A lease counts from before it was asked for. None is used until every lease of an earlier switch epoch must be over:
 //! this switch stopped granting when it heard of its promotion, and no majority grants once a majority has heard.
 
-use super::Base;
 use super::lease_length::{self, LeaseLength};
-use super::second_opinion::SecondOpinion;
 use crate::Mail;
+use crate::supervisor::Base;
+use crate::supervisor::detector::second_opinion::SecondOpinion;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
 use fatewire_wire::time::outlast;

@@ -1,7 +1,7 @@
 //! A pipeline whose host or links are crowded.
 
 use super::rig::{Rig, assignment, holder};
-use crate::mail::Letter;
+use crate::mail::Message;
 use fatewire_wire::blade::{FromBlade, Inbound};
 use fatewire_wire::encode;
 use fatewire_wire::page::Op;
@@ -39,7 +39,7 @@ fn a_report_says_when_each_blade_last_sent_anything() {
     let answered = rig.now;
     rig.hear(rig.io.links[&2], &encode(&FromBlade::Pong));
     rig.pass(150);
-    let Some(Letter::Report(_, mut report)) = rig.io.letters.pop() else { panic!("no report") };
+    let Some(Message::Report(_, mut report)) = rig.io.messages.pop() else { panic!("no report") };
     report.heard.sort();
     assert_eq!(report.heard, [(holder(1).incarnation, opened), (holder(2).incarnation, answered)]);
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 /// Handshakes under way, in equal shares for the threads. One more pushes out its thread's oldest,
 /// so that silent connections cannot lock anyone out.
-const VISITORS_MAX: usize = 4096;
+const PENDING_MAX: usize = 4096;
 
 /// Connections accepted in one turn, so that handshakes under way finish during a storm.
 const ACCEPTS_PER_TURN: usize = 64;
@@ -72,53 +72,55 @@ impl Listener {
 }
 
 /// The running threads. Dropping this ends them and closes the listener.
-pub(crate) struct Door {
+pub(crate) struct Acceptor {
     stop: Mailbox<()>,
     threads: Vec<JoinHandle<()>>,
 }
 
-impl Door {
-    /// Starts to answer on `keepers` threads, and gives `admit` each link whose peer has proved itself.
+impl Acceptor {
+    /// Starts to answer on `accept_threads` threads, and gives `admit` each link whose peer has proved itself.
     pub fn open(
         listener: Listener,
         credentials: &Credentials,
         pipelines: u16,
-        keepers: usize,
+        accept_threads: usize,
         admit: impl FnMut(Lane, Identity, Stream) + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let (Identity::Part(name), Some(authority)) = (credentials.identity(), credentials.authority()) else {
             return Err(io::Error::other("only a part's credentials can accept links"));
         };
-        let mut door = Self { stop: Mailbox::new()?, threads: Vec::new() };
+        let mut acceptor = Self { stop: Mailbox::new()?, threads: Vec::new() };
         let (listener, tls, seats) = (Arc::new(listener), tls::server(authority), Arc::<Mutex<Seats>>::default());
-        for _ in 0..keepers {
+        for _ in 0..accept_threads {
             let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-            // A connection wakes one keeper, and one that is not busy.
+            // A connection wakes one accept_thread, and one that is not busy.
             let one = EventFlags::IN | EventFlags::EXCLUSIVE;
             epoll::add(&poller, &listener.socket, EventData::new_u64(LISTENER), one)?;
             if let Some((socket, _)) = &listener.local {
                 epoll::add(&poller, socket, EventData::new_u64(LOCAL_LISTENER), one)?;
             }
-            epoll::add(&poller, door.stop.doorbell(), EventData::new_u64(STOP), EventFlags::IN)?;
-            let keeper = Keeper {
+            epoll::add(&poller, acceptor.stop.doorbell(), EventData::new_u64(STOP), EventFlags::IN)?;
+            let accept_thread = AcceptThread {
                 listener: listener.clone(),
                 poller,
                 host: Host { authority: authority.clone(), name: name.clone(), pipelines },
                 tls: tls.clone(),
-                visitors: Table::new(),
-                visitors_max: VISITORS_MAX / keepers,
+                pending: Table::new(),
+                pending_max: PENDING_MAX / accept_threads,
                 deadlines: Deadlines::default(),
                 seats: seats.clone(),
                 next_warning: Time::default(),
             };
             let admit = admit.clone();
-            door.threads.push(thread::Builder::new().name("door".into()).spawn(move || keeper.run(admit))?);
+            acceptor
+                .threads
+                .push(thread::Builder::new().name("acceptor".into()).spawn(move || accept_thread.run(admit))?);
         }
-        Ok(door)
+        Ok(acceptor)
     }
 }
 
-impl Drop for Door {
+impl Drop for Acceptor {
     fn drop(&mut self) {
         self.stop.wake();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
@@ -131,26 +133,26 @@ enum Step {
     Proof(Challenged),
 }
 
-struct Visitor {
+struct Pending {
     stream: Stream,
     /// On a Unix socket, the address that it wanted.
     address: SocketAddr,
     step: Step,
 }
 
-struct Keeper {
+struct AcceptThread {
     listener: Arc<Listener>,
     poller: OwnedFd,
     host: Host,
     tls: Arc<rustls::ServerConfig>,
-    visitors: Table<Visitor>,
-    visitors_max: usize,
+    pending: Table<Pending>,
+    pending_max: usize,
     deadlines: Deadlines,
     seats: Arc<Mutex<Seats>>,
     next_warning: Time,
 }
 
-impl Keeper {
+impl AcceptThread {
     fn run(mut self, mut admit: impl FnMut(Lane, Identity, Stream)) {
         // A failover waits for this thread while every core is busy. Without privilege it takes its turn.
         let _ = priority::set(Priority::Nice(-15));
@@ -165,7 +167,7 @@ impl Keeper {
                     token => match self.advance(LinkId(token), &mut scratch) {
                         Ok(None) => {}
                         Ok(Some((peer, lane))) => admit(lane, peer, self.release(LinkId(token)).stream),
-                        Err(error) => self.turn_away(LinkId(token), &error),
+                        Err(error) => self.reject(LinkId(token), &error),
                     },
                 }
             }
@@ -196,18 +198,18 @@ impl Keeper {
             _ => (&self.listener.socket, self.listener.address),
         };
         let (stream, from) = Stream::accept(socket)?;
-        if let Some((_, oldest)) = self.oldest().filter(|_| self.visitors.len() >= self.visitors_max) {
+        if let Some((_, oldest)) = self.oldest().filter(|_| self.pending.len() >= self.pending_max) {
             self.release(oldest);
         }
-        let (id, visitor) =
-            self.visitors.insert(Visitor { stream, address: from.unwrap_or(wanted), step: Step::FirstByte });
+        let (id, handshake) =
+            self.pending.insert(Pending { stream, address: from.unwrap_or(wanted), step: Step::FirstByte });
         self.deadlines.push(now() + handshake::TIMEOUT, id);
-        visitor.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.visitors.remove(id)))
+        handshake.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.pending.remove(id)))
     }
 
     /// Takes a handshake as far as the bytes that have arrived allow.
     fn advance(&mut self, id: LinkId, scratch: &mut Scratch) -> Result<Option<(Identity, Lane)>, LinkError> {
-        let Some(Visitor { stream, address, step }) = self.visitors.get(id) else { return Ok(None) };
+        let Some(Pending { stream, address, step }) = self.pending.get(id) else { return Ok(None) };
         if matches!(step, Step::FirstByte) && !stream.unix {
             let mut first = [0];
             rustix::net::recv(stream.socket(), &mut first, rustix::net::RecvFlags::PEEK).map_err(io::Error::from)?;
@@ -246,17 +248,17 @@ impl Keeper {
     }
 
     fn oldest(&mut self) -> Option<(Time, LinkId)> {
-        self.deadlines.first(|id| self.visitors.get(id).is_some())
+        self.deadlines.first(|id| self.pending.get(id).is_some())
     }
 
-    fn release(&mut self, id: LinkId) -> Visitor {
-        let visitor = self.visitors.remove(id).expect("the caller found it");
-        visitor.stream.deregister(&self.poller);
-        visitor
+    fn release(&mut self, id: LinkId) -> Pending {
+        let handshake = self.pending.remove(id).expect("the caller found it");
+        handshake.stream.deregister(&self.poller);
+        handshake
     }
 
-    fn turn_away(&mut self, id: LinkId, error: &LinkError) {
-        let Visitor { stream, address, .. } = self.release(id);
+    fn reject(&mut self, id: LinkId, error: &LinkError) {
+        let Pending { stream, address, .. } = self.release(id);
         if !error.is_routine() {
             let address = if stream.unix { "this host".to_owned() } else { address.to_string() };
             self.warn(format_args!("refused a link from {address}: {error}"));
