@@ -1,12 +1,13 @@
-//! The rack's switch.
+//! The rack's switch, through which every page request passes.
 //!
-//! A process is one [`Supervisor`] on the control lane and one [`Pipeline`] on each data lane, around one set of
-//! [`Tables`].
+//! A switch process runs one [`Supervisor`] on its control lane and one [`Pipeline`] on each data lane. A lane is a
+//! thread with its own event loop. All lanes share one set of [`Tables`].
 //!
-//! - A pipeline matches each request against the tables, then sequences and mirrors it in a mirror group that it
-//!   alone owns. It holds no fate policy.
-//! - The supervisor loads the tables from the controller's rows, keeps the lease, watches the parts, and takes a
-//!   death through its three steps: hold, declare, notify. It never waits for a pipeline to hold a domain.
+//! - A pipeline checks each request against the tables, then orders it and sends it to the replicas of a mirror group.
+//!   Each group belongs to exactly one pipeline. Pipelines make no decisions about failures.
+//! - The supervisor loads the tables from the controller's rows, renews the switch's lease, and detects failed parts.
+//!   It handles a failure in three steps: it holds (blocks) the affected tasks and regions, has the controller declare
+//!   them dead, and notifies the processors. Setting a hold never waits for a pipeline.
 
 mod group;
 mod mail;
@@ -19,5 +20,6 @@ pub use pipeline::Pipeline;
 pub use supervisor::{Balancing, Supervisor};
 pub use tables::Tables;
 
-/// A fast map whose order depends only on its history, so that a simulation replays. Tenants choose no keys but pages.
+/// A hash map with a fixed seed. Its iteration order depends only on the operations applied to it, so a simulation can
+/// be replayed. Page numbers are the only keys that tenants choose.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,4 +1,4 @@
-//! What the lanes of a switch post to each other.
+//! The messages that the threads (lanes) of one switch process send to each other.
 
 use crate::group::Memory;
 use crate::pipeline::batch::Batch;
@@ -20,15 +20,17 @@ pub struct Mail(pub(crate) Message);
 #[derive(Debug)]
 pub(crate) enum Message {
     // From the supervisor to a pipeline.
-    /// The groups are this pipeline's, as described.
+    /// The pipeline now owns these groups, with the configuration given for each.
     Assign(Vec<(GroupId, Assignment)>),
-    /// The group has gone, or is moving. Answered by `Released`.
+    /// The pipeline must give up the group, which was deleted or is moving to another pipeline. It replies with
+    /// `Released`.
     Release(GroupId),
-    /// Answered by `Scrubbed`.
+    /// The pipeline must compare the group's replicas. It replies with `Scrubbed`.
     Scrub(GroupId),
-    /// The controller will never commit what the group asked for at this epoch.
+    /// The controller has refused for good the `Commit` that the group requested at this epoch.
     Refused(GroupId, Epoch),
-    /// The blade can be reached again, though the link to it may not have noticed.
+    /// The blade answers heartbeats again after a partition. The pipeline's link to it may still be stalled, so the
+    /// pipeline replaces that link if a ping on it is unanswered.
     Redial(Incarnation),
     /// A volume's group is to make all that it has sequenced durable. Answered by `Flushed`, with the same version.
     Flush(GroupId, Version),
@@ -40,20 +42,21 @@ pub(crate) enum Message {
     /// The group's copies have crashed, and this switch epoch has never served it. Answered by `Testimony`.
     Inquire(GroupId),
     Scrubbed(Scrubbed),
-    /// What a replica remembers of who wrote the group.
+    /// The mappings that have written to the group, according to a replica's retry table.
     Writers(GroupId, Vec<Touch>),
-    /// The group cannot go on from this epoch until the controller has committed this.
+    /// The group needs the controller to commit this change to its row, whose epoch is given, before it can continue.
     Commit(GroupId, Epoch, Commit),
     Report(PipelineId, Report),
 
     // Between pipelines.
     Requests(Arc<Batch<(Origin, Request)>>),
     Replies(Arc<Batch<(LinkId, Reply)>>),
-    /// This link of this pipeline has closed, so its waiting requests can go.
+    /// A port's link to the given pipeline has closed, so the receiver can drop the waiting requests that came in on
+    /// it.
     HungUp(PipelineId, LinkId),
 }
 
-/// The way back to the port that sent a request.
+/// The pipeline, link and port from which a request came. The reply is routed back by it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Origin {
     pub pipeline: PipelineId,
@@ -61,7 +64,7 @@ pub(crate) struct Origin {
     pub port: PortId,
 }
 
-/// How to reach one incarnation of one blade.
+/// The identity and address of one incarnation of a blade that holds a replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Holder {
     pub incarnation: Incarnation,
@@ -69,19 +72,21 @@ pub(crate) struct Holder {
     pub endpoint: Endpoint,
 }
 
-/// A group's row, with what a pipeline needs from the other tables.
+/// A mirror group's row, together with the data from other tables that a pipeline needs to serve the group.
 #[derive(Clone, Debug)]
 pub(crate) struct Assignment {
     pub row: GroupRow,
     pub version: Version,
-    /// The present lives of those members that are not dead. A restarted storage blade's differs from the row's.
+    /// The current incarnation of each member that is alive. For a storage blade that has restarted, this differs from
+    /// the incarnation in `row`.
     pub members: Vec<Holder>,
     pub rebuild_target: Option<Holder>,
-    /// The last mapping that can have used the group before this switch epoch.
+    /// The highest id of any mapping that could have used the group before this switch was promoted.
     pub inherited: MapId,
-    /// The supervisor has taken over, and waits to hear who wrote the group.
+    /// Whether the group should send [`Message::Writers`]. After a failover, the supervisor needs it to learn which
+    /// tasks wrote to the group.
     pub wants_writers: bool,
-    /// What the pipeline that has just released a volume's group knew of it.
+    /// For a volume's group that is moving between pipelines, the state that its previous pipeline handed over.
     pub memory: Option<Box<Memory>>,
 }
 
@@ -92,7 +97,7 @@ pub(crate) struct Testimony {
     pub ended: Vec<Told>,
 }
 
-/// A change of membership that a group asks for.
+/// A change to a group's membership, which the group asks the controller to commit.
 #[derive(Clone, Debug)]
 pub(crate) enum Commit {
     Whole { floor: Position, copied: u32 },
@@ -106,31 +111,32 @@ pub(crate) struct Exposed {
     pub vouched: Vec<MapId>,
 }
 
-/// For how long a member has owed some answer, and for how much of that it was late.
+/// How slowly one replica answered. `owing` is the time for which it had any request outstanding, and `late` is the
+/// part of that time in which a request was overdue.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lag {
     pub owing: Duration,
     pub late: Duration,
 }
 
-/// What a group has done between two reports.
+/// One group's traffic since its pipeline's previous [`Report`].
 #[derive(Clone, Debug)]
 pub(crate) struct Activity {
     pub group: GroupId,
-    /// The requests that it started.
+    /// The number of requests that the group started.
     pub requests: u64,
-    /// Each member's lag, if the group is a volume's and is not being rebuilt.
+    /// The lag of each member. It is reported only for a volume's group that is not being rebuilt.
     pub lags: Vec<(Incarnation, Lag)>,
 }
 
-/// A pipeline's state, sent a few times a second while it has work.
+/// The statistics that a pipeline sends to the supervisor a few times a second, for as long as it has work.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Report {
     pub counters: Counters,
     /// The groups that have had requests since the last report.
     pub requests: Vec<Activity>,
     pub blade_operations: Vec<(PartId, u64)>,
-    /// Blades that owe this pipeline an answer, and for how long it has been asking.
+    /// The blades that have not answered this pipeline's ping, each with how long the pipeline has waited.
     pub unanswered: Vec<(Incarnation, Duration)>,
     /// When each blade last sent this pipeline anything.
     pub heard: Vec<(Incarnation, Time)>,

@@ -14,7 +14,7 @@ use fatewire_wire::{Generation, MapId, SwitchEpoch, TaskId, Time};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-/// A row number of the task or the region table.
+/// The index of a row in the task table or the region table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Slot(pub usize);
 
@@ -32,17 +32,19 @@ impl Bits {
 
     fn words(&self, slots: impl IntoIterator<Item = Slot>) -> Vec<u64> {
         let mut words = vec![0; self.0.len()];
-        slots.into_iter().for_each(|Slot(slot)| words[slot / 64] |= 1 << (slot % 64));
+        for Slot(slot) in slots {
+            words[slot / 64] |= 1 << (slot % 64);
+        }
         words
     }
 
-    /// Sets these bits, and returns how many words that changed.
+    /// Sets the bits of `slots`, and returns the number of words that changed.
     pub fn add(&self, slots: impl IntoIterator<Item = Slot>) -> usize {
         let words = self.0.iter().zip(self.words(slots));
         words.filter(|(word, bits)| *bits != 0 && word.fetch_or(*bits, SeqCst) & bits != *bits).count()
     }
 
-    /// Leaves exactly these bits set, and returns how many words that changed.
+    /// Sets the bits of `slots` and clears all others. Returns the number of words that changed.
     pub fn replace(&self, slots: impl IntoIterator<Item = Slot>) -> usize {
         self.0.iter().zip(self.words(slots)).filter(|(word, bits)| word.swap(*bits, SeqCst) != *bits).count()
     }
@@ -52,14 +54,15 @@ impl Bits {
     }
 }
 
-/// A row of the admission table, with the id that it must still carry.
+/// A task's row in the admission table. Rows are reused, so the key is valid only while `Tables::admitted` has `id` at
+/// `slot`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TaskKey {
     pub id: TaskId,
     pub slot: Slot,
 }
 
-/// Whether a task's requests pass.
+/// What the switch does with a task's requests: it serves them, makes them wait, or refuses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
     Admitted,
@@ -67,20 +70,21 @@ pub(crate) enum Access {
     Fenced,
 }
 
-/// A row of the protection table.
+/// A region's row in the protection table, which has its state and its extents.
 pub(crate) struct RegionEntry {
     pub slot: Slot,
     pub row: ArcSwap<RegionRow>,
 }
 
-/// A row of the touch table, reserved when the region is mapped.
+/// A mapping's row in the touch table, which records whether the task has read or written the region. The row is
+/// allocated when the task maps the region.
 pub(crate) struct MappingEntry {
     pub task: TaskKey,
     pub region: Arc<RegionEntry>,
     pub dies_when_hurt: bool,
-    /// The mapping has ended. Pipelines that have cached the row look here.
+    /// Set when the mapping ends, so that pipelines which have cached this entry stop using it.
     pub gone: AtomicBool,
-    /// The generation in the upper half, and the edge's bits in the lowest byte.
+    /// The region's [`Generation`] in the upper 32 bits, and the mapping's [`Edge`] in the lowest byte.
     cell: AtomicU64,
 }
 
@@ -98,12 +102,13 @@ impl MappingEntry {
         unpack(self.cell.load(SeqCst))
     }
 
-    /// Drops the edge.
+    /// Clears the recorded reads and writes, because the region has entered a new `generation`.
     pub fn begin(&self, generation: Generation) {
         self.cell.store(u64::from(generation.0) << 32, SeqCst);
     }
 
-    /// Adds what one end of the edge remembers, unless that is from before the edge was dropped.
+    /// Merges in a touch that a processor or a blade reported after a failover. A touch from another generation is
+    /// ignored.
     pub fn restore(&self, touch: &Touch) {
         if touch.generation == self.edge().0 {
             self.cell.fetch_or(u64::from(touch.edge.0 & Edge::TOUCHED.0), SeqCst);
@@ -111,12 +116,13 @@ impl MappingEntry {
     }
 }
 
-/// The rows that pipelines look up by id, once each.
+/// Finds rows by id. It is behind a lock, so each pipeline caches the mappings that it has looked up.
 #[derive(Default)]
 pub(crate) struct Index {
     pub tasks: Map<TaskId, TaskKey>,
     pub mappings: Map<MapId, Arc<MappingEntry>>,
-    /// An id up to this one that is absent has gone for good. A greater one may be on its way.
+    /// Every live row with an id up to this one is loaded, so such an id that is absent will never appear. The row of a
+    /// greater id may still arrive.
     pub complete_through: u64,
 }
 
@@ -126,24 +132,26 @@ pub struct Tables {
     switch_epoch: AtomicU32,
     lease: AtomicU64,
     stamp: AtomicU64,
-    /// Until this time, a large domain's tasks need the cores to freeze and to hear their notices.
+    /// Pipelines do not busy-poll before this time, because the tasks of a large domain need the cores to freeze and to
+    /// receive their notices.
     polling_resumes: AtomicU64,
     rebuilds_resume: AtomicU64,
     index: RwLock<Index>,
-    /// What the supervisor knows to be wrong, and whose fault that is.
+    /// The supervisor's description of what is wrong and which part is at fault. See [`Tables::explain`].
     pub(crate) diagnosis: ArcSwapOption<String>,
-    /// The allow-list: the task that each row admits. Ids are never reused, so a fence takes no room.
+    /// The id of the task that each row admits. Task ids are never reused, so a task stays fenced after its row is
+    /// freed.
     pub(crate) admitted: Box<[AtomicU64]>,
     pub(crate) held_tasks: Bits,
     pub(crate) fenced_tasks: Bits,
-    /// Regions that are about to break.
+    /// The regions that will be lost or tainted if the pending declaration commits.
     pub(crate) held_regions: Bits,
     /// Regions with a copy on a blade that is about to be declared dead.
     pub(crate) hurt_regions: Bits,
 }
 
 impl Tables {
-    /// Empty tables of these sizes, for a switch that is not active.
+    /// Creates empty tables of the given sizes. The switch serves nothing until it is promoted and has a lease.
     pub fn new(sizes: TableSizes) -> Arc<Self> {
         Arc::new(Self {
             sizes,
@@ -170,12 +178,12 @@ impl Tables {
         self.index.write().expect("a panic ends the process")
     }
 
-    /// The reason why a request waits, with what the supervisor knows of the cause.
+    /// Returns `reason`, which says why a request waits, followed by the supervisor's diagnosis if there is one.
     pub fn explain(&self, reason: &str) -> String {
         self.diagnosis.load().as_ref().map_or_else(|| reason.to_owned(), |diagnosis| format!("{reason}; {diagnosis}"))
     }
 
-    /// This switch's switch epoch, once it has been promoted.
+    /// The epoch in which this switch is active, or `None` on a standby.
     pub(crate) fn switch_epoch(&self) -> Option<SwitchEpoch> {
         Some(SwitchEpoch(self.switch_epoch.load(SeqCst))).filter(|switch_epoch| switch_epoch.0 != 0)
     }
@@ -200,7 +208,7 @@ impl Tables {
         self.polling_resumes.store(until.0, SeqCst);
     }
 
-    /// No rebuild starts a chunk before this.
+    /// The time before which no rebuild may start to copy a chunk.
     pub(crate) fn rebuilds_resume(&self) -> Time {
         Time(self.rebuilds_resume.load(SeqCst))
     }
@@ -209,7 +217,7 @@ impl Tables {
         self.rebuilds_resume.store(until.0, SeqCst);
     }
 
-    /// Rises whenever a request that had to wait might now pass.
+    /// A counter that [`Tables::changed`] increments whenever a waiting request might now pass. Pipelines poll it.
     pub(crate) fn stamp(&self) -> u64 {
         self.stamp.load(SeqCst)
     }
@@ -219,7 +227,9 @@ impl Tables {
     }
 
     pub(crate) fn access(&self, task: TaskKey) -> Access {
-        // The supervisor clears each of these marks only after setting the next, so no task slips between two of them.
+        // The supervisor sets the fence bit before it clears the hold bit, and clears `admitted` before it clears the
+        // fence bit. Reading the three in this order means that a task on its way from held to fenced is never seen as
+        // admitted.
         let held = self.held_tasks.get(task.slot);
         if self.fenced_tasks.get(task.slot) || self.admitted[task.slot.0].load(SeqCst) != task.id.0 {
             Access::Fenced
@@ -230,7 +240,8 @@ impl Tables {
         }
     }
 
-    /// Whether a hold stops requests through this mapping. A hurt region stops only those whom a touch would kill.
+    /// Whether a hold or a fence blocks requests through `mapping`. A hurt region, which is about to lose one of its
+    /// copies, blocks only the mappings with `dies_when_hurt`.
     pub(crate) fn holds(&self, mapping: &MappingEntry) -> bool {
         let region = mapping.region.slot;
         self.held_regions.get(region)
@@ -238,7 +249,8 @@ impl Tables {
             || self.access(mapping.task) != Access::Admitted
     }
 
-    /// Records a touch, and returns its generation. `None` means that a hold raced it, and the request must wait.
+    /// Records that a task is about to read or write through `mapping`, and returns the region's generation. Returns
+    /// `None` if a hold was set concurrently, in which case the request must wait.
     pub(crate) fn touch(&self, mapping: &MappingEntry, edge: Edge) -> Option<Generation> {
         let (generation, known) = mapping.edge();
         if known | edge == known {
@@ -263,7 +275,8 @@ mod tests {
         let region = Arc::new(RegionEntry { slot: Slot(0), row: ArcSwap::from_pointee(row) });
         let mapping = |slot| MappingEntry::new(TaskKey { id: TaskId(0), slot: Slot(slot) }, region.clone(), false);
         let mappings: Vec<_> = (0..ROWS as usize).map(mapping).collect();
-        // The two threads walk the rows in opposite directions, so each wins some and they meet in between.
+        // The two threads walk the rows in opposite directions, so each is first on some rows, and they race where they
+        // meet.
         let start = Barrier::new(2);
         let (passed, seen) = std::thread::scope(|scope| {
             let pipeline = scope.spawn(|| {

@@ -1,24 +1,24 @@
-//! How much of a `run` task's memory may be local.
+//! The cap on how much of a `run` task's memory may stay on its processor blade.
 
 use serde::{Deserialize, Serialize};
 
-/// The least cap. One instruction can need several pages at once, in each of many threads.
+/// The smallest cap allowed. One instruction can need several pages at once, and so can each of many threads.
 pub const CAP_BYTES_MIN: u64 = 1 << 20;
 
-/// What a task with an automatic cap begins with.
+/// The initial size of an automatic cap.
 const AUTO_FIRST_BYTES: u64 = 64 << 20;
 
 /// The value of `--local`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cap {
-    /// This many bytes.
+    /// A cap of this many bytes.
     Fixed(u64),
-    /// As little as keeps the task stalled for at most this share of the time.
+    /// A cap that the pager adjusts, to the smallest size at which the task stalls for at most this share of the time.
     Auto(Share),
 }
 
 impl Cap {
-    /// The bytes with which a new task is admitted.
+    /// The size of the cap when the task is admitted.
     pub fn first_bytes(self) -> u64 {
         match self {
             Self::Fixed(bytes) => bytes,
@@ -26,7 +26,7 @@ impl Cap {
         }
     }
 
-    /// The budget of an automatic cap.
+    /// The share of time for which the task may stall, if the cap is automatic.
     pub fn stall_budget(self) -> Option<Share> {
         match self {
             Self::Fixed(_) => None,
@@ -53,12 +53,12 @@ impl Share {
         Self(u32::try_from(parts).unwrap_or(u32::MAX).min(Self::WHOLE))
     }
 
-    /// It in parts per million.
+    /// The share in parts per million.
     pub fn ppm(self) -> u64 {
         self.0.into()
     }
 
-    /// It as a number from 0 to 1.
+    /// The share as a number from 0 to 1.
     pub fn fraction(self) -> f64 {
         f64::from(self.0) / f64::from(Self::WHOLE)
     }

@@ -1,7 +1,9 @@
-//! Derived output: the rows that tie a finished task's output to work that is still unfinished.
+//! The rows that track derived output. If a finished task depended on a region that can still be tainted, the regions
+//! that it wrote are *derived* from that region, and are tainted with it.
 //!
-//! Only the switch knows who has read and written what. So a step that could make or end a link is first recorded as
-//! [`Pending`]. The switch answers with a [`Survey`] of the edges, and the controller then completes the step.
+//! Only the switch knows which task has read or written which region. So the controller first records a step that could
+//! create or remove a [`Link`] as [`Pending`]. The switch replies with a [`Survey`] of the edges, and the controller
+//! then completes the step.
 
 use crate::domain::Touch;
 use crate::view::View;
@@ -9,37 +11,39 @@ use crate::{MapId, RegionId, TaskId, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// One region is derived from another, and is tainted whenever that one is.
+/// Records that `derived` is derived from `source`, and is tainted whenever `source` is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Link {
-    /// The region that was open when a task that depended on it ended.
+    /// A region that could still be tainted when a task that depended on it ended.
     pub source: RegionId,
-    /// The region that this task had written.
+    /// A region that the same task had written.
     pub derived: RegionId,
 }
 
-/// A step that waits for the switch's survey.
+/// A step that the controller completes when it gets the switch's next [`Survey`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pending {
-    /// This task ends cleanly. Until then it counts as running, and can still fail.
+    /// This task is ending cleanly. Until the step completes, it counts as running and can still fail.
     End(TaskId),
-    /// This mapping ends.
+    /// This mapping is being removed.
     Unmap(MapId),
-    /// A `reset` or a deletion ended links after this version, so regions further down may no longer be open.
+    /// A `reset` or a deletion removed links after this version. Regions further down the chain may now be safe from
+    /// taint, so their links must be checked again.
     Recheck(Version),
 }
 
-/// What the switch knew at one moment, after it had seen some pending steps.
+/// A snapshot of the switch's edges, taken after the switch had seen the listed steps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    /// Every step that was pending then.
+    /// The pending steps that this survey answers.
     pub steps: Vec<Pending>,
     /// The edges of the taintable regions that are sources of links, or that the ending tasks map.
     pub touches: Vec<Touch>,
 }
 
 impl Survey {
-    /// Surveys the pending steps of `view`. `touch` tells what was done through a mapping, if anything was.
+    /// Takes a survey for the pending steps of `view`. `touch` returns what was done through a mapping, or `None` if
+    /// nothing was.
     pub fn of(view: &View, touch: impl Fn(MapId) -> Option<Touch>) -> Self {
         let taintable = || view.mappings.iter().filter(|(_, row)| row.rule.taints);
         let of_ending =

@@ -1,4 +1,8 @@
-//! Who dies together: the one fixpoint behind holds, declarations, `what-if` and `why`.
+//! Computes a failure domain: all the tasks that fail, and all the regions that break, as a result of some initial
+//! deaths.
+//!
+//! The switch's holds, the controller's declarations, and the `what-if` and `why` commands all use this one
+//! computation.
 
 use crate::view::{MappingRow, RegionState, TaskRow, TaskState, View};
 use crate::*;
@@ -6,23 +10,24 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{BitOr, Range};
 
-/// What a task has done with a region, as a set of bits.
+/// What a task has done with a region through one mapping, as a set of bits. It labels an edge in the graph of tasks
+/// and regions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edge(pub u8);
 
 impl Edge {
-    /// Nothing.
+    /// The task has neither read nor written the region.
     pub const NONE: Self = Self(0);
-    /// The switch returned its data.
+    /// The switch has admitted a read or a probe.
     pub const READ: Self = Self(1);
-    /// The switch admitted a write or a discard.
+    /// The switch has admitted a write or a discard.
     pub const WROTE: Self = Self(2);
-    /// Either of those.
+    /// Both [`Edge::READ`] and [`Edge::WROTE`]. As a mask for [`Edge::meets`], it matches either.
     pub const TOUCHED: Self = Self(3);
-    /// True of every mapping.
+    /// The task maps the region. This holds for every mapping, so the bit is never recorded.
     pub const MAPPED: Self = Self(4);
 
-    /// Whether the two have a bit in common.
+    /// Whether `self` and `other` have a bit in common.
     pub fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
@@ -36,93 +41,96 @@ impl BitOr for Edge {
     }
 }
 
-/// One end's memory of an edge.
+/// A record of what a task has done through one mapping, as kept by the switch, a processor or a blade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Touch {
     /// The mapping.
     pub mapping: MapId,
-    /// It counts only while the region is in this generation.
+    /// The generation of the region at the time. The record is void once the region is in another generation.
     pub generation: Generation,
     /// What the task did.
     pub edge: Edge,
 }
 
-/// Why a part is held to be dead.
+/// The reason why a part is considered dead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Verdict {
-    /// Its link closed.
+    /// The part's link closed, or a dial to it was refused.
     #[error("its link closed")]
     LinkClosed,
-    /// It said nothing for its silence timeout.
+    /// The part sent nothing for the whole of its silence timeout.
     #[error("it went silent")]
     Silent,
     /// A new process joined under its name.
     #[error("it was restarted")]
     Restarted,
-    /// `declare-dead`.
+    /// The operator ran `fatewire declare-dead`.
     #[error("the operator declared it dead")]
     Operator,
-    /// It reported that it cannot go on.
+    /// The part reported its own failure, with this reason.
     #[error("{0}")]
     Failed(String),
 }
 
-/// The link in the chain that led to a task's failure.
+/// The immediate cause of a task's failure.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Cause {
-    /// It crashed, in this way.
+    /// The task crashed, as the text describes.
     Crashed(String),
-    /// It passed its tenant's quota, or the rack is full, as this text says.
+    /// The task exceeded its tenant's quota, or the rack is full. The text says which.
     Quota(String),
     /// This volume may have lost writes that had been acknowledged but not flushed.
     LostWrites(RegionId),
-    /// Its processor blade died.
+    /// The task's processor blade died.
     Processor(PartId),
-    /// It depends on this region, which broke.
+    /// The task depends on this region, which broke.
     Broken(RegionId),
-    /// It depends on this region, which had a copy on this dead blade.
+    /// The task depends on this region, which had a copy on this dead blade.
     Hurt(RegionId, PartId),
-    /// This task of its declared group failed.
+    /// This other task, which is in the same task group, failed.
     TaskGroup(TaskId),
-    /// It ended in this way, which its class counts as a failure.
+    /// The task ended as the text describes, and its class counts that as a failure.
     Error(String),
-    /// It uses the file system of this mount, which failed or was stopped with its processor blade.
+    /// The task uses a file system that this other task serves. That mount failed, or was stopped with its processor
+    /// blade.
     Mount(TaskId),
 }
 
 /// Why a region broke.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Break {
-    /// The last copies of one of its extents were on these blades.
+    /// The last copies of one of the region's extents were on these dead blades.
     Lost(Vec<PartId>),
-    /// This failed task had written it.
+    /// This failed task had written to the region.
     Tainted(TaskId),
-    /// It is derived from this region, which was tainted.
+    /// The region is derived from this other region, which was tainted.
     Derived(RegionId),
 }
 
-/// The deaths that a domain grows from.
+/// The initial deaths from which a [`Domain`] is computed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seeds {
-    /// Dead parts. An incarnation that has been declared already counts for nothing.
+    /// The dead parts. An incarnation that has already been declared dead is ignored.
     pub parts: BTreeMap<Incarnation, Verdict>,
-    /// Tasks that failed by themselves.
+    /// The tasks that failed for reasons of their own, and not as a result of another seed.
     pub tasks: BTreeMap<TaskId, Cause>,
 }
 
-/// All that the specification ends. Following the causes leads back to a seed by a shortest chain.
+/// Everything that fails as a result of some [`Seeds`], under the rules of the fate specification. Following the causes
+/// from any entry leads back to a seed by a shortest chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Domain {
-    /// Regions with a copy on a dead blade.
+    /// The regions that had a copy on a dead blade, each with that blade.
     pub hurt: BTreeMap<RegionId, PartId>,
-    /// Regions that break now.
+    /// The regions that become lost or tainted.
     pub broken: BTreeMap<RegionId, Break>,
-    /// Tasks that fail now.
+    /// The tasks that fail, not counting those that had failed already.
     pub failed: BTreeMap<TaskId, Cause>,
 }
 
 impl Domain {
-    /// Computes the domain of `seeds`. `edge` tells what was done through a mapping, and is asked only where it matters.
+    /// Computes the domain of `seeds`. `edge` returns what was done through a mapping, and is called only for mappings
+    /// that can affect the result.
     pub fn of(view: &View, seeds: &Seeds, edge: impl FnMut(MapId, &MappingRow) -> Edge) -> Self {
         let mut search = Search::new(view, edge);
         let dead =
@@ -147,9 +155,9 @@ impl Domain {
         search.run()
     }
 
-    /// Whether holding this domain also holds all of `other`.
+    /// Whether this domain includes every task and region of `other`. The causes are not compared.
     pub fn covers(&self, other: &Self) -> bool {
-        /// One walk along both, which are in order.
+        /// Whether `whole` has every key of `part`. Both maps are sorted, so one pass is enough.
         fn has_keys<K: Ord, V>(whole: &BTreeMap<K, V>, part: &BTreeMap<K, V>) -> bool {
             let mut keys = whole.keys();
             part.keys().all(|wanted| keys.find(|key| *key >= wanted) == Some(wanted))
@@ -166,7 +174,7 @@ enum Step {
     Taint(RegionId),
 }
 
-/// What the walk needs of a task.
+/// The state of one task during the search.
 struct Member {
     id: TaskId,
     task_group: Option<TaskGroupId>,
@@ -174,28 +182,28 @@ struct Member {
     cause: Option<Cause>,
 }
 
-/// A breadth-first walk over the edges.
+/// A breadth-first search from the seeds over the graph of tasks and regions.
 ///
-/// It copies the rows into arrays in one pass, because thousands of look-ups in cold trees would take most of its time.
+/// It first copies the rows into arrays, because thousands of look-ups in uncached B-trees would take most of its time.
 struct Search<'a, F> {
     view: &'a View,
     edge: F,
-    /// In id order.
+    /// Every task, in id order.
     tasks: Vec<Member>,
-    /// The mappings that can taint.
+    /// `by_task` has the mappings that can taint, sorted by task. `by_region` has all mappings, sorted by region.
     by_task: Vec<(MapId, MappingRow)>,
     by_region: Vec<(MapId, MappingRow)>,
     task_groups: BTreeMap<TaskGroupId, Vec<TaskId>>,
     /// The tasks that use each mount.
     users: BTreeMap<TaskId, Vec<TaskId>>,
-    /// Regions that taint has reached. One that is lost as well still passes it on.
+    /// The regions that taint has reached. A region that is also lost still passes taint to those derived from it.
     tainted: BTreeSet<RegionId>,
     queue: VecDeque<Step>,
-    /// All but its tasks, until the walk ends.
+    /// The result so far. Its `failed` tasks are filled in from `tasks` when the search ends.
     domain: Domain,
 }
 
-/// Where the mappings with this key are, among some that are sorted by it.
+/// Returns the range of `mappings` whose `key` equals `wanted`. They must be sorted by `key`.
 fn span<K: Ord>(mappings: &[(MapId, MappingRow)], key: impl Fn(&MappingRow) -> K, wanted: K) -> Range<usize> {
     let first = mappings.partition_point(|(_, row)| key(row) < wanted);
     first..first + mappings[first..].iter().take_while(|(_, row)| key(row) == wanted).count()
@@ -292,7 +300,9 @@ impl<'a, F: FnMut(MapId, &MappingRow) -> Edge> Search<'a, F> {
                 Step::Task(task) => self.spread_from(task),
                 Step::Region(region) => self.fail_dependents(region, &Cause::Broken(region)),
                 Step::Taint(source) => {
-                    self.view.derived_from(source).for_each(|derived| self.taint(derived, Break::Derived(source)));
+                    for derived in self.view.derived_from(source) {
+                        self.taint(derived, Break::Derived(source));
+                    }
                 }
             }
         }

@@ -1,31 +1,34 @@
-//! The slower fabric that a rack emulates for its pages.
+//! The settings with which a rack emulates a slower network fabric for its page traffic.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-/// The most latency in one setting. A request meets three settings at most, and must not look like a silent blade.
+/// The highest latency in one setting. Up to three settings add up on one request, and their sum must not make a blade
+/// look silent.
 pub const LATENCY_MAX: Duration = Duration::from_millis(500);
 
-/// The least bandwidth, in bytes a second. A rebuild's chunk must still cross a link in well under a second.
+/// The lowest bandwidth in one setting, in bytes a second. A rebuild's chunk must still cross a link in well under a
+/// second.
 pub const BANDWIDTH_MIN: u64 = 1_000_000;
 
-/// How slow a link is.
+/// The emulated latency and bandwidth of one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setting {
     /// The time that is added to each round trip.
     pub latency_ns: u64,
-    /// The most that passes in each direction.
+    /// The bandwidth limit in each direction.
     pub bandwidth_bytes_per_s: Option<u64>,
 }
 
-/// A rack's settings. Along a request's path, latencies add up and the lowest bandwidth holds.
+/// A rack's settings. Along a request's path, the latencies add up and the lowest bandwidth applies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fabric {
-    /// Its latency is added once to each request of a task, and its bandwidth is that of each blade's link.
+    /// The setting for the whole rack. Its latency is added once to each request of a task, and its bandwidth limits
+    /// each blade's link.
     pub all: Setting,
-    /// The links of single processor, memory and storage blades.
+    /// The settings for the links of individual processor, memory and storage blades, by name.
     pub parts: BTreeMap<String, Setting>,
 }
 
@@ -46,20 +49,20 @@ pub enum FabricChange {
 }
 
 impl Setting {
-    /// Whether it slows anything.
+    /// Whether the setting adds latency or limits bandwidth.
     pub fn is_set(&self) -> bool {
         *self != Self::default()
     }
 }
 
 impl Fabric {
-    /// Whether it slows anything.
+    /// Whether any setting adds latency or limits bandwidth.
     pub fn is_set(&self) -> bool {
         self.all.is_set() || !self.parts.is_empty()
     }
 }
 
-/// A number of millions or billions, to two decimal places.
+/// Formats `number` with the prefix M or G, to two decimal places.
 fn with_prefix(number: f64) -> String {
     let (unit, prefix) = if number < 1e9 { (1e6, 'M') } else { (1e9, 'G') };
     format!("{}{prefix}", (number / unit * 100.0).round() / 100.0)

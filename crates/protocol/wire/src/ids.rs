@@ -25,17 +25,17 @@ ids! {
     RackId(u16);
     /// A part of one rack. It stays the same across restarts.
     PartId(u16);
-    /// Which incarnation of a part, or which configuration of a mirror group. It starts at 1.
+    /// Numbers the incarnations of a part, or the configurations of a mirror group. It starts at 1.
     Epoch(u32);
-    /// Which switch epoch of a rack's active switch. It rises with every promotion.
+    /// Numbers the periods in which one switch is active in a rack. It rises with every promotion.
     SwitchEpoch(u32);
-    /// A point in a rack's committed history.
+    /// The version of a rack's committed state. It rises with every change to the rows.
     Version(u64);
-    /// A tenant, for parts that share something out and never see its name.
+    /// A hash of a tenant's name, for the parts that share resources among tenants without knowing their names.
     TenantId(u64);
-    /// What dies as one.
+    /// A task: a program with all its processes and threads, which fails as a unit.
     TaskId(u64);
-    /// A detached task, across its restarts.
+    /// A service: a detached task, which keeps this id across its restarts.
     ServiceId(u64);
     /// A declared group of tasks, which fail together.
     TaskGroupId(u64);
@@ -45,22 +45,23 @@ ids! {
     MapId(u64);
     /// A mirror group: one extent of a region, and the blades that hold it.
     GroupId(u64);
-    /// A switch thread, which alone sequences the groups that it owns.
+    /// A pipeline: one thread of the switch. It alone orders the requests of the mirror groups that it owns.
     PipelineId(u16);
-    /// How many times a region's edges have been dropped. A touch counts only in its own generation.
+    /// Counts the times that a region's recorded reads and writes were cleared, as by `untaint` or `reset`. A touch
+    /// counts only in the generation in which it was made.
     Generation(u32);
-    /// A random number that tells one run of a part's process from every other.
+    /// A random number that distinguishes one run of a part's process from every other run.
     Boot(u64);
 }
 
 impl TenantId {
-    /// The id of the tenant with this name. It is stored, so the hash may not change.
+    /// Returns the id of the tenant called `name`. These ids are stored, so the hash function must never change.
     pub fn of(name: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
     }
 }
 
-/// One incarnation of one part.
+/// One incarnation of a part, which lasts from its join until it is declared dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The part.
@@ -69,20 +70,22 @@ pub struct Incarnation {
     pub epoch: Epoch,
 }
 
-/// One thread's path from a task to the switch.
+/// A port: the request queue through which one thread of a task reaches the switch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PortId {
     /// The task that owns the port.
     pub task: TaskId,
-    /// Below [`crate::page::PORTS_PER_TASK_MAX`]. A port that takes over an index carries on its serials.
+    /// The port's number within its task, below [`crate::page::PORTS_PER_TASK_MAX`]. A new port that reuses an index
+    /// continues the serial numbers of the previous one.
     pub index: u16,
 }
 
-/// How far a copy of a mirror group has come. Later positions compare greater.
+/// The position of a replica in its mirror group's sequence of writes. Later positions compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
-    /// Rises whenever a volume's history may have forked. Zero marks a copy that is empty or not yet whole.
+    /// A number that rises whenever a volume's history may have diverged. It is zero for a replica that is empty or
+    /// still being rebuilt.
     pub term: u64,
-    /// The last write applied.
+    /// The sequence number of the last write that the replica has applied.
     pub seq: u64,
 }

@@ -1,6 +1,7 @@
-//! The vocabulary that Fatewire's parts share: ids, frames, rows, commands, and the shape of a state machine.
+//! The types that Fatewire's parts share: ids, frames, the controller's rows and commands, and the [`Machine`] trait
+//! that every part implements.
 //!
-//! Nothing here touches a socket, a thread or a clock.
+//! Nothing in this crate uses a socket, a thread or a clock.
 
 pub mod blade;
 pub mod cap;
@@ -33,7 +34,7 @@ pub use time::{Time, Timing};
 /// The version of every message in this crate. Handshakes refuse any other.
 pub const PROTOCOL_VERSION: u16 = 2;
 
-/// A peer speaks this other version of the protocol.
+/// The error for a peer that uses a different protocol version, which is the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "protocol versions {0} and {PROTOCOL_VERSION} cannot be mixed; install one release on every host, \
@@ -44,7 +45,7 @@ pub struct OtherVersion(pub u16);
 /// Bytes in a page.
 pub const PAGE_SIZE: usize = 4096;
 
-/// Pages in the largest extent (16 GiB), which keeps a mirror group quick to rebuild.
+/// The most pages in one extent (16 GiB). The limit keeps a mirror group quick to rebuild.
 pub const EXTENT_PAGES_MAX: u32 = 1 << 22;
 
 /// One page of data.

@@ -1,99 +1,106 @@
-//! Messages on a switch's control lane: with processor blades, with the other switch, and with whoever asks.
+//! The messages that a switch's control lane exchanges with processor blades, with the other switch, and with
+//! controller replicas and operators.
 
 use crate::domain::{Domain, Seeds, Touch};
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// To a switch's control lane. The first message on a link says what the link is for.
+/// A message to a switch's control lane. The first message on a link determines what the link is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum ToSwitch {
-    /// A processor blade reports to the switch of switch epoch `switch`, on every new link. Before it collects `touches`,
-    /// it makes its tasks' ports refuse answers from any other switch epoch. A switch that has yet to hear of that
-    /// switch epoch or that incarnation closes the link, and the processor dials again within milliseconds.
+    /// A processor blade's first message on each link to the switch of epoch `switch`. Before the processor collects
+    /// `touches`, it makes its tasks' ports refuse answers from any other epoch. A switch that does not know that epoch
+    /// or that incarnation yet closes the link, and the processor dials again within milliseconds.
     Report { processor: Incarnation, switch: SwitchEpoch, touches: Vec<Touch> },
-    /// A processor's heartbeat: the time on its own clock, and that of the last heartbeat that a lease has answered.
+    /// A processor's heartbeat. It has the current time on the processor's clock, and the time of the last heartbeat
+    /// for which the processor has received a lease.
     Beat(Time, Time),
-    /// The tasks of the [`ToProcessor::Hold`] with this serial are gated and frozen.
+    /// The processor confirms that the tasks of the [`ToProcessor::Hold`] with this serial get no more answers, and
+    /// that their programs are frozen.
     Held(u64),
     /// The active switch asks the standby for a lease. While the standby is slow to grant, the replicas relay this too.
     Renew(Renewal),
-    /// The standby echoes a request that it grants.
+    /// The standby grants a lease, and echoes the epoch and the time of the request.
     Grant { switch: SwitchEpoch, asked: Time },
-    /// The standby answers a [`Renewal`] of this switch epoch that was relayed or reports trouble, by the way that it came.
-    /// It has no opinion until it has had time to ask every part.
+    /// The standby's answer to a [`Renewal`] that was relayed or that reports trouble. It travels by the same route as
+    /// the renewal. The opinion is `None` until the standby has had time to ping every part.
     Opinion(SwitchEpoch, Option<Opinion>),
-    /// From the standby. It is echoed, after which the link only shows when the active switch dies.
+    /// Opens a liveness link from the standby. The active switch echoes the message. After that the link carries
+    /// nothing, and its closing shows that the active switch has died.
     LivenessLink,
-    /// From a controller replica or an operator. Answered with an [`Answer`].
+    /// A question from a controller replica or an operator, to which the switch replies with an [`Answer`].
     Ask(Question),
 }
 
 /// The active switch's request for a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
-    /// Its switch epoch.
+    /// The epoch of the active switch.
     pub switch: SwitchEpoch,
-    /// The time on its clock.
+    /// The time of the request on the active switch's clock. The lease is measured from it.
     pub asked: Time,
-    /// How it is doing.
+    /// The active switch's assessment of its own connectivity.
     pub condition: Condition,
-    /// How many blades and processors it does not hear.
+    /// The number of blades and processors that the active switch does not hear.
     pub unheard: usize,
 }
 
-/// How the active switch is doing.
+/// The active switch's assessment of its own connectivity, which it reports to the standby.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
-    /// It hears every part, and its renewals come in time.
+    /// The switch hears every part, and its grants arrive in time.
     Well,
-    /// Some part has gone quiet, and it wants the standby's opinion.
+    /// Some part has gone quiet, and the switch wants the standby's [`Opinion`].
     InDoubt,
-    /// Its renewals come late or not at all, so a standby should take over if its own would come in time and it hears as much.
+    /// The switch's grants are late or missing. The standby should take over if its own would arrive in time, and if it
+    /// hears as many parts.
     Slow,
-    /// The standby hears more than it does, and should take over.
+    /// The standby would lose less than the active switch by declaring the parts that it does not hear, and should take
+    /// over.
     CutOff,
 }
 
-/// What the standby hears.
+/// The standby's report of its own connectivity.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opinion {
     /// The time of the [`Renewal`] that this answers.
     pub asked: Time,
-    /// The blades and processors that answer its heartbeats.
+    /// The blades and processors that answer the standby's heartbeats.
     pub heard: Vec<Incarnation>,
-    /// A controller majority answers it quickly enough for a lease.
+    /// Whether a controller majority answers the standby quickly enough for it to keep a lease.
     pub can_serve: bool,
 }
 
-/// From the active switch to a processor blade.
+/// A message from the active switch to a processor blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum ToProcessor {
     /// `run` tasks may run until `asked + length` on the processor's clock.
     Lease { asked: Time, length: Duration },
-    /// Exactly these tasks are held now; a task that an earlier hold named, from any switch, and that has had no
-    /// notice, carries on. A task may be named before its processor has heard of its admission.
+    /// The complete set of held tasks on this processor. A task that any switch held earlier resumes if it is not
+    /// listed and has had no notice. The list may name a task whose admission the processor has not heard of yet.
     Hold { serial: u64, tasks: Vec<TaskId> },
-    /// These tasks have been declared dead, each for the reason given. Sent again on each new link until confirmed.
+    /// These tasks have been declared dead, each for the reason given. The switch resends a notice on each new link,
+    /// for as long as the task has a row.
     Notice(Vec<(TaskId, String)>),
-    /// A region that these surviving tasks map has broken, as the text says.
+    /// Advises these surviving tasks that a region which they map has broken. The text says how.
     Advise { tasks: Vec<TaskId>, text: String },
     /// This incarnation of the processor has been declared dead.
     Fenced,
 }
 
-/// What can be asked of a switch.
+/// A question to a switch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
-    /// Its health, tables and counters.
+    /// Asks for the switch's [`Health`].
     Health,
-    /// The domain that these deaths would have now.
+    /// Asks for the domain that these deaths would have if they happened now.
     WhatIf(Seeds),
-    /// Every mapping that has been touched.
+    /// Asks for every mapping through which a task has read or written.
     Touches,
-    /// Compares the copies of every group.
+    /// Asks the switch to compare the copies of every mirror group.
     Scrub,
 }
 
@@ -108,30 +115,30 @@ pub enum Answer {
     Touches(Vec<Touch>),
     /// To [`Question::Scrub`].
     Scrub(Vec<Scrubbed>),
-    /// Only the active switch knows, and only once it has taken over.
+    /// The switch is a standby, and only the active switch can answer this question.
     NotActive,
 }
 
-/// What a switch knows and the controller does not.
+/// A switch's current state and statistics, which the controller's rows do not contain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
-    /// The rows that it has.
+    /// The version of the rows that the switch has received.
     pub version: Version,
-    /// It is active and holds a lease.
+    /// Whether the switch is active and holds a lease.
     pub serving: bool,
-    /// What is wrong with its lease or its links, and which part is at fault, if that is known.
+    /// A description of any problem with the switch's lease or links. It names the part at fault, if that is known.
     pub trouble: Option<String>,
-    /// Parts that have gone quiet or are held.
+    /// The parts that have gone quiet, or whose declaration is pending.
     pub suspects: Vec<PartId>,
     /// Tasks that are held.
     pub held: Vec<TaskId>,
-    /// Groups whose requests have been waiting, and why.
+    /// The groups whose requests have been waiting, each with the reason.
     pub stalled: Vec<(GroupId, String)>,
-    /// Groups being rebuilt, with the pages of the extent that are done.
+    /// The groups being rebuilt, each with the number of its extent's pages that are done.
     pub rebuilding: Vec<(GroupId, u32)>,
-    /// Table entries changed so far.
+    /// The number of table entries that the switch has changed so far.
     pub table_updates: u64,
-    /// Table entries that wait for their turn.
+    /// The number of table updates that are waiting for the rate limiter.
     pub table_backlog: u64,
     /// Each pipeline's counters.
     pub pipelines: Vec<Counters>,
@@ -150,7 +157,7 @@ pub struct Counters {
     pub flushes: u64,
     /// Requests passed to the pipeline that owns their group.
     pub crossed: u64,
-    /// Writes that came again and were not applied again.
+    /// Resent writes that had already been applied, and were not applied again.
     pub duplicates: u64,
     /// Requests answered with an error.
     pub refused: u64,
@@ -165,11 +172,11 @@ pub struct Counters {
 pub struct Scrubbed {
     /// The group.
     pub group: GroupId,
-    /// The copies that were compared. Zero if the group could not be read to its end.
+    /// The number of copies that were compared. It is zero if the group could not be read to its end.
     pub copies: u8,
     /// Pages that hold data.
     pub pages: u64,
-    /// Pages on which readable copies differ, or of which no copy is readable.
+    /// The number of pages whose readable copies differ, or that have no readable copy.
     pub differing: u64,
     /// Pages that failed their checksum on one copy and were rewritten from another.
     pub repaired: u64,

@@ -1,4 +1,4 @@
-//! The small pieces of logic in this crate. The domain fixpoint is held against an independent oracle in the simulator.
+//! Unit tests of this crate. The computation of domains is tested in the simulator, against an independent oracle.
 
 use crate::blade::{Apply, Inbound, Outbound, Tag};
 use crate::page::{Op, Reply, Request};
@@ -131,7 +131,7 @@ fn parsers_refuse_or_accept_random_frames_without_a_panic() {
         state ^= state << 13;
         state ^= state >> 7;
         state ^= state << 17;
-        // Small bytes are tags and lengths, so they get furthest.
+        // Favour small bytes. They are valid tags and lengths, so such frames get furthest into a parser.
         state.to_le_bytes()[1] >> (state % 8)
     };
     for _ in 0..100_000 {

@@ -1,9 +1,10 @@
-//! What a task's pager publishes: where the task's memory is, and what paging costs it.
+//! The statistics that a task's pager publishes: where the task's memory is, and how long the task waits for paging.
 
 use crate::cap::Share;
 use serde::{Deserialize, Serialize};
 
-/// A task's local memory, by the reason for which it is local. The first four and the last take room within the cap.
+/// A task's local memory, broken down by the reason why it is local. All fields but `locked_bytes` and
+/// `unpaged_process_bytes` count against the cap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LocalMemory {
     /// Pages that the pager may evict.
@@ -23,7 +24,7 @@ pub struct LocalMemory {
 }
 
 impl LocalMemory {
-    /// Each reason's name, with its bytes.
+    /// Returns the name of each reason, with its bytes.
     pub fn by_reason(&self) -> [(&'static str, u64); 7] {
         [
             ("paged", self.paged_bytes),
@@ -36,35 +37,35 @@ impl LocalMemory {
         ]
     }
 
-    /// All of it. The figures come from the task itself, so they may be of any size.
+    /// Returns the total. The sum saturates, because the figures come from the task and cannot be trusted.
     pub fn total_bytes(&self) -> u64 {
         self.by_reason().iter().fold(0, |sum, (_, bytes)| sum.saturating_add(*bytes))
     }
 
-    /// The part that is the program's own and cannot be evicted.
+    /// Returns the bytes that belong to the program and cannot be evicted.
     pub fn pinned_bytes(&self) -> u64 {
         self.locked_bytes.saturating_add(self.unpaged_process_bytes).saturating_add(self.shared_bytes)
     }
 }
 
-/// A task's paging. All of it is zero for a task without a pager.
+/// A task's paging statistics. They are all zero for a task without a pager.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Paging {
-    /// Its memory on its processor blade.
+    /// The task's memory on its processor blade.
     pub local: LocalMemory,
-    /// Its memory on memory blades.
+    /// The task's memory on memory blades.
     pub remote_bytes: u64,
     /// The cap that is in force.
     pub cap_bytes: u64,
-    /// The share of stalled time that an automatic cap keeps to. It is zero for a fixed cap.
+    /// The largest share of time for which an automatic cap lets the task stall. It is zero for a fixed cap.
     pub stall_budget: Share,
-    /// The faults that its pager has answered.
+    /// The number of page faults that the pager has handled.
     pub faults: u64,
-    /// Those of them that were on evicted pages.
+    /// The number of those faults that were on evicted pages.
     pub remote_faults: u64,
-    /// The time for which its threads have waited for them, summed over the threads.
+    /// The time that the task's threads have waited for page faults, summed over the threads.
     pub stall_nanos: u64,
-    /// The share of the last few seconds in which at least one of its threads waited.
+    /// The share of the last few seconds in which at least one of the task's threads waited for a page fault.
     pub stall_share: Share,
 }
 
@@ -72,7 +73,7 @@ impl Paging {
     /// The length of [`Paging::to_words`].
     pub const WORDS: usize = 14;
 
-    /// The form in which it lies in shared memory.
+    /// Encodes the statistics as the words that the pager writes to shared memory.
     pub fn to_words(&self) -> [u64; Self::WORDS] {
         let [a, b, c, d, e, f, g] = self.local.by_reason().map(|(_, bytes)| bytes);
         let Self { remote_bytes, cap_bytes, faults, remote_faults, stall_nanos, .. } = *self;

@@ -1,4 +1,4 @@
-//! Frames that cross between two pipelines together.
+//! Batches of requests or replies that one pipeline forwards to another, and the pool that reuses their memory.
 
 use crate::Map;
 use fatewire_wire::{PAGE_SIZE, PipelineId};
@@ -6,24 +6,25 @@ use std::collections::VecDeque;
 use std::hint::black_box;
 use std::sync::Arc;
 
-/// The batches that a pipeline keeps to fill again, and the most room in one of them.
+/// The most batches that a pipeline keeps for reuse, and the largest body capacity of a batch that it keeps.
 const LENT_MAX: usize = 256;
 const LENT_BYTES_MAX: usize = 32 * PAGE_SIZE;
 
-/// How many of them it looks at before it makes another.
+/// How many lent batches a pipeline checks for a free one before it allocates a new batch.
 const LOOKS_MAX: usize = 8;
 
-/// What follows a frame's head.
+/// The bytes that follow a frame's header.
 #[derive(Clone, Copy)]
 pub enum Body<'a> {
     Own(&'a [u8]),
-    /// An answer that many get. The pipeline of a hot page so copies it once, and not once for each reader.
+    /// A page that goes to many readers. Sharing it lets the pipeline of a hot page copy it once, and not once for each
+    /// reader.
     Common(&'a Arc<[u8]>),
 }
 
 #[derive(Debug)]
 enum Stored {
-    /// This many of the batch's bytes.
+    /// The body is the next so many bytes of `Batch::bodies`.
     Within(usize),
     Common(Arc<[u8]>),
 }
@@ -35,8 +36,9 @@ pub struct Batch<Head> {
 }
 
 impl<Head: Copy> Batch<Head> {
-    /// Reads the start of its heads and of its bodies. Nothing waits for the result, so many such reads overlap.
-    pub fn touch(&self) {
+    /// Pulls the first header and the first body byte into the cache. Nothing depends on the loads, so the cache misses
+    /// of many batches overlap.
+    pub fn prefetch(&self) {
         black_box((self.heads.first().map(|(head, _)| *head), self.bodies.first().copied()));
     }
 
@@ -49,13 +51,14 @@ impl<Head: Copy> Batch<Head> {
     }
 }
 
-/// The batches that one turn fills.
+/// The batches that a pipeline is filling, one for each destination, and those that it has sent.
 ///
-/// A batch is only lent, and its sender empties and refills it once the receiver has let go. A thread that frees or
-/// grows what another allocated takes that one's lock in the allocator, and may lose its core while it holds it.
+/// A batch is lent, not given: the sender keeps a reference, and reuses the batch once the receiver has dropped its
+/// own. If the receiver freed the memory, it would take the lock of the sender's allocator arena, and could be
+/// preempted while it held that lock.
 pub struct Batches<Head> {
     filling: Map<PipelineId, Arc<Batch<Head>>>,
-    /// The oldest is first.
+    /// The batches that have been sent and are kept for reuse, oldest first.
     lent: VecDeque<Arc<Batch<Head>>>,
 }
 
@@ -86,13 +89,14 @@ impl<Head> Batches<Head> {
         })
     }
 
-    /// Gives up what is lent, so that an idle pipeline holds nothing.
+    /// Drops the batches that were kept for reuse, so that an idle pipeline holds no memory for them.
     pub fn trim(&mut self) {
         self.lent.clear();
     }
 }
 
-/// One of the oldest batches, if it has come back, or else a new one.
+/// Returns an empty batch. It reuses one of the oldest in `lent` if its receiver has dropped it, and otherwise
+/// allocates.
 fn empty<Head>(lent: &mut VecDeque<Arc<Batch<Head>>>) -> Arc<Batch<Head>> {
     for _ in 0..lent.len().min(LOOKS_MAX) {
         if let Some(batch) = Arc::get_mut(&mut lent[0]) {

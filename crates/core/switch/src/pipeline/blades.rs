@@ -1,4 +1,4 @@
-//! A pipeline's links to blades, and whether they answer.
+//! A pipeline's links to the blades, and the pings that check whether each blade's data lane responds.
 
 use super::ROUND;
 use crate::Map;
@@ -10,50 +10,51 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 struct Blade {
     link: Option<LinkId>,
-    /// It has been sent something since the last ping.
+    /// Whether a group has used the blade, or waited for it, since the last round.
     used: bool,
-    /// Rounds for which a ping has gone unanswered. Counting rounds, not time, leaves out this thread's own stalls.
+    /// The number of rounds for which a ping has been unanswered. Rounds are counted in place of time, so that a stall
+    /// of this thread does not count against the blade.
     unanswered: Option<u32>,
-    /// Some group has found it late, so every group's reads avoid it until this time.
+    /// After any group finds the blade late, all groups prefer other replicas for their reads until this time.
     avoided_until: Time,
 }
 
 #[derive(Default)]
 pub struct Blades {
     blades: BTreeMap<Incarnation, Blade>,
-    /// Whose each link is, and when it last brought a frame.
-    lives: Map<LinkId, (Incarnation, Time)>,
+    /// For each link, the blade at its other end and the time of the last frame received on it.
+    by_link: Map<LinkId, (Incarnation, Time)>,
     operations: BTreeMap<PartId, u64>,
-    /// While the host is crowded, groups put their checks for late answers off until this time.
+    /// While the host is overloaded, groups postpone their checks for late answers until this time.
     pub no_check_before: Time,
 }
 
 impl Blades {
-    /// The link to a blade, dialled if there is none.
+    /// Returns the link to a blade, and dials it first if there is none.
     pub fn link(&mut self, holder: &Holder, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) -> LinkId {
         let blade = self.blades.entry(holder.incarnation).or_default();
         blade.used = true;
         *blade.link.get_or_insert_with(|| {
             let link = io.dial(&holder.endpoint);
             io.say(link, &ToBlade::Claim { boot: holder.boot, switch: switch_epoch });
-            self.lives.insert(link, (holder.incarnation, Time::default()));
+            self.by_link.insert(link, (holder.incarnation, Time::default()));
             link
         })
     }
 
-    /// Notes a frame on this link, if it is a blade's, and returns that blade.
+    /// If `link` leads to a blade, records that a frame has arrived on it and returns the blade.
     pub fn heard_on(&mut self, link: LinkId, now: Time) -> Option<Incarnation> {
-        let (incarnation, heard_at) = self.lives.get_mut(&link)?;
+        let (incarnation, heard_at) = self.by_link.get_mut(&link)?;
         *heard_at = now;
         Some(*incarnation)
     }
 
-    /// The link to a blade, if that owes an answer.
+    /// Returns the link to a blade, if the blade has an unanswered ping.
     pub fn owing(&self, incarnation: Incarnation) -> Option<LinkId> {
         self.blades.get(&incarnation).filter(|blade| blade.unanswered.is_some())?.link
     }
 
-    /// Notes that a group has sent a blade this many operations, or waits for it.
+    /// Records that a group has sent a blade `operations` more operations, or is waiting for the blade.
     pub fn used(&mut self, incarnation: Incarnation, operations: u64) {
         self.blades.entry(incarnation).or_default().used = true;
         *self.operations.entry(incarnation.part).or_default() += operations;
@@ -71,19 +72,20 @@ impl Blades {
         self.blades.entry(incarnation).or_default().unanswered = None;
     }
 
-    /// Forgets a link, and returns whose it was.
+    /// Forgets `link`, and returns the blade at its other end, if it led to one.
     pub fn closed(&mut self, link: LinkId) -> Option<Incarnation> {
-        let (incarnation, _) = self.lives.remove(&link)?;
+        let (incarnation, _) = self.by_link.remove(&link)?;
         self.blades.entry(incarnation).or_default().link = None;
         Some(incarnation)
     }
 
-    /// Hangs up on blades that no group needs, and pings those in use: a blade may answer heartbeats while this
-    /// lane of it, or its disk, is stuck. Returns whether any answer is owed.
+    /// Closes the links to blades that are not `needed`, and pings the blades in use. The pings are necessary because a
+    /// blade can answer the supervisor's heartbeats while its data lane or its disk is stuck. Returns whether any ping
+    /// is unanswered.
     pub fn round(&mut self, needed: &BTreeSet<Incarnation>, report: &mut Report, io: &mut impl Io<Mail>) -> bool {
         for (_, blade) in self.blades.extract_if(.., |incarnation, _| !needed.contains(incarnation)) {
             if let Some(link) = blade.link {
-                self.lives.remove(&link);
+                self.by_link.remove(&link);
                 io.close(link);
             }
         }
@@ -95,10 +97,12 @@ impl Blades {
             let rounds = blade.unanswered.map_or(0, |rounds| rounds + 1);
             blade.unanswered = Some(rounds);
             report.unanswered.push((*incarnation, ROUND * rounds));
-            blade.link.into_iter().for_each(|link| io.say(link, &ToBlade::Ping));
+            if let Some(link) = blade.link {
+                io.say(link, &ToBlade::Ping);
+            }
         }
         report.blade_operations = self.operations.iter().map(|(part, count)| (*part, *count)).collect();
-        report.heard = self.lives.values().copied().filter(|(_, at)| *at != Time::default()).collect();
+        report.heard = self.by_link.values().copied().filter(|(_, at)| *at != Time::default()).collect();
         !report.unanswered.is_empty()
     }
 }

@@ -1,22 +1,24 @@
-//! How tenants share the memory that a pipeline's retry tables may take.
+//! Shares the memory for a pipeline's retry tables among tenants.
 //!
-//! Each replica keeps the same retry table as the pipeline, so this bounds the blades and the next switch too.
+//! Each replica keeps the same retry table as its pipeline, and a new switch loads the tables from the replicas. This
+//! limit therefore also bounds the memory used on the blades and on the next switch.
 
 use crate::Map;
 use fatewire_wire::{TenantId, Time};
 use std::time::Duration;
 
-/// The memory for all of one pipeline's retry tables. A tenant gets no more once it has as much as is left.
+/// The memory for all the retry tables of one pipeline. A tenant gets no more once it uses as much as remains free.
 const BYTES_MAX: usize = 512 << 20;
 
-/// The least time between two sweeps of all of a tenant's retry tables, which hold up the pipeline.
+/// The minimum time between two sweeps of a tenant's retry tables. A sweep blocks the pipeline while it runs.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
-/// What a write is told if it needs a new retry record and its tenant has no room for one.
+/// The error for a write that needs a new retry record when its tenant has no room for one.
 pub const SPENT: &str = "the tenant's retry records fill its share of the switch's memory; \
     end some of its tasks, or have them write through fewer ports";
 
-/// What each tenant's retry tables take. Growth counts at once, and any other change at the next [`Budget::recount`].
+/// The bytes that each tenant's retry tables use. Growth is counted at once. Any other change is counted at the next
+/// [`Budget::recount`].
 #[derive(Default)]
 pub struct Budget {
     total: usize,
@@ -36,7 +38,7 @@ impl Budget {
         }
     }
 
-    /// Starts again from the tenant and the size of each retry table.
+    /// Recomputes the totals from the tenant and the size of every retry table.
     pub fn recount(&mut self, now: Time, retry_tables: impl Iterator<Item = (TenantId, usize)>) {
         self.total = 0;
         self.taken.clear();
@@ -46,7 +48,8 @@ impl Budget {
         }
     }
 
-    /// Whether the tenant's retry tables may be swept for ended tasks now. If so, the next sweep has to wait.
+    /// Returns whether the tenant's retry tables may be swept for the records of ended tasks now. If so, no other sweep
+    /// is allowed for [`SWEEP_INTERVAL`].
     pub fn begin_sweep(&mut self, now: Time, tenant: TenantId) -> bool {
         let due = self.next_sweep.get(&tenant).is_none_or(|at| *at <= now);
         if due {

@@ -1,4 +1,8 @@
-//! A pipeline: admit, translate and protect, check for taint, record the touch, then sequence and mirror.
+//! A pipeline: the thread that takes page requests from ports and sends them to blades.
+//!
+//! For each request it checks that the task is admitted, translates the page to an extent, checks that the region is
+//! sound, and records the touch. It then gives the request to the extent's mirror group, which orders and replicates
+//! it.
 
 pub(crate) mod batch;
 mod blades;
@@ -31,27 +35,29 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How often parked requests look for a change in the tables. The supervisor so never has to wake a pipeline.
+/// How often a pipeline with parked requests checks whether the tables have changed. Because the pipeline polls, the
+/// supervisor never has to wake it.
 const PARKED_POLL: Duration = Duration::from_micros(500);
 
-/// The time between rounds of housekeeping, while there is work.
+/// The interval of [`Pipeline::round`], which does the housekeeping for as long as the pipeline has work.
 pub(crate) const ROUND: Duration = Duration::from_millis(250);
 
-/// A request that has waited for this many rounds is told why, and again after as many more.
+/// Each time that a request has waited for this many more rounds, its port is told the reason.
 pub(crate) const ROUNDS_PER_WAIT_REASON: u32 = 4;
 
-/// Requests that wait for rows which may never come. Any more go back to their ports, to be sent again.
-const UNHEARD_MAX: usize = 2048;
+/// The most requests that may wait for rows which the switch does not have, and which may not exist. Ports are told to
+/// resend any further ones.
+const UNKNOWN_ROW_WAITERS_MAX: usize = 2048;
 
-/// What a request waits for.
+/// The reason why a request cannot start yet.
 enum Wait {
     Tables(&'static str),
     Group(GroupId),
-    /// Its group's turn on a channel.
+    /// Its tenant's account on this channel is full, so its group must wait for a turn from the [`Scheduler`].
     Turn(GroupId, Channel),
 }
 
-/// All of a pipeline that its groups use.
+/// The state of a pipeline that all of its groups share.
 pub(crate) struct Shared {
     pub tables: Arc<Tables>,
     pub ports: Ports,
@@ -64,7 +70,7 @@ pub(crate) struct Shared {
     serial: u64,
 }
 
-/// One moment of one pipeline.
+/// The context in which a group handles an event: the current time, the pipeline's I/O, and its shared state.
 pub(crate) struct Turn<'a, I> {
     pub now: Time,
     pub io: &'a mut I,
@@ -72,7 +78,7 @@ pub(crate) struct Turn<'a, I> {
 }
 
 impl<I: Io<Mail>> Turn<'_, I> {
-    /// A number that this pipeline has never used, for a ticket or a call.
+    /// Returns a number that this pipeline has not used before, to match a blade's answer to a fetch or a call.
     pub fn serial(&mut self) -> u64 {
         self.shared.serial += 1;
         self.shared.serial
@@ -94,7 +100,8 @@ impl<I: Io<Mail>> Turn<'_, I> {
         self.io.post(Lane::Control, Mail(message));
     }
 
-    /// Acknowledges, if the lease and the task still allow it. Otherwise the port asks again, and admission decides.
+    /// Replies `Ok` if the switch still has its lease and the task is still admitted. Otherwise replies `Retry`, so
+    /// that the resent request goes through the admission checks again.
     pub fn acknowledge(&mut self, caller: &Caller, mark: Mark, body: Body<'_>) {
         let tables = &self.shared.tables;
         if tables.leased(self.now) && tables.access(caller.task) == crate::tables::Access::Admitted {
@@ -112,24 +119,24 @@ impl<I: Io<Mail>> Turn<'_, I> {
     }
 }
 
-/// The machine on one of a switch's data lanes.
+/// The state machine that runs on one of a switch's data lanes.
 pub struct Pipeline {
     id: PipelineId,
     stages: Stages,
     groups: Map<GroupId, Group>,
     shared: Shared,
-    /// Requests that wait for a lease, a rule or the end of a hold.
+    /// Requests that wait for a change in the tables: a lease, a new row, or the end of a hold.
     parked: VecDeque<Parked>,
     body_quota: BodyQuota,
-    /// At most this many of them wait for rows that the switch has not heard of.
-    unheard: usize,
-    /// The tables' stamp when the parked requests were last tried. `None` forces another try.
+    /// An upper bound on the number of `parked` requests that wait for an unknown row. See [`UNKNOWN_ROW_WAITERS_MAX`].
+    unknown_row_waiters: usize,
+    /// The value of [`Tables::stamp`] when the parked requests were last tried. `None` forces another attempt.
     tried_at: Option<u64>,
     next_round: Time,
 }
 
 impl Pipeline {
-    /// Pipeline `id` of the switch of `rack` that owns `tables`.
+    /// Creates pipeline `id` for the switch that owns `tables`, in the given `rack`.
     pub fn new(rack: RackId, id: PipelineId, tables: Arc<Tables>) -> Self {
         let shared = Shared {
             tables: tables.clone(),
@@ -144,11 +151,24 @@ impl Pipeline {
         };
         let body_quota = BodyQuota::new(tables.sizes);
         let (stages, groups, parked) = (Stages::new(tables), Map::default(), VecDeque::new());
-        Self { id, stages, groups, shared, parked, body_quota, unheard: 0, tried_at: None, next_round: Time::NEVER }
+        Self {
+            id,
+            stages,
+            groups,
+            shared,
+            parked,
+            body_quota,
+            unknown_row_waiters: 0,
+            tried_at: None,
+            next_round: Time::NEVER,
+        }
     }
 
-    /// Runs a request through the stages. Unless it has to wait, it is on its way or has been answered.
-    /// One whose body was not kept goes back to its port instead of on its way. One that `is_new` has not waited here.
+    /// Tries to start a request. Returns what the request must wait for, or `None` if it was started, forwarded or
+    /// answered.
+    ///
+    /// `body` is `None` for a write that was parked without its data. When such a write could start, its port is told
+    /// to resend it. `is_new` is true if the request has just arrived, and false if it was parked.
     fn run(
         &mut self,
         now: Time,
@@ -161,11 +181,11 @@ impl Pipeline {
         let (mapping, extent) = match self.stages.route(now, origin.port.task, request) {
             Ok(route) => route,
             Err(Stop::Wait(reason)) => return Some(Wait::Tables(reason)),
-            Err(Stop::Unheard(reason)) if self.unheard < UNHEARD_MAX => {
-                self.unheard += 1;
+            Err(Stop::UnknownRow(reason)) if self.unknown_row_waiters < UNKNOWN_ROW_WAITERS_MAX => {
+                self.unknown_row_waiters += 1;
                 return Some(Wait::Tables(reason));
             }
-            Err(Stop::Unheard(reason)) => {
+            Err(Stop::UnknownRow(reason)) => {
                 self.shared.ports.tell(origin, request, Status::Waiting, reason, io);
                 self.shared.ports.tell(origin, request, Status::Retry, "", io);
                 return None;
@@ -235,7 +255,8 @@ impl Pipeline {
         None
     }
 
-    /// Refuses a write for want of a retry record, unless its tenant's retry tables are due to be swept for ended tasks.
+    /// Handles a write that needs a new retry record when its tenant has no room for one. If a sweep is allowed, this
+    /// frees the records of the tenant's ended tasks and tells the port to resend. Otherwise it refuses the write.
     fn over_budget(&mut self, now: Time, tenant: TenantId, origin: Origin, request: &Request, io: &mut impl Io<Mail>) {
         if !self.shared.budget.begin_sweep(now, tenant) {
             self.shared.counters.refused += 1;
@@ -255,7 +276,8 @@ impl Pipeline {
     fn arrive(&mut self, now: Time, origin: Origin, request: Request, body: &[u8], io: &mut impl Io<Mail>) {
         self.shared.throttle.request_arrived();
         if let Some(wait) = self.run(now, origin, &request, Some(body), true, io) {
-            // A whole backlog is asked for again at once, so most of a long one would come back only to wait again.
+            // A write that joins a long backlog keeps its data. Ports are told to resend all the dataless writes of a
+            // backlog at once, so most of a long backlog would be resent only to wait again.
             let is_deep = |group: &mut Group| {
                 group.backlog.queue(Direction::Write).requests.len() >= Direction::Write.extent_share()
             };
@@ -264,7 +286,7 @@ impl Pipeline {
         }
     }
 
-    /// Adds a request to the queue in which it must wait, with `push`.
+    /// Queues a request according to `wait`. `push` chooses the end of the queue, if that is a group's backlog.
     fn park(&mut self, wait: &Wait, parked: Parked, push: fn(&mut VecDeque<Parked>, Parked)) {
         let (Wait::Group(id) | Wait::Turn(id, _)) = *wait else { return self.parked.push_back(parked) };
         let group = self.groups.get_mut(&id).expect("just looked up");
@@ -277,11 +299,12 @@ impl Pipeline {
     }
 
     fn unpark(&mut self) -> VecDeque<Parked> {
-        self.unheard = 0;
+        self.unknown_row_waiters = 0;
         std::mem::take(&mut self.parked)
     }
 
-    /// Tries requests again. With `round`, those that have waited long are told why.
+    /// Tries to start each of `requests` again. If `round` is true, their waits are counted, and the ports of those
+    /// that have waited long are told why.
     fn retry(&mut self, now: Time, requests: VecDeque<Parked>, round: bool, io: &mut impl Io<Mail>) {
         for mut parked in requests {
             let Some(wait) = self.run(now, parked.origin, &parked.request, parked.body(), false, io) else { continue };
@@ -303,7 +326,7 @@ impl Pipeline {
         }
     }
 
-    /// Lets a group act, and then starts as much of its backlog as it has room for.
+    /// Calls `act` on group `id`, if this pipeline has it, and then starts as much of the group's backlog as fits.
     fn visit<I: Io<Mail>>(
         &mut self,
         now: Time,
@@ -321,7 +344,8 @@ impl Pipeline {
         }
     }
 
-    /// Tries the first request in one of a group's queues, unless that waits for its turn. Returns whether it left.
+    /// Tries to start the first request in the group's queue for `direction`, unless the queue is waiting for a turn
+    /// from the scheduler. Returns whether the request left the queue.
     fn start_first(&mut self, now: Time, id: GroupId, direction: Direction, io: &mut impl Io<Mail>) -> bool {
         let queue = self.groups.get_mut(&id).map(|group| group.backlog.queue(direction));
         let Some(parked) = queue.filter(|it| it.awaited.is_none()).and_then(|it| it.requests.pop_front()) else {
@@ -333,7 +357,8 @@ impl Pipeline {
         !stays
     }
 
-    /// Starts one request of each group in turn, for as long as the channels that they wait for have room.
+    /// Serves the groups that wait in the scheduler in round-robin order, one request each, while their channels have
+    /// room.
     fn take_turns(&mut self, now: Time, io: &mut impl Io<Mail>) {
         while let Some((id, channel)) = self.shared.scheduler.next(now) {
             let queue = self.groups.get_mut(&id).map(|group| group.backlog.queue(channel.direction));
@@ -382,7 +407,9 @@ impl Pipeline {
     fn closed(&mut self, now: Time, link: LinkId, io: &mut impl Io<Mail>) {
         if let Some(incarnation) = self.shared.blades.closed(link) {
             let turn = &mut Turn { now, io, shared: &mut self.shared };
-            self.groups.values_mut().for_each(|group| group.lost_link(turn, incarnation));
+            for group in self.groups.values_mut() {
+                group.lost_link(turn, incarnation);
+            }
         } else if self.shared.ports.closed(link, io) {
             self.forget_link(self.id, link);
         }
@@ -402,7 +429,9 @@ impl Pipeline {
     fn mail(&mut self, now: Time, message: Message, io: &mut impl Io<Mail>) {
         match message {
             Message::Requests(batch) => {
-                batch.iter().for_each(|((origin, request), body)| self.arrive(now, origin, request, body, io));
+                for ((origin, request), body) in batch.iter() {
+                    self.arrive(now, origin, request, body, io);
+                }
             }
             Message::Replies(batch) => {
                 for ((link, reply), body) in batch.iter() {
@@ -450,7 +479,8 @@ impl Pipeline {
         }
     }
 
-    /// Explains long waits, watches the blades, trims what has ended, and reports. Returns whether work remains.
+    /// Does the periodic housekeeping: retries waiting requests, pings the blades, frees unused state, and reports to
+    /// the supervisor. Returns whether another round is needed.
     fn round(&mut self, now: Time, io: &mut impl Io<Mail>) -> bool {
         let mut waiting = self.unpark();
         let (mut report, mut used, mut busy) = (Report::default(), BTreeSet::new(), false);
@@ -474,7 +504,7 @@ impl Pipeline {
     }
 }
 
-/// A request's body. If that was not kept, its port is told to send the request again.
+/// Returns `body`. If the request was parked without its body, this also tells the port to resend the request.
 fn or_ask_again<'a>(
     body: Option<&'a [u8]>,
     ports: &mut Ports,
@@ -515,12 +545,13 @@ impl Machine for Pipeline {
         self.take_turns(now, io);
     }
 
-    /// A batch holds a frame or two, so one at a time each would cost several cache misses in a row.
+    /// Prefetches the batches in `mail`. Each holds only a frame or two that another core wrote, so handling them one
+    /// at a time would cost a series of cache misses.
     fn preview(mail: &[Mail]) {
         for Mail(message) in mail {
             match message {
-                Message::Requests(batch) => batch.touch(),
-                Message::Replies(batch) => batch.touch(),
+                Message::Requests(batch) => batch.prefetch(),
+                Message::Replies(batch) => batch.prefetch(),
                 _ => {}
             }
         }
@@ -536,7 +567,7 @@ impl Machine for Pipeline {
             self.shared.timers.remove(&(at, id));
             self.visit(now, id, io, Group::wake);
         }
-        // Read before the requests are tried, so that a change meanwhile leads to another try.
+        // The stamp is read before the retry, so that a change to the tables during the retry causes another one.
         let stamp = Some(self.shared.tables.stamp());
         if std::mem::replace(&mut self.tried_at, stamp) != stamp {
             let parked = self.unpark();

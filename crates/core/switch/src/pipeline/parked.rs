@@ -1,14 +1,17 @@
-//! Requests that wait their turn. Ports' credits bound how many there are.
+//! Parked requests, which a pipeline has received but cannot start yet. Each port has a fixed number of request slots,
+//! which bounds how many can be parked.
 //!
-//! Thousands of tasks may wait at once, for a blade that lags or for a hold. So a pipeline keeps only so many of their
-//! pages. A write beyond that waits without its data, which its port still has, and is asked for again in its turn.
+//! Thousands of tasks may wait at once, for a slow blade or for a hold, so a pipeline keeps the data of only a limited
+//! number of parked writes. Any further write is parked without its data. When it can start, its port is told to resend
+//! it.
 
 use crate::mail::Origin;
 use fatewire_wire::page::Request;
 use fatewire_wire::view::TableSizes;
 use std::sync::Arc;
 
-/// A pipeline keeps one page for so many rows of the admission table: 1 MiB by default.
+/// A pipeline may keep the data of one parked write for each so many rows of the admission table. That is 1 MiB by
+/// default.
 const TASKS_PER_PAGE: u32 = 64;
 
 #[derive(Debug)]
@@ -21,13 +24,13 @@ pub struct Parked {
 }
 
 impl Parked {
-    /// What follows its head, unless that was not kept.
+    /// The request's body, or `None` if the request was parked without it.
     pub fn body(&self) -> Option<&[u8]> {
         self.body.as_deref()
     }
 }
 
-/// Counts the pages that one pipeline's waiting requests keep.
+/// Limits the number of bodies that one pipeline's parked requests keep.
 pub struct BodyQuota {
     kept: Arc<()>,
     kept_max: usize,
@@ -38,7 +41,8 @@ impl BodyQuota {
         Self { kept: Arc::default(), kept_max: (sizes.tasks / TASKS_PER_PAGE) as usize }
     }
 
-    /// With `must_keep`, the body is kept and takes none of the room.
+    /// Makes a parked request, which keeps `body` if the quota allows. If `must_keep` is true, the body is always kept
+    /// and does not count against the quota.
     pub fn park(&self, origin: Origin, request: Request, body: &[u8], must_keep: bool) -> Parked {
         let free = body.is_empty() || must_keep;
         let counted = (!free && Arc::strong_count(&self.kept) <= self.kept_max).then(|| self.kept.clone());

@@ -1,4 +1,7 @@
-//! A pipeline's links from ports, their credits, and the crossing to other pipelines.
+//! A pipeline's links from ports, and the forwarding of requests and replies between pipelines.
+//!
+//! Flow control uses credits: a link may have at most [`SLOTS_PER_PORT`] unanswered requests, and is closed if it sends
+//! more.
 
 use super::batch::{Batches, Body};
 use crate::Map;
@@ -12,10 +15,11 @@ use std::collections::BTreeSet;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::{U16, U64};
 
-/// A port is told the owner of about one in this many requests that cross. A prime keeps out of step with its loops.
+/// About one in this many forwarded requests gets a `Moved` hint, which tells the port the right pipeline. The number
+/// is prime so that it does not fall into step with a program's access pattern.
 const CROSSINGS_PER_HINT: u64 = 61;
 
-/// An admitted request, as its answer will need it.
+/// The details of an admitted request that are needed to reply to it.
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
     pub origin: Origin,
@@ -42,7 +46,8 @@ pub struct Ports {
     links: Map<LinkId, Link>,
     pub requests: Batches<(Origin, Request)>,
     pub replies: Batches<(LinkId, Reply)>,
-    /// Pipelines where requests from these links may be waiting.
+    /// The pipelines to which this one has forwarded requests. They are told when a link with unanswered requests
+    /// closes.
     crossed_to: BTreeSet<PipelineId>,
 }
 
@@ -52,7 +57,9 @@ impl Ports {
         Self { rack, pipeline, links, requests, replies, crossed_to: BTreeSet::new() }
     }
 
-    /// Greets a port. Its ticket vouches only for its task, and each index takes room in the retry tables, so that is checked.
+    /// Accepts and greets a port of this rack if the switch is active, and closes any other link. A ticket
+    /// authenticates only the task and not the port's index, so the index is checked here: each index takes room in the
+    /// retry tables.
     pub fn accept(&mut self, link: LinkId, who: &Identity, switch_epoch: Option<SwitchEpoch>, io: &mut impl Io<Mail>) {
         match (who, switch_epoch) {
             (&Identity::Port(rack, port), Some(switch)) if rack == self.rack && port.index < PORTS_PER_TASK_MAX => {
@@ -63,7 +70,7 @@ impl Ports {
         }
     }
 
-    /// Parses a request and takes a credit for it.
+    /// Parses a request and takes one of the link's credits. Fails if the link has none left.
     pub fn receive<'a>(&mut self, link: LinkId, frame: &'a [u8]) -> Result<(Origin, Request, &'a [u8]), Malformed> {
         let (request, body) = Request::parse(frame)?;
         let from = self.links.get_mut(&link).filter(|from| from.unanswered < SLOTS_PER_PORT).ok_or(Malformed)?;
@@ -71,7 +78,8 @@ impl Ports {
         Ok((Origin { pipeline: self.pipeline, link, port: from.port }, request, body))
     }
 
-    /// Forgets a link, and says whether any of its requests may still be waiting.
+    /// Forgets `link`, and returns whether it had unanswered requests. If it did, the other pipelines are told to drop
+    /// them.
     pub fn closed(&mut self, link: LinkId, io: &mut impl Io<Mail>) -> bool {
         let waiting = self.links.remove(&link).is_some_and(|link| link.unanswered > 0);
         if waiting {
@@ -83,7 +91,7 @@ impl Ports {
         waiting
     }
 
-    /// Passes a request to the pipeline that owns its group.
+    /// Forwards a request to `owner`, the pipeline that owns its group.
     pub fn cross(&mut self, owner: PipelineId, origin: Origin, request: &Request, body: &[u8], io: &mut impl Io<Mail>) {
         if request.serial.get().is_multiple_of(CROSSINGS_PER_HINT) {
             self.reply(origin, Reply::to(request, Status::Moved, Generation(0)), Body::Own(&owner.0.to_le_bytes()), io);
@@ -99,13 +107,13 @@ impl Ports {
         }
     }
 
-    /// Answers a request that has not been admitted, with a reason.
+    /// Replies with `status` and a `reason` in words to a request that has not been admitted.
     pub fn tell(&mut self, origin: Origin, request: &Request, status: Status, reason: &str, io: &mut impl Io<Mail>) {
         let body = Body::Own(&reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)]);
         self.reply(origin, Reply::to(request, status, Generation(0)), body, io);
     }
 
-    /// Sends a reply on one of this pipeline's own links, and returns its credit.
+    /// Sends a reply on one of this pipeline's own links. A final reply gives the link its credit back.
     pub fn deliver(&mut self, link: LinkId, reply: Reply, body: Body<'_>, io: &mut impl Io<Mail>) {
         let Some(to) = self.links.get_mut(&link) else { return };
         if reply.status.is_final() {
@@ -117,7 +125,7 @@ impl Ports {
         }
     }
 
-    /// Posts what this turn has for other pipelines.
+    /// Sends the batched requests and replies to the other pipelines.
     pub fn flush(&mut self, io: &mut impl Io<Mail>) {
         for (to, batch) in self.requests.drain() {
             self.crossed_to.insert(to);
@@ -134,7 +142,7 @@ mod tests {
     use super::*;
     use fatewire_wire::{Endpoint, TaskId};
 
-    /// The links that have been closed.
+    /// An [`Io`] that only records which links are closed.
     struct Closed(Vec<LinkId>);
 
     impl Io<Mail> for Closed {

@@ -1,12 +1,13 @@
-//! How tenants share the links between a pipeline and its blades.
+//! Shares the links between a pipeline and its blades fairly among tenants.
 //!
-//! Requests that have started queue on those links in order, so the way to share a link is to start few enough. Each
-//! link has a window for reads and one for writes, and each tenant has an account in them, over all its extents. A
-//! request that finds its account full waits in its group's backlog. The waiting groups then start one request each
-//! in turn, as pages leave the account.
+//! A link delivers started requests in order, so the only way to share it is to limit how many are started. Each link
+//! has one window of in-flight pages for reads and one for writes. Each tenant has an account in each window, which
+//! covers all of its extents. A request whose account is full waits in its group's backlog. As pages leave the account,
+//! the waiting groups start one request each, in round-robin order.
 //!
-//! Reads and writes have separate windows, because their pages travel in opposite directions. A write is charged to each
-//! link only until that link's blade has applied it, so a blade that is silent fills no other blade's window.
+//! Reads and writes have separate windows, because their pages travel in opposite directions. A write is charged to
+//! each link only until that link's blade has applied it, so a silent blade does not fill the window of any other
+//! blade.
 
 use crate::Map;
 use fatewire_wire::page::Op;
@@ -14,19 +15,21 @@ use fatewire_wire::{GroupId, Incarnation, RegionId, TenantId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The pages in one window, which is 64 MiB. A link is closed once either end has four times as much queued.
+/// The size of a window in pages, which is 64 MiB. A link is closed if either end queues four times as much.
 const WINDOW_PAGES: usize = 16_384;
 
-/// An account may take this fraction of what is left of its window, so that some is always left for the others.
+/// An account may hold at most the free space of its window divided by this, so that room always remains for other
+/// tenants.
 const WINDOW_DIVISOR: usize = 8;
 
-/// While the pipeline is shared, an account on a memory blade holds as much as this many extents may have in flight.
+/// While several regions share the pipeline, an account on a memory blade is limited to this many times
+/// [`Direction::extent_share`].
 const EXTENT_SHARES_PER_ACCOUNT: usize = 4;
 
 /// How long a pipeline counts as shared after a second region has used it.
 const SHARED_FOR: Duration = Duration::from_secs(1);
 
-/// Which way a request's page travels.
+/// The direction in which a request's page travels: from the blade for a read, and to the blade for a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Direction {
     Read,
@@ -36,13 +39,15 @@ pub enum Direction {
 impl Direction {
     pub const BOTH: [Self; 2] = [Self::Read, Self::Write];
 
-    /// A flush carries no page. It counts with the reads, so that it never waits behind a write that has not started.
+    /// The direction of `op`. A flush carries no page. It counts as a read, so that it never waits behind a write that
+    /// has not started.
     pub fn of(op: Op) -> Self {
         if matches!(op, Op::Write | Op::Discard) { Self::Write } else { Self::Read }
     }
 
-    /// The pages that one extent of memory may have in flight while the pipeline is shared. A quiet region's request
-    /// then waits behind few of a busy one's, even if they have one tenant. A write costs twice as much as a read.
+    /// The number of pages that one extent of memory may have in flight while several regions share the pipeline. A
+    /// quiet region's request then queues behind only a few of a busy region's, even if both have the same tenant. A
+    /// write costs twice as much as a read.
     pub fn extent_share(self) -> usize {
         match self {
             Self::Read => 64,
@@ -56,14 +61,15 @@ impl Direction {
 pub struct Channel {
     pub blade: Incarnation,
     pub direction: Direction,
-    /// The blade has disks. A volume waits for those, and a deep queue is what lets it commit many writes at once.
+    /// Whether the blade is a storage blade. The small limits of a shared pipeline do not apply to one, because it
+    /// needs a deep queue to commit many writes to disk at once.
     pub durable: bool,
 }
 
 #[derive(Default)]
 struct Account {
     pages: usize,
-    /// Writes that waited without their data, and that their ports have been asked to send again.
+    /// The number of writes that were parked without their data, and that their ports have been told to resend.
     recalled: usize,
     waiting: VecDeque<GroupId>,
 }
@@ -87,7 +93,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Notes a request for a region of memory, and says whether the pipeline is shared.
+    /// Records a request for a memory region, and returns whether several regions have used the pipeline recently.
     pub fn observe(&mut self, now: Time, region: RegionId) -> bool {
         if self.last_region.replace(region).is_some_and(|last| last != region) {
             self.shared_until = now + SHARED_FOR;
@@ -95,11 +101,11 @@ impl Scheduler {
         now < self.shared_until
     }
 
-    /// Whether the tenant may put one more page on the channel. An empty account always may. Unless the request
-    /// `is_at_hand`, it also leaves room for the writes that have been recalled before it.
+    /// Whether `tenant` may put one more page on `channel`. An empty account always has room. If the request's data is
+    /// not at hand, the room reserved by [`Scheduler::recall`] counts as taken.
     #[inline]
     pub fn has_room(&self, now: Time, channel: Channel, tenant: TenantId, is_at_hand: bool) -> bool {
-        // No account can be full while all of them together hold so little.
+        // Fast path: no account can be full while the total over all accounts is this small.
         let is_shared = now < self.shared_until && !channel.durable;
         let share = EXTENT_SHARES_PER_ACCOUNT * channel.direction.extent_share();
         if is_at_hand && self.pages < if is_shared { share } else { WINDOW_PAGES / (WINDOW_DIVISOR + 1) } {
@@ -111,7 +117,7 @@ impl Scheduler {
         taken <= WINDOW_PAGES.saturating_sub(window.pages) / WINDOW_DIVISOR && !(is_shared && taken >= share)
     }
 
-    /// Changes what one group has on the channel from `old` pages to `new`.
+    /// Updates the tenant's account after one group's pages in flight on `channel` have changed from `old` to `new`.
     #[inline]
     pub fn charge(&mut self, channel: Channel, tenant: TenantId, old: usize, new: usize) {
         if old == new {
@@ -131,12 +137,12 @@ impl Scheduler {
         self.windows.entry(channel).or_default().accounts.entry(tenant).or_default()
     }
 
-    /// Puts a group at the back of those that wait for the account.
+    /// Adds `group` to the end of the queue of groups that wait for room in the tenant's account.
     pub fn enqueue(&mut self, channel: Channel, tenant: TenantId, group: GroupId) {
         self.account(channel, tenant).waiting.push_back(group);
     }
 
-    /// The next group whose turn has come, and the channel that it waited for.
+    /// Dequeues the next waiting group whose account has room, and returns it with the channel that it waited for.
     #[inline]
     pub fn next(&mut self, now: Time) -> Option<(GroupId, Channel)> {
         while let Some(&(channel, tenant)) = self.due.last() {
@@ -150,13 +156,14 @@ impl Scheduler {
         None
     }
 
-    /// Keeps room for a write that its port has been asked to send again.
+    /// Reserves room for a write that its port has been told to resend.
     pub fn recall(&mut self, channel: Channel, tenant: TenantId) {
         self.account(channel, tenant).recalled += 1;
         self.has_recalls = true;
     }
 
-    /// Gives up such room, because a write has arrived that may be the one.
+    /// Releases one reservation of [`Scheduler::recall`] on each channel, because the write that has arrived may be the
+    /// resent one.
     #[inline]
     pub fn write_arrived(&mut self, channels: impl Iterator<Item = Channel>, tenant: TenantId) {
         if !self.has_recalls {
@@ -171,7 +178,8 @@ impl Scheduler {
         }
     }
 
-    /// Gives up all such room, since a port may have gone, and forgets the accounts that are idle.
+    /// Releases all reservations of [`Scheduler::recall`], because their ports may have closed, and removes idle
+    /// accounts.
     pub fn review(&mut self) {
         self.has_recalls = false;
         self.windows.retain(|channel, window| {

@@ -1,4 +1,5 @@
-//! The stages that only read the tables: admit, translate and protect, and taint.
+//! The checks on a request that only read the tables: the switch's lease, the task's admission, holds, the region's
+//! state, and the translation of the page to an extent.
 
 use crate::tables::{Access, MappingEntry};
 use crate::{Map, Tables};
@@ -18,13 +19,15 @@ const UNKNOWN: &str = "the switch has yet to hear of this mapping from the contr
 const UNGROWN: &str = "the page lies past the end of the region, as far as the switch has heard from the controller; \
     it is not known whether either or the network is at fault";
 
-/// Why a request goes no further.
+/// The reason why [`Stages::route`] did not let a request through.
 pub enum Stop {
     Wait(&'static str),
-    /// It names a row that the switch has not heard of, and that a hostile port may have made up.
-    Unheard(&'static str),
+    /// The request names a mapping or a page that the switch does not know. The row may be on its way from the
+    /// controller, or a hostile port may have invented it.
+    UnknownRow(&'static str),
     Refuse(Status, String),
-    /// The region is in this generation, and has no record of writes from before its reset.
+    /// The request was first sent before the region was reset, and the region's retry records from that time are gone.
+    /// The value is the region's current generation.
     Outdated(Generation),
 }
 
@@ -43,7 +46,7 @@ fn unmapped(tables: &Tables, task: TaskId, mapping: MapId) -> Stop {
 
 pub struct Stages {
     tables: Arc<Tables>,
-    /// The rows that this pipeline has used, so that a request takes no lock.
+    /// A cache of the mappings that this pipeline has used, so that a request usually takes no lock.
     mappings: Map<MapId, Arc<MappingEntry>>,
 }
 
@@ -52,7 +55,7 @@ impl Stages {
         Self { tables, mappings: Map::default() }
     }
 
-    /// The mapping and the extent that a request of `task` goes through.
+    /// Checks a request from `task`, and returns its mapping and the extent that contains its page.
     pub fn route(&mut self, now: Time, task: TaskId, request: &Request) -> Result<(&MappingEntry, Extent), Stop> {
         let (tables, id) = (&*self.tables, MapId(request.mapping.get()));
         if !tables.leased(now) {
@@ -66,7 +69,7 @@ impl Stages {
                 drop(index);
                 match found {
                     Some(mapping) => vacant.insert(mapping),
-                    None if id.0 > complete_through => return Err(Stop::Unheard(UNKNOWN)),
+                    None if id.0 > complete_through => return Err(Stop::UnknownRow(UNKNOWN)),
                     None => return Err(unmapped(tables, task, id)),
                 }
             }
@@ -74,7 +77,8 @@ impl Stages {
         if mapping.task.id != task || mapping.gone.load(SeqCst) {
             return Err(unmapped(tables, task, id));
         }
-        // Before the region's row is read: a hold lifts only once the row says what became of the region.
+        // The hold must be checked before the region's row is read. The supervisor updates the row before it lifts the
+        // hold, so a request that sees no hold also sees whether the region broke.
         if tables.holds(mapping) {
             return Err(if tables.access(mapping.task) == Access::Fenced { fenced() } else { Stop::Wait(HELD) });
         }
@@ -84,14 +88,16 @@ impl Stages {
         }
         let (page, pages) = (request.page.get(), request.pages());
         match Extent::find(&region.extents, page) {
-            // Ids rise, so only a reset, or the growth of a private region, leaves a group younger than a mapping.
+            // Ids are allocated in rising order, so a group is newer than the mapping only after a reset, or after a
+            // private region has grown.
             Some(extent) if extent.group.0 > id.0 && request.predates(region.generation) => {
                 Err(Stop::Outdated(region.generation))
             }
             Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent)),
             Some(_) => Err(Stop::Refuse(Status::Invalid, format!("{pages} pages from page {page} leave their extent"))),
-            // Ports check their bounds, so the region has grown and this switch has yet to hear of it.
-            None => Err(Stop::Unheard(UNGROWN)),
+            // A correct port checks its bounds, so the region must have grown, and the new extent has not reached this
+            // switch yet.
+            None => Err(Stop::UnknownRow(UNGROWN)),
         }
     }
 

@@ -1,35 +1,38 @@
-//! How rebuilds share a pipeline with its tenants.
+//! Throttles rebuilds, so that they share a pipeline with the tenants' requests.
 //!
-//! A chunk's export, relay and import all run on the pipeline's core, which its tenants often use too, and need nothing
-//! from them. Left alone, they would take all of it. A tenant that is kept waiting shows it in one way, wherever it
-//! waits and however far away it is: more of its requests arrive together. So the longer those bursts, the longer the
-//! rest after each chunk.
+//! A rebuild copies chunks of pages. The export, relay and import of a chunk all run on the pipeline's core, which
+//! tenants often use too, and an unthrottled rebuild would take all of it. The throttle detects delayed tenants by the
+//! size of their bursts: wherever requests queue, and however far away the tenant is, more of them then reach the
+//! pipeline in one turn. The larger the bursts, the longer the pause after each chunk.
 
 use fatewire_wire::Time;
 use std::time::Duration;
 
-/// For how long after a request the pipeline counts as having tenants.
-const MEMORY: Duration = Duration::from_millis(100);
+/// The pipeline counts as having active tenants for this long after a request.
+const TENANTS_ACTIVE_FOR: Duration = Duration::from_millis(100);
 
-/// Bursts of up to this many requests are ordinary, and cost a rebuild no rest.
+/// A burst of up to this many requests in one turn is normal, and causes no pause.
 const ORDINARY_BURST: u32 = 20;
 
-/// The rest for each page copied, for each further request of the longest burst since the last chunk.
-const REST_PER_REQUEST: Duration = Duration::from_micros(1);
+/// The pause after a chunk is this long for each page copied, times the number of requests by which the largest burst
+/// since the previous chunk exceeded [`ORDINARY_BURST`].
+const PAUSE_PER_REQUEST: Duration = Duration::from_micros(1);
 
-/// The longest rest, so that busy tenants do not leave a group a copy short for long.
-const REST_MAX: Duration = Duration::from_millis(2);
+/// The longest pause, so that busy tenants cannot keep a group short of a replica for long.
+const PAUSE_MAX: Duration = Duration::from_millis(2);
 
-/// For how long a piece that has not been confirmed holds up the pipeline's other rebuilds.
+/// While tenants are active, a chunk is copied in small pieces. An unconfirmed piece blocks the pipeline's other
+/// rebuilds for at most this long.
 const PIECE_MAX: Duration = Duration::from_millis(1);
 
-/// A death's notices must all be out within this time, and need the cores that a rebuild would take.
-const NOTICES: Duration = Duration::from_millis(50);
+/// Rebuilds start this long after a member is lost. The failure notices must all be delivered in that time, and they
+/// need the cores that a rebuild would take.
+const START_DELAY: Duration = Duration::from_millis(50);
 
 /// Spaces out the chunks of all of a pipeline's rebuilds.
 #[derive(Default)]
 pub struct RebuildThrottle {
-    /// Requests in this turn, and the most in any turn since the last chunk.
+    /// The number of requests in the current turn, and the largest number in any turn since the last chunk.
     arrived: u32,
     burst: u32,
     tenants_until: Time,
@@ -45,7 +48,7 @@ impl RebuildThrottle {
     pub fn turn_ended(&mut self, now: Time) {
         if self.arrived > 0 {
             self.burst = self.burst.max(std::mem::take(&mut self.arrived));
-            self.tenants_until = now + MEMORY;
+            self.tenants_until = now + TENANTS_ACTIVE_FOR;
         }
     }
 
@@ -54,15 +57,15 @@ impl RebuildThrottle {
     }
 
     pub fn member_lost(&mut self, now: Time) {
-        self.start = now + NOTICES;
+        self.start = now + START_DELAY;
     }
 
-    /// When a rebuild may begin.
+    /// The earliest time at which a rebuild may begin.
     pub fn start(&self) -> Time {
         self.start
     }
 
-    /// When a chunk may.
+    /// The earliest time at which the next chunk may begin.
     pub fn next_chunk(&self) -> Time {
         self.next_chunk.max(self.start)
     }
@@ -72,9 +75,9 @@ impl RebuildThrottle {
     }
 
     pub fn chunk_imported(&mut self, now: Time, pages: u32) {
-        let rest =
-            (REST_PER_REQUEST * std::mem::take(&mut self.burst).saturating_sub(ORDINARY_BURST)).saturating_mul(pages);
-        self.next_chunk = if self.has_tenants(now) { now + rest.min(REST_MAX) } else { now };
+        let pause =
+            (PAUSE_PER_REQUEST * std::mem::take(&mut self.burst).saturating_sub(ORDINARY_BURST)).saturating_mul(pages);
+        self.next_chunk = if self.has_tenants(now) { now + pause.min(PAUSE_MAX) } else { now };
     }
 }
 
@@ -82,11 +85,14 @@ impl RebuildThrottle {
 mod tests {
     use super::*;
 
-    /// The rest after a chunk of 16 pages, which ends `later` than turns with these numbers of requests.
-    fn rest(turns: &[u32], later: Duration) -> Duration {
+    /// Returns the pause after a chunk of 16 pages. `turns` gives the requests in each earlier turn, and the chunk ends
+    /// `later` after those turns.
+    fn pause(turns: &[u32], later: Duration) -> Duration {
         let (mut throttle, now) = (RebuildThrottle::default(), Time(1));
         for requests in turns {
-            (0..*requests).for_each(|_| throttle.request_arrived());
+            for _ in 0..*requests {
+                throttle.request_arrived();
+            }
             throttle.turn_ended(now);
         }
         throttle.chunk_imported(now + later, 16);
@@ -94,14 +100,14 @@ mod tests {
     }
 
     #[test]
-    fn the_rest_follows_the_longest_burst_and_ends_with_the_tenants() {
+    fn the_pause_follows_the_largest_burst_and_ends_when_tenants_are_idle() {
         let soon = Duration::ZERO;
-        assert_eq!(rest(&[ORDINARY_BURST; 50], soon), Duration::ZERO);
+        assert_eq!(pause(&[ORDINARY_BURST; 50], soon), Duration::ZERO);
         let long = ORDINARY_BURST + 8;
-        assert!(rest(&[long], soon) > Duration::ZERO);
-        assert_eq!(rest(&[long; 50], soon), rest(&[long], soon));
-        assert!(rest(&[long, long + 40, long], soon) > 5 * rest(&[long], soon));
-        assert_eq!(rest(&[100_000], soon), REST_MAX);
-        assert_eq!([rest(&[], soon), rest(&[50], MEMORY)], [Duration::ZERO; 2]);
+        assert!(pause(&[long], soon) > Duration::ZERO);
+        assert_eq!(pause(&[long; 50], soon), pause(&[long], soon));
+        assert!(pause(&[long, long + 40, long], soon) > 5 * pause(&[long], soon));
+        assert_eq!(pause(&[100_000], soon), PAUSE_MAX);
+        assert_eq!([pause(&[], soon), pause(&[50], TENANTS_ACTIVE_FOR)], [Duration::ZERO; 2]);
     }
 }

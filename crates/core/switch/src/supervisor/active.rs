@@ -1,8 +1,11 @@
-//! The active switch, from its promotion on.
+//! The role of the active switch, from its promotion on.
 //!
-//! A takeover opens every group at once, since raising the blades' epoch only fences the old switch sooner. Requests
-//! wait for the lease. Declarations also wait for the edges, which are rebuilt from their ends: processors say what
-//! each task touched, and blades say who wrote each region. Where both ends are gone, what was mapped was touched.
+//! After a takeover the switch opens every mirror group at once. That is safe, because raising the epoch on the blades
+//! only fences the old switch sooner. Requests wait until the switch has a lease.
+//!
+//! Declarations also wait until the switch has rebuilt the edges, which say which task has read or written which
+//! region. Each processor reports what its tasks touched, and each blade reports which tasks wrote its regions. If
+//! neither end of an edge can report, the mapping counts as both read and written.
 
 use super::Base;
 use super::balance::Balancer;
@@ -28,7 +31,8 @@ use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId,
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Rebuilds pause for this long after any heartbeat is late. They may have filled a link, which must carry it again.
+/// Rebuilds pause for this long whenever a heartbeat is late, in case their traffic has saturated the link that carries
+/// it.
 const REBUILD_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct ActiveRole {
@@ -45,7 +49,7 @@ pub struct ActiveRole {
     departures: Departures,
     surveys: Surveys,
     balancer: Balancer,
-    /// Tasks that the controller wants declared.
+    /// The tasks that the controller has condemned. The switch must hold them, and then propose their declaration.
     condemned: BTreeMap<TaskId, Cause>,
     doubted: BTreeSet<Incarnation>,
     reports: BTreeMap<PipelineId, Report>,
@@ -88,7 +92,7 @@ impl ActiveRole {
         }
     }
 
-    /// Sends an update's notices. They come before all else that it calls for.
+    /// Sends the failure notices in `update`. They are urgent, so call this before anything else handles the update.
     pub fn notify(&mut self, view: &View, update: &Update, io: &mut impl Io<Mail>) {
         self.processors.notify(view, update, io);
     }
@@ -109,8 +113,8 @@ impl ActiveRole {
                 _ => {}
             }
         }
-        // Tasks that lost writes must be held before their volume serves again. Others wait for the tick, so that
-        // a storm of crashes costs one domain a turn.
+        // Tasks that lost writes must be held before their volume serves again. Other condemned tasks wait for the next
+        // tick, so that a burst of crashes costs only one computation of the domain in each turn.
         if lost_writes {
             self.hold(now, base, io);
         }
@@ -132,7 +136,7 @@ impl ActiveRole {
         self.lease.granted_by_controller(now, base, switch_epoch, asked);
     }
 
-    /// Takes an opinion that the part called `name` has sent through a replica.
+    /// Handles an opinion that a controller replica has relayed from the part called `name`.
     pub fn opinion_relayed(
         &mut self,
         base: &mut Base,
@@ -148,7 +152,7 @@ impl ActiveRole {
         }
     }
 
-    /// Takes the event if it is on a link that the switch epoch has dialled, and says whether it was.
+    /// Handles `event` if it is on a link that the active role has dialled, and returns whether it was.
     pub fn handle_dialled(
         &mut self,
         now: Time,
@@ -187,12 +191,13 @@ impl ActiveRole {
         match message {
             ToSwitch::Report { switch, touches, .. } if switch == self.epoch => {
                 let processor_of = |touch: &Touch| Some(view.tasks[&view.mappings.get(&touch.mapping)?.task].processor);
-                touches
-                    .iter()
-                    .filter(|it| processor_of(it) == Some(incarnation.part))
-                    .for_each(|it| base.loader.restore(it));
+                for touch in touches.iter().filter(|it| processor_of(it) == Some(incarnation.part)) {
+                    base.loader.restore(touch);
+                }
                 self.declaration.invalidate();
-                self.processors.report(view, incarnation, link, io).into_iter().for_each(|old| io.close(old));
+                if let Some(old) = self.processors.report(view, incarnation, link, io) {
+                    io.close(old);
+                }
             }
             ToSwitch::Beat(asked, leased) => self.processors.beat(incarnation, asked, leased),
             ToSwitch::Held(serial) => self.processors.confirmed(incarnation, serial),
@@ -218,7 +223,9 @@ impl ActiveRole {
                 self.reports.insert(pipeline, report);
             }
             Message::Writers(group, writers) => {
-                writers.iter().for_each(|touch| base.loader.restore(touch));
+                for touch in &writers {
+                    base.loader.restore(touch);
+                }
                 self.groups.unheard.remove(&group);
                 self.declaration.invalidate();
             }
@@ -254,12 +261,15 @@ impl ActiveRole {
             health.pipelines.push(report.counters);
             health.stalled.extend_from_slice(&report.stalled);
             health.rebuilding.extend_from_slice(&report.rebuilding);
-            report.blade_operations.iter().for_each(|(part, count)| *operations.entry(*part).or_default() += count);
+            for (part, count) in &report.blade_operations {
+                *operations.entry(*part).or_default() += count;
+            }
         }
         Health { blade_operations: operations.into_iter().collect(), ..health }
     }
 
-    /// Step one of a death: weighs the evidence, and holds the domain in the tables and at the processors.
+    /// The first step in handling a failure: decides which parts are suspects, and holds their domain in the tables and
+    /// at the processors.
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
         let mut unanswered = BTreeMap::<_, Duration>::new();
         for (pipeline, report) in &self.reports {
@@ -282,8 +292,9 @@ impl ActiveRole {
             self.second_opinion.defers(base, *incarnation) || self.lease.may_explain(base, silence)
         };
         seeds.parts.retain(|incarnation, verdict| *verdict != Verdict::Silent || !is_doubtful(incarnation));
-        // Each crash may bring a program that has a whole lease in which to freeze, so a stream of them could put a
-        // declaration off for ever. They wait for the next.
+        // While processors are still confirming the current hold, newly condemned tasks are left for the next
+        // declaration, unless they lost writes. Each could add a program that takes a whole lease to freeze, so a
+        // stream of crashes could otherwise delay the declaration for ever.
         if self.processors.are_awaited() && self.declaration.is_unproposed() {
             let known = &self.declaration.seeds().tasks;
             seeds.tasks.retain(|id, cause| known.contains_key(id) || matches!(cause, Cause::LostWrites(_)));
@@ -299,7 +310,9 @@ impl ActiveRole {
         }
     }
 
-    /// Whether each end of every edge from before this switch epoch has spoken, is among the dead, or has had its time.
+    /// Whether the switch knows all that it can about the edges from before its promotion. Every processor with tasks
+    /// must have reported or be among the seeds. So must a member of each taintable group, unless the silence timeout
+    /// has passed.
     fn knows_edges(&self, now: Time, base: &Base) -> bool {
         let (view, dead) = (base.uplink.view(), &self.declaration.seeds().parts);
         let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
@@ -310,9 +323,11 @@ impl ActiveRole {
             && (patience <= now || !self.groups.unheard.keys().any(may_speak))
     }
 
-    /// Step two: proposes the held domain, once the hold binds everywhere. Returns when to look again.
+    /// The second step: proposes the held domain, once the hold is in force everywhere. Returns the time at which to
+    /// call again.
     fn declare(&mut self, now: Time, base: &mut Base) -> Time {
-        // A proposal cannot be taken back, so a rack that is cut off does not stake one on a silence that may end.
+        // A proposal cannot be withdrawn, and a silent part may recover before an unreachable controller does. So a
+        // silence is proposed only while the controller answers.
         let answerable = !self.declaration.rests_on_silence() || self.lease.hears_controller(now, base);
         if *self.declaration.seeds() == Seeds::default() || !answerable || !self.knows_edges(now, base) {
             return Time::NEVER;
@@ -321,7 +336,8 @@ impl ActiveRole {
         if binds_at <= now { self.declaration.propose(now, base, self.epoch) } else { binds_at }
     }
 
-    /// Surveys the pending steps. After a takeover, that waits until each processor has reported or been declared dead.
+    /// Reports the edges that the controller's pending steps need. After a takeover, it waits until each processor with
+    /// tasks has reported or been declared dead.
     fn survey(&mut self, now: Time, base: &mut Base) -> Time {
         let view = base.uplink.view();
         if view.pending.is_empty() || self.processors.owing_touches().any(|incarnation| has_tasks(view, incarnation)) {
@@ -338,7 +354,8 @@ impl ActiveRole {
             self.groups.propose(now, base);
             due = due.min(self.declare(now, base)).min(self.survey(now, base));
             self.departures.propose(now, base, self.epoch);
-            // By now a task that was admitted just before this switch epoch has its marks.
+            // The old switch's lease is over, so even a task that was admitted just before the failover has its marks
+            // by now.
             due = due.min(self.inquest.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
         }
         if base.tables.leased(now) {

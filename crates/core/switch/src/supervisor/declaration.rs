@@ -1,7 +1,11 @@
-//! The deaths under way: hold their domain, and propose it until the controller has ruled.
+//! The pending declaration: the parts and tasks that the switch believes to be dead, until the controller commits it.
 //!
-//! A hold that has not been proposed lifts when its suspect comes back. One that has been proposed may be committed
-//! at any later time, whatever the answer was, so it stays until the rows show every one of its seeds as declared.
+//! The suspected deaths are the *seeds*, and all that fails with them is their *domain*. The switch holds the domain,
+//! and then proposes it to the controller until the rows show the result.
+//!
+//! A hold that has not been proposed is lifted if the suspect recovers. A proposal can still be committed at any later
+//! time, whatever answer the switch got, so its hold stays until the rows show that all of its seeds have been
+//! declared.
 
 use super::Base;
 use super::loader::Loader;
@@ -12,7 +16,7 @@ use fatewire_wire::view::{MappingRow, TaskState, View};
 use fatewire_wire::{Incarnation, MapId, SwitchEpoch, TaskId, Time, Version};
 use std::time::Duration;
 
-/// The wait after a refusal that no newer rows will explain.
+/// The delay before the next proposal, after any refusal other than `Stale`.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 fn absorb(whole: &mut Domain, mut part: Domain) {
@@ -24,18 +28,18 @@ fn absorb(whole: &mut Domain, mut part: Domain) {
 #[derive(Default)]
 pub struct Declaration {
     seeds: Seeds,
-    /// The domain of the seeds, and the touches that it rests on.
+    /// The domain of `seeds`, and the touches from which it was computed.
     domain: Domain,
     touches: Vec<Touch>,
-    /// All that has been proposed and may yet be committed.
+    /// The seeds and the domain that have been proposed, and that the controller may still commit.
     proposed_seeds: Seeds,
     proposed: Domain,
-    /// That and the domain together.
+    /// The union of `proposed` and `domain`, which is what the tables hold.
     held: Domain,
-    /// The domain must be computed again.
+    /// Whether `domain` must be computed again, even if the seeds are the same.
     stale: bool,
     in_flight: Option<RequestId>,
-    /// The next proposal waits for these rows, and this time.
+    /// The next proposal must wait until the rows have reached this version, and until this time.
     not_before: (Version, Time),
 }
 
@@ -56,25 +60,25 @@ impl Declaration {
         &self.seeds
     }
 
-    /// Whether it has seeds that have not been put to the controller yet.
+    /// Whether some seed has not been proposed to the controller yet.
     pub fn is_unproposed(&self) -> bool {
         self.seeds != self.proposed_seeds
     }
 
-    /// Whether it rests on a silence that has not been put to the controller yet.
+    /// Whether some part that has not been proposed yet is suspected only because it is silent.
     pub fn rests_on_silence(&self) -> bool {
         let mut new =
             self.seeds.parts.iter().filter(|(incarnation, _)| !self.proposed_seeds.parts.contains_key(incarnation));
         new.any(|(_, verdict)| *verdict == Verdict::Silent)
     }
 
-    /// Touches have come from elsewhere than the pipelines.
+    /// Forces the domain to be computed again. Call it after restoring touches that a processor or a blade reported.
     pub fn invalidate(&mut self) {
         self.stale |= self.seeds != Seeds::default();
     }
 
-    /// Holds the domain of `seeds` and of what has been proposed, and nothing else. Says whether it computed anew.
-    /// A mapping counts as touched where `unknowable`.
+    /// Holds the domain of `seeds`, together with everything already proposed, and lifts all other holds. A mapping for
+    /// which `unknowable` is true counts as read and written. Returns whether the domain was computed again.
     pub fn hold(
         &mut self,
         now: Time,
@@ -88,7 +92,8 @@ impl Declaration {
         self.proposed_seeds.tasks.retain(|id, _| undeclared(id));
         if self.proposed_seeds == Seeds::default() {
             self.stale |= self.proposed != Domain::default();
-            (self.proposed, self.in_flight) = (Domain::default(), None);
+            self.proposed = Domain::default();
+            self.in_flight = None;
         }
         seeds.parts.extend(self.proposed_seeds.parts.clone());
         seeds.tasks.extend(self.proposed_seeds.tasks.clone());
@@ -96,10 +101,11 @@ impl Declaration {
         if seeds == self.seeds && !stale {
             return false;
         }
-        (self.seeds, self.stale) = (seeds, self.stale && !stale);
+        self.seeds = seeds;
+        self.stale &= !stale;
 
-        // A pass stands if no edge that it consulted changed before its holds were set. Held tasks and regions gain
-        // no touches, so this ends.
+        // Pipelines record touches concurrently. So compute the domain, set its holds, and repeat if any edge that the
+        // computation read has changed in the meantime. The loop ends because held tasks and regions gain no touches.
         loop {
             let mut consulted = Vec::new();
             let edge = |id: MapId, row: &MappingRow| {
@@ -125,7 +131,7 @@ impl Declaration {
         true
     }
 
-    /// Proposes the held domain, unless a proposal is under way. Returns when to try again.
+    /// Proposes the held domain, unless a proposal is in flight. Returns the time at which to call again.
     pub fn propose(&mut self, now: Time, base: &mut Base, switch: SwitchEpoch) -> Time {
         if self.in_flight.is_some() || self.stale {
             return Time::NEVER;
@@ -147,9 +153,11 @@ impl Declaration {
         Time::NEVER
     }
 
-    /// Takes an outcome, and says whether [`Declaration::proposed_parts`] have been declared dead in the version after `seen`.
+    /// Handles the controller's answer to request `id`. Returns true if [`Declaration::proposed_parts`] were declared
+    /// dead in the version right after `seen`, so that groups may drop those blades before the new rows arrive.
     ///
-    /// With a gap, an older row could still arrive, and would make a dead blade a member again.
+    /// If other versions lay between the two, one of them could still arrive with a row that makes a dead blade a
+    /// member again.
     pub fn answered(&mut self, now: Time, seen: Version, id: RequestId, outcome: &Outcome) -> bool {
         if self.in_flight.take_if(|in_flight| *in_flight == id).is_none() {
             return false;

@@ -1,7 +1,8 @@
-//! Loads the controller's rows into the tables, no faster than a real switch takes rule updates.
+//! Loads the controller's rows into the tables, at no more than the rate at which a hardware switch accepts rule
+//! updates.
 //!
-//! Fences and holds go first, as a few register words. New rows come next, in id order. The rows of tasks that have
-//! been fenced are cleared away last.
+//! Fences and holds are applied first, and cost only a few register words. New rows are loaded next, in id order. The
+//! rows of fenced tasks are removed last.
 
 use crate::tables::{MappingEntry, RegionEntry, Slot, Tables, TaskKey};
 use arc_swap::ArcSwap;
@@ -14,18 +15,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-/// Updates that rows may run ahead of the rate. Holds and fences may run as far ahead again.
+/// The number of row updates that may be made in a burst, above the steady rate. Holds and fences may burst to twice
+/// this number.
 const BURST: u32 = 256;
 
-/// Pipelines stop polling for this long once so many tasks are held. The kernel moves no waiting task to a core on which
-/// a thread polls, so those that queue behind a real-time thread would be the last to freeze and to hear.
-const CROWD_TASKS: usize = 64;
-const CROWD_SPAN: Duration = Duration::from_millis(150);
+/// When a domain has at least `LARGE_DOMAIN_TASKS` tasks, pipelines stop busy-polling for `POLLING_PAUSE`. The kernel
+/// does not move a runnable task to a core on which a thread polls, so tasks queued behind a real-time thread elsewhere
+/// would freeze, and get their notices, late.
+const LARGE_DOMAIN_TASKS: usize = 64;
+const POLLING_PAUSE: Duration = Duration::from_millis(150);
 
-/// Spaces table updates out in time.
+/// Limits the rate of table updates.
 struct RateLimiter {
     each: Duration,
-    /// When the updates so far would have finished at the rate.
+    /// The time at which all updates so far would be complete, if each took `each`.
     done_at: Time,
     total: u64,
 }
@@ -36,13 +39,13 @@ impl RateLimiter {
         self.total += updates as u64;
     }
 
-    /// When no more than `ahead` updates will be outstanding.
+    /// The time from which at most `ahead` updates are outstanding.
     fn within(&self, ahead: u32) -> Time {
         Time(0) + self.done_at.since(Time(0) + self.each * ahead)
     }
 }
 
-/// Free rows, lowest first, so that live rows share few words.
+/// The free rows of a table. The lowest is allocated first, so that live rows occupy few words of the bit arrays.
 struct Slots(BTreeSet<Slot>);
 
 impl Slots {
@@ -54,7 +57,7 @@ impl Slots {
 enum Row {
     Task(TaskKey),
     Mapping(MapId),
-    /// Reached only through its mappings, so it needs no place in the index.
+    /// Pipelines reach a region only through its mappings, so it has no entry in the index. It still costs an update.
     Region,
 }
 
@@ -67,7 +70,7 @@ pub struct Loader {
     region_slots: Slots,
     arriving: BTreeMap<u64, Row>,
     leaving: VecDeque<Row>,
-    /// The index's `complete_through`.
+    /// The value last written to the index's `complete_through`.
     published: u64,
     limiter: RateLimiter,
 }
@@ -93,22 +96,22 @@ impl Loader {
         }
     }
 
-    /// Updates made, and updates waiting.
+    /// Returns the number of table updates made so far, and the number still waiting.
     pub fn progress(&self) -> (u64, u64) {
         (self.limiter.total, (self.arriving.len() + self.leaving.len()) as u64)
     }
 
-    /// Counts updates made elsewhere against the rate.
+    /// Charges the rate limiter for `updates` that were made outside the loader.
     pub fn charge(&mut self, now: Time, updates: usize) {
         self.limiter.charge(now, updates);
     }
 
-    /// When the holds set so far would all be in force on a switch of this rate.
+    /// The time at which all holds set so far would be in force on a hardware switch with this update rate.
     pub fn holds_bind_at(&self) -> Time {
         self.limiter.within(2 * BURST)
     }
 
-    /// Follows an update that `view` has just taken.
+    /// Applies `update` to the tables, or queues its rows for [`Loader::tick`]. `view` must already include the update.
     pub fn apply(&mut self, now: Time, view: &View, update: &Update) {
         let (mut tasks, mut regions, mut mappings) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for change in &update.changes {
@@ -120,14 +123,24 @@ impl Loader {
                 Change::Link(..) | Change::Pending(..) | Change::Fabric(_) => continue,
             };
         }
-        // Whatever has gone goes first, so that its room is there for what comes.
+        // Removals come first, so that new rows can use the slots that they free.
         let admitted = |id: &TaskId| view.tasks.get(id).is_some_and(|row| !matches!(row.state, TaskState::Failed(_)));
         self.fence(now, tasks.iter().filter(|id| !admitted(id)));
-        mappings.iter().filter(|id| !view.mappings.contains_key(id)).for_each(|id| self.remove_mapping(now, *id));
-        regions.iter().filter(|id| !view.regions.contains_key(id)).for_each(|id| self.remove_region(*id));
-        tasks.iter().filter(|id| admitted(id)).for_each(|id| self.add_task(now, *id));
-        regions.iter().for_each(|id| self.write_region(now, view, *id));
-        mappings.iter().for_each(|id| self.add_mapping(view, *id));
+        for id in mappings.iter().filter(|id| !view.mappings.contains_key(id)) {
+            self.remove_mapping(now, *id);
+        }
+        for id in regions.iter().filter(|id| !view.regions.contains_key(id)) {
+            self.remove_region(*id);
+        }
+        for id in tasks.iter().filter(|id| admitted(id)) {
+            self.add_task(now, *id);
+        }
+        for id in regions {
+            self.write_region(now, view, id);
+        }
+        for id in mappings {
+            self.add_mapping(view, id);
+        }
         self.tables.changed();
     }
 
@@ -183,8 +196,9 @@ impl Loader {
             return;
         };
         if entry.row.load().generation != row.generation {
-            let mappings = self.mappings.values().filter(|mapping| Arc::ptr_eq(&mapping.region, entry));
-            mappings.for_each(|mapping| mapping.begin(row.generation));
+            for mapping in self.mappings.values().filter(|mapping| Arc::ptr_eq(&mapping.region, entry)) {
+                mapping.begin(row.generation);
+            }
         }
         entry.row.store(Arc::new(row.clone()));
         self.limiter.charge(now, 1);
@@ -217,14 +231,16 @@ impl Loader {
                 self.task_slots.0.insert(key.slot);
             }
             Row::Mapping(id) => {
-                let entry = self.tables.index_mut().mappings.remove(&id);
-                entry.into_iter().for_each(|entry| entry.gone.store(true, SeqCst));
+                let removed = self.tables.index_mut().mappings.remove(&id);
+                if let Some(entry) = removed {
+                    entry.gone.store(true, SeqCst);
+                }
             }
             Row::Region => {}
         }
     }
 
-    /// Does as much waiting work as the rate allows, and returns when to do more.
+    /// Loads and removes as many queued rows as the rate allows. Returns the time at which to call again.
     pub fn tick(&mut self, now: Time, view: &View) -> Time {
         while self.limiter.within(BURST) <= now {
             if let Some((_, row)) = self.arriving.pop_first() {
@@ -243,7 +259,7 @@ impl Loader {
         if self.progress().1 == 0 { Time::NEVER } else { self.limiter.within(BURST - BURST / 8) }
     }
 
-    /// What has been done through a mapping.
+    /// Returns the reads and writes recorded for `mapping`, or `None` if the mapping is unknown.
     pub fn touch(&self, mapping: MapId) -> Option<Touch> {
         let (generation, edge) = self.mappings.get(&mapping)?.edge();
         Some(Touch { mapping, generation, edge })
@@ -253,16 +269,18 @@ impl Loader {
         self.touch(mapping).map_or(Edge::NONE, |touch| touch.edge)
     }
 
-    /// Takes in what one end of an edge remembers.
+    /// Merges in a touch that a processor or a blade reported after a failover.
     pub fn restore(&self, touch: &Touch) {
-        self.mappings.get(&touch.mapping).into_iter().for_each(|entry| entry.restore(touch));
+        if let Some(entry) = self.mappings.get(&touch.mapping) {
+            entry.restore(touch);
+        }
     }
 
-    /// Holds `domain`. If `only`, every other hold lifts.
+    /// Sets the hold bits of `domain`. If `only` is true, it also clears all other hold bits.
     pub fn hold(&mut self, now: Time, domain: &Domain, only: bool) {
         let tables = &self.tables;
-        if domain.failed.len() >= CROWD_TASKS {
-            tables.pause_polling(now + CROWD_SPAN);
+        if domain.failed.len() >= LARGE_DOMAIN_TASKS {
+            tables.pause_polling(now + POLLING_PAUSE);
         }
         let region = |id| self.regions.get(id).map(|entry| entry.slot);
         let arrays: [(_, Vec<_>); 3] = [

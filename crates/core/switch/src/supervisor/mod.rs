@@ -1,4 +1,14 @@
-//! A switch's control lane. A switch joins as a standby, may be promoted once, and ends when it is declared dead.
+//! The supervisor, which runs on a switch's control lane.
+//!
+//! A switch joins the rack as a standby, can be promoted to active once, and exits when the controller declares it
+//! dead. This file routes events to the current role.
+//!
+//! - [`active`] is the active role, and [`failover`] has the standby role and the lease.
+//! - [`loader`] copies the controller's rows into the tables.
+//! - [`detector`] finds failed parts, [`declaration`] has the controller declare them dead, and [`processors`] sends
+//!   the holds and notices.
+//! - [`groups`] assigns mirror groups to pipelines, [`balance`] moves regions to even out load, and [`scrub`] compares
+//!   replicas.
 
 mod active;
 mod balance;
@@ -28,7 +38,7 @@ use std::sync::Arc;
 
 pub use balance::Balancing;
 
-/// What a switch has in either role.
+/// The state that the standby role and the active role both use.
 struct Base {
     uplink: Uplink,
     timing: Timing,
@@ -43,18 +53,19 @@ enum Role {
     Active(Box<ActiveRole>),
 }
 
-/// The machine on a switch's control lane.
+/// The state machine that runs on a switch's control lane.
 pub struct Supervisor {
     base: Base,
     role: Role,
-    /// Links that others have dialled.
+    /// The links that other parts or operators have dialled, each with its authenticated peer.
     accepted: BTreeMap<LinkId, Identity>,
     exit: Option<Exit>,
     observer: Box<dyn Fn(&Update)>,
 }
 
 impl Supervisor {
-    /// A switch that joins through `uplink`, and loads `tables` for its pipelines. It asks `cores` before it believes a silence.
+    /// Creates a supervisor that joins the rack through `uplink`, and loads `tables` for the pipelines. Before it
+    /// treats a part's silence as a failure, it uses `cores` to check that no core of this host is stalled.
     pub fn new(
         uplink: Uplink,
         timing: Timing,
@@ -79,7 +90,7 @@ impl Supervisor {
         }
     }
 
-    /// Shows `observer` each update of the rows, before the tables take it.
+    /// Registers `observer`, which is called with each update of the rows before the tables are changed.
     pub fn observed_by(self, observer: impl Fn(&Update) + 'static) -> Self {
         Self { observer: Box::new(observer), ..self }
     }
@@ -178,7 +189,7 @@ impl Supervisor {
 }
 
 impl Base {
-    /// What either role can say of itself.
+    /// The fields of [`Health`] that do not depend on the role.
     fn health(&self) -> Health {
         let (table_updates, table_backlog) = self.loader.progress();
         Health { version: self.uplink.view().version, table_updates, table_backlog, ..Health::default() }
@@ -218,7 +229,7 @@ impl Machine for Supervisor {
             }
             (Event::Closed { link, .. }, _) => self.accepted_link_closed(link),
             (Event::Mail(Mail(message)), Role::Active(role)) => role.mail(base, message, io),
-            // A standby's pipeline that has been woken reports that it has done nothing.
+            // A standby starts its pipelines early, and they send empty reports, which it ignores.
             (Event::Mail(_), Role::Standby(_)) => {}
         }
     }

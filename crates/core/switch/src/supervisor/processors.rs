@@ -1,4 +1,4 @@
-//! The active switch's links from processor blades: their leases, holds and notices.
+//! The active switch's side of its links with processor blades, on which it sends leases, holds and failure notices.
 
 use crate::Mail;
 use fatewire_wire::switch::ToProcessor;
@@ -8,7 +8,8 @@ use fatewire_wire::{Incarnation, Io, LinkId, PartId, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// How long `run` tasks may go on without word from the switch. It ends well before silence counts as death.
+/// The length of a processor's lease. Its `run` tasks freeze when the lease ends, which is well before the switch
+/// treats its silence as a failure.
 fn lease_length(detect: Detect, slack: Duration) -> Duration {
     detect.silence / 2 + slack
 }
@@ -21,29 +22,31 @@ pub fn living(view: &View) -> impl Iterator<Item = Incarnation> {
 #[derive(Default)]
 struct Processor {
     link: Option<LinkId>,
-    /// It has told this switch epoch what its tasks touched.
+    /// Whether the processor has reported to this switch what its tasks touched.
     reported: bool,
-    /// It was alive before this switch epoch, so an earlier switch may have granted it a lease and seen its touches.
+    /// Whether the processor was alive before this switch was promoted. If so, an earlier switch may have granted it a
+    /// lease and served its tasks.
     inherited: bool,
-    /// No lease that this switch epoch granted outlasts this.
+    /// The time by which every lease that this switch has granted to the processor has expired.
     leased_until: Time,
-    /// A heartbeat that has yet to be answered, by its own clock.
+    /// The timestamp, on the processor's clock, of the heartbeat that has not been answered with a lease yet.
     beat: Option<Time>,
-    /// The first and the last of an unbroken run of heartbeats that have been answered, by the same clock.
+    /// The timestamps of the first and the last heartbeat in the current unbroken run of answered heartbeats.
     answered: Option<(Time, Time)>,
-    /// How far the answers that it had received lagged behind those that had been sent, at its last heartbeat.
+    /// How far the leases that the processor had received lagged behind those sent to it, as of its last heartbeat.
     lag: Duration,
     held: Vec<TaskId>,
-    /// The hold that it has yet to confirm, and the end of the last lease that was sent before it.
+    /// The serial of the hold that the processor has not confirmed yet, and the expiry of the last lease sent before
+    /// that hold.
     unconfirmed: Option<(u64, Time)>,
 }
 
 #[derive(Default)]
 pub struct Processors {
     processors: BTreeMap<Incarnation, Processor>,
-    /// The longest lease that an earlier switch epoch may have granted.
+    /// The longest lease that an earlier switch may have granted to a processor.
     inherited_lease: Duration,
-    /// When all of those are over, once that is known.
+    /// The time by which all leases from earlier switches have expired, once it is known.
     inherited_until: Option<Time>,
     hold_serial: u64,
 }
@@ -60,7 +63,7 @@ impl Processors {
         all
     }
 
-    /// Earlier switch epochs granted nothing after `at`.
+    /// Records that no earlier switch can have granted a lease after `at`.
     pub fn switch_epoch_started(&mut self, at: Time) {
         self.inherited_until = Some(at + outlast(self.inherited_lease));
     }
@@ -69,8 +72,8 @@ impl Processors {
         self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(incarnation, _)| *incarnation)
     }
 
-    /// Takes a processor's new link. Notices go first, then what is held, and only then any lease.
-    /// Returns the link that this one replaces.
+    /// Registers a processor's new link, and resends its notices and then its current hold. Both must precede any lease
+    /// on the link. Returns the link that the new one replaces.
     pub fn report(
         &mut self,
         view: &View,
@@ -91,7 +94,11 @@ impl Processors {
     }
 
     pub fn closed(&mut self, link: LinkId) {
-        self.processors.values_mut().for_each(|processor| _ = processor.link.take_if(|open| *open == link));
+        for processor in self.processors.values_mut() {
+            if processor.link == Some(link) {
+                processor.link = None;
+            }
+        }
     }
 
     pub fn beat(&mut self, incarnation: Incarnation, asked: Time, leased: Time) {
@@ -102,15 +109,17 @@ impl Processors {
         processor.lag = processor.answered.map_or(Duration::ZERO, |(first, last)| last.since(first.max(leased)));
     }
 
-    /// For how long a processor that this switch hears has not heard this switch.
+    /// How long the processor has been missing this switch's leases, although its heartbeats arrive. This detects a
+    /// link that works in one direction only.
     pub fn lag(&self, incarnation: Incarnation) -> Duration {
         self.processors.get(&incarnation).map_or(Duration::ZERO, |processor| processor.lag)
     }
 
-    /// Answers the heartbeats that have come. Only a switch that holds its own lease may.
+    /// Answers each pending heartbeat with a lease. Call it only while the switch holds its own lease.
     ///
-    /// A lease follows every earlier hold on its link, and a processor extends no held task's. So a program that does
-    /// not confirm its hold runs out of lease alone.
+    /// A lease arrives after every hold that was sent earlier on the link, and a processor does not extend the lease of
+    /// a held task. A held program that does not confirm therefore freezes when its lease ends, while the other
+    /// programs keep running.
     pub fn grant(&mut self, now: Time, view: &View, slack: Duration, io: &mut impl Io<Mail>) {
         for (incarnation, processor) in &mut self.processors {
             let (Some(asked), Some(link)) = (processor.beat.take(), processor.link) else { continue };
@@ -127,33 +136,35 @@ impl Processors {
         }
     }
 
-    /// When a processor's `run` tasks must be frozen, if it has had no lease that ends after `own`.
+    /// The time by which the processor's `run` tasks are certain to be frozen, given that their last lease from this
+    /// switch ends at `own`.
     fn frozen_at(&self, processor: &Processor, own: Time) -> Time {
         if processor.inherited { own.max(self.inherited_until.unwrap_or(Time::NEVER)) } else { own }
     }
 
-    /// Whether it has hung up, and not come back within its lease.
+    /// Whether the processor's link has closed, and its lease has expired without a new link.
     pub fn has_left(&self, now: Time, incarnation: Incarnation) -> bool {
         let gone = self.processors.get(&incarnation).filter(|processor| processor.reported && processor.link.is_none());
         gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
     }
 
-    /// Whether this switch or an earlier one may have served its tasks.
+    /// Whether this switch or an earlier one may have served the processor's tasks.
     pub fn has_been_served(&self, incarnation: Incarnation) -> bool {
         self.processors.get(&incarnation).is_some_and(|processor| processor.inherited || processor.reported)
     }
 
-    /// Living processors that have yet to report, whether or not they have anything to tell.
+    /// The live processors that have not reported to this switch yet, whether or not they have touches to report.
     pub fn unreported<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
         living(view).filter(|incarnation| self.processors.get(incarnation).is_none_or(|it| !it.reported))
     }
 
-    /// Those of them that know of touches which this switch does not.
+    /// The unreported processors that were alive before the failover, and so may know of touches that this switch does
+    /// not.
     pub fn owing_touches(&self) -> impl Iterator<Item = Incarnation> {
         self.processors.iter().filter(|(_, it)| it.inherited && !it.reported).map(|(incarnation, _)| *incarnation)
     }
 
-    /// Tells each processor whose share of `tasks` has changed.
+    /// Sets the held `tasks`, and sends a new hold to each processor on which the set of held tasks has changed.
     pub fn hold(&mut self, view: &View, tasks: impl Iterator<Item = TaskId>, io: &mut impl Io<Mail>) {
         let mut shares: BTreeMap<_, _> = self.processors.keys().map(|incarnation| (*incarnation, Vec::new())).collect();
         for (incarnation, task) in
@@ -182,13 +193,15 @@ impl Processors {
         self.processors.values().any(|processor| processor.unconfirmed.is_some())
     }
 
-    /// When every held task is certain to be gated or frozen.
+    /// The time by which every held task is certain to be blocked, because its processor has confirmed the hold or its
+    /// lease has expired.
     pub fn hold_binds_at(&self) -> Time {
         let waits = self.processors.values().filter_map(|it| Some(self.frozen_at(it, it.unconfirmed?.1)));
         waits.max().unwrap_or(Time(0))
     }
 
-    /// Sends the notices of an update: one frame for each processor.
+    /// Sends the failure notices in `update`, in one frame for each processor. It also fences processors that are now
+    /// dead, and advises the surviving tasks that map a newly broken region.
     pub fn notify(&mut self, view: &View, update: &Update, io: &mut impl Io<Mail>) {
         let mut notices = BTreeMap::<PartId, Vec<_>>::new();
         let mut broken = BTreeSet::new();
@@ -205,11 +218,15 @@ impl Processors {
             self.say(view, part, &ToProcessor::Notice(notices), io);
         }
         let dead = self.processors.extract_if(.., |incarnation, _| view.alive(*incarnation).is_none());
-        dead.filter_map(|(_, processor)| processor.link).for_each(|link| io.say(link, &ToProcessor::Fenced));
+        for link in dead.filter_map(|(_, processor)| processor.link) {
+            io.say(link, &ToProcessor::Fenced);
+        }
 
+        if broken.is_empty() {
+            return;
+        }
         let mut survivors = BTreeMap::<_, Vec<_>>::new();
-        for row in view.mappings.values().take_while(|_| !broken.is_empty()).filter(|row| broken.contains(&row.region))
-        {
+        for row in view.mappings.values().filter(|row| broken.contains(&row.region)) {
             survivors.entry((view.tasks[&row.task].processor, row.region)).or_default().push(row.task);
         }
         for ((part, region), tasks) in survivors {

@@ -1,4 +1,4 @@
-//! Scrubbing a rack, a few groups at a time.
+//! Runs a scrub, which compares the replicas of every mirror group in the rack, a few groups at a time.
 
 use super::groups::Groups;
 use crate::mail::{Mail, Message};
@@ -11,7 +11,7 @@ const GROUPS_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub struct Scrubs {
-    /// Who waits for the scrub under way, and who asked after it had begun and so waits for the next.
+    /// `askers` wait for the scrub in progress. `next_askers` asked after it began, so they wait for the next one.
     askers: Vec<LinkId>,
     next_askers: Vec<LinkId>,
     waiting: Vec<GroupId>,
@@ -26,7 +26,8 @@ impl Scrubs {
 
     pub fn scrubbed(&mut self, result: Scrubbed, groups: &Groups) {
         self.running.remove(&result.group);
-        // A pipeline that gives a group up reports it as unread first. Its next owner starts again.
+        // A pipeline that releases a group in mid-scrub first reports it with zero copies. The group is queued again
+        // for its next pipeline.
         if result.copies == 0 && groups.owner(result.group).is_none() {
             self.waiting.push(result.group);
         } else {
@@ -44,12 +45,16 @@ impl Scrubs {
                 Some((group, None)) if view.groups.contains_key(&group) => return self.waiting.push(group),
                 Some((_, None)) => {}
                 None if self.running.is_empty() => {
-                    // A group that was deleted meanwhile has nothing left to differ.
+                    // Groups that were deleted during the scrub are left out of the answer.
                     self.results.retain(|result| view.groups.contains_key(&result.group));
                     let answer = Answer::Scrub(std::mem::take(&mut self.results));
-                    self.askers.iter().for_each(|link| io.say(*link, &answer));
+                    for link in &self.askers {
+                        io.say(*link, &answer);
+                    }
                     self.askers = std::mem::take(&mut self.next_askers);
-                    self.waiting.extend(view.groups.keys().take_while(|_| !self.askers.is_empty()));
+                    if !self.askers.is_empty() {
+                        self.waiting.extend(view.groups.keys());
+                    }
                 }
                 None => return,
             }

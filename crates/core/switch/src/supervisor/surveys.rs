@@ -1,4 +1,7 @@
-//! Telling the controller the edges that it needs for the steps that could make or end derived output.
+//! Sends the controller surveys: snapshots of which tasks have read and written which regions.
+//!
+//! The controller needs one to complete a pending step, such as a task's clean end, that could make one region derived
+//! from another or end that relation. See [`fatewire_wire::derived`].
 
 use super::Base;
 use super::declaration::Declaration;
@@ -12,18 +15,19 @@ use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// One survey is under way at a time, and the steps that arrive meanwhile share the next.
+/// At most one survey is in flight. Steps that become pending in the meantime are all covered by the next one.
 #[derive(Default)]
 pub struct Surveys {
     in_flight: Option<RequestId>,
-    /// The next survey waits for these rows, and this time.
+    /// The next survey must wait until the rows have reached this version, and until this time.
     not_before: (Version, Time),
-    /// When the pending end of each user of a mount was first seen.
+    /// For each ending task that uses a mount, the time at which the switch first saw its pending end.
     first_seen: BTreeMap<TaskId, Time>,
 }
 
 impl Surveys {
-    /// Proposes a survey of the pending steps. Every edge must be known. Returns when to try again.
+    /// Proposes a survey for the pending steps. The caller must have restored every edge since the last failover.
+    /// Returns the time at which to call again.
     pub fn propose(&mut self, now: Time, base: &mut Base, declaration: &Declaration, switch: SwitchEpoch) -> Time {
         let view = base.uplink.view();
         if self.in_flight.is_some() || view.version < self.not_before.0 {
@@ -45,8 +49,9 @@ impl Surveys {
         Time::NEVER
     }
 
-    /// A program may have exited only because one of its mounts is dead. So its end waits until each mount's processor
-    /// blade has been heard from since, and while the mount is held.
+    /// Whether every mount that `task` uses is known to have outlived the task. A program may exit only because its
+    /// mount has died, which is not a clean end. So the end waits until each mount's processor has been heard from
+    /// again, and for as long as a mount is held.
     fn mounts_have_outlived(&mut self, now: Time, base: &Base, declaration: &Declaration, task: TaskId) -> bool {
         let tasks = &base.uplink.view().tasks;
         tasks.get(&task).into_iter().flat_map(|row| &row.mounts).all(|mount| {

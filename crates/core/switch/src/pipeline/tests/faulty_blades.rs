@@ -1,4 +1,4 @@
-//! What a faulty blade can do to a pipeline.
+//! Tests that a blade which sends wrong answers cannot crash a pipeline or corrupt its replies.
 
 use super::rig::{PAGES, Rig, assignment, group, holder};
 use crate::mail::{Message, Testimony};
@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 
 const GROUP: GroupId = GroupId(1 << 16);
 
-/// A region on these blades, with one write in flight.
+/// Returns a rig with one region on `blades`, and one write in flight.
 fn writing(blades: &[u16]) -> Rig {
     let mut rig = Rig::new();
     rig.admit(1, 1, 1);
@@ -41,12 +41,15 @@ fn a_memory_blade_that_has_lost_a_confirmed_write_serves_nothing_and_its_tasks_a
     rig.pass(10);
     rig.open_copies_at(0);
     rig.request((1, 0, 0), Op::Read, 0, 0);
-    (0..5).for_each(|_| rig.pass(250));
+    for _ in 0..5 {
+        rig.pass(250);
+    }
     assert!(rig.take_frames().iter().all(|(_, frame)| matches!(Inbound::parse(frame), Ok(Inbound::Control(_)))));
     assert!(matches!(&rig.io.replies[1..], [(Status::Waiting, reason)] if reason.contains("lost")));
 }
 
-/// A well-formed frame of any kind, which names a recent call or ticket, and whose numbers are often extreme.
+/// Returns a random well-formed frame from a blade. It names a recent call or ticket, and its numbers are often
+/// extreme.
 fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
     fn recent<T: Copy>(random: &mut StdRng, all: &[T]) -> Option<T> {
         all[all.len().saturating_sub(3)..].choose(random).copied()
@@ -87,7 +90,9 @@ fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page(
         row.row.rebuild_target = row.rebuild_target.as_ref().map(|it| it.incarnation);
         if row.row.floor.is_some() && random.random() {
             // Every member has restarted, so the volume opens from its disks.
-            row.row.members.iter_mut().for_each(|incarnation| incarnation.epoch = Epoch(0));
+            for member in &mut row.row.members {
+                member.epoch = Epoch(0);
+            }
         }
         rig.admit(1, 1, 1);
         // Blade 4 has a link to the pipeline, and no copy of the group.

@@ -1,7 +1,7 @@
-//! One pipeline against scripted ports and blades.
+//! Tests of one pipeline, with ports and blades that the tests script.
 
+mod fairness;
 mod faulty_blades;
-mod greed;
-mod large_domains;
+mod overload;
 mod parking;
 mod rig;

@@ -1,4 +1,4 @@
-//! A pipeline whose tables, ports and blades the test controls.
+//! The test fixture: one pipeline, whose tables, ports and blades the test controls.
 
 use crate::mail::{Assignment, Holder, Mail, Message};
 use crate::tables::{MappingEntry, RegionEntry, Slot, TaskKey};
@@ -15,27 +15,27 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
-/// The pages of every extent.
+/// The number of pages in every extent.
 pub const PAGES: u32 = 1 << 17;
 
 /// Ports' links are numbered from here, and blades' links from one.
 const FIRST_PORT_LINK: u64 = 1 << 32;
 
-/// What the pipeline has sent. No blade reads its link until the test takes the frames.
+/// An [`Io`] that records what the pipeline sends. Frames to blades count as unread until [`Rig::take_frames`].
 #[derive(Default)]
-pub struct Wires {
+pub struct RecordingIo {
     dialled: u64,
     /// The open link to each blade.
     pub links: BTreeMap<u16, LinkId>,
     pub to_blades: Vec<(LinkId, Vec<u8>)>,
     pub unread_bytes: BTreeMap<LinkId, usize>,
     pub replies: Vec<(Status, String)>,
-    /// The writes that ports have been asked to send again: the port, in the order of first use, and the slot.
+    /// The port and slot of each request that got `Retry`. Ports are numbered in the order of their first use.
     pub retries: Vec<(u16, u16)>,
     pub messages: Vec<Message>,
 }
 
-impl Io<Mail> for Wires {
+impl Io<Mail> for RecordingIo {
     fn dial(&mut self, to: &Endpoint) -> LinkId {
         self.dialled += 1;
         self.links.insert(to.address.port(), LinkId(self.dialled));
@@ -67,7 +67,7 @@ pub struct Rig {
     pub now: Time,
     pub tables: Arc<Tables>,
     pub pipeline: Pipeline,
-    pub io: Wires,
+    pub io: RecordingIo,
     ports: BTreeMap<PortId, LinkId>,
     serial: u64,
 }
@@ -78,7 +78,7 @@ pub fn holder(blade: u16) -> Holder {
     Holder { incarnation: Incarnation { part: PartId(blade), epoch: Epoch(1) }, boot: Boot(1), endpoint }
 }
 
-/// A group of the region `region`, with a copy on each of `blades`. Each region has a tenant of its own.
+/// Returns the assignment for a group of `region`, with a replica on each of `blades`. Each region has its own tenant.
 pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
     let members: Vec<_> = blades.iter().copied().map(holder).collect();
     let row = GroupRow {
@@ -113,10 +113,10 @@ impl Rig {
         tables.begin_switch_epoch(SwitchEpoch(1));
         tables.set_lease(Time::NEVER);
         let pipeline = Pipeline::new(RackId(0), PipelineId(0), tables.clone());
-        Self { now: Time(1), tables, pipeline, io: Wires::default(), ports: BTreeMap::new(), serial: 0 }
+        Self { now: Time(1), tables, pipeline, io: RecordingIo::default(), ports: BTreeMap::new(), serial: 0 }
     }
 
-    /// Admits a task whose one mapping is of a region with so many extents.
+    /// Admits `task`, with one mapping of `region`, which has the given number of extents.
     pub fn admit(&mut self, task: u16, region: u16, extents: u32) {
         let extent = |nth: u32| {
             let first = u64::from(nth) * u64::from(PAGES);
@@ -140,7 +140,7 @@ impl Rig {
         self.tables.changed();
     }
 
-    /// Has the pipeline serve so many empty extents of a region.
+    /// Assigns the pipeline the given number of empty extents of a region, and opens their groups.
     pub fn serve(&mut self, extents: u32, assignment: &Assignment) {
         let region = assignment.row.region.0.try_into().unwrap();
         self.mail(Message::Assign((0..extents).map(|nth| (group(region, nth), assignment.clone())).collect()));
@@ -157,7 +157,7 @@ impl Rig {
         }
     }
 
-    /// The heads of the frames that blades have yet to read.
+    /// Takes the headers of the frames that the pipeline has sent to blades since the last call.
     pub fn take_frames(&mut self) -> Vec<(LinkId, Vec<u8>)> {
         self.io.unread_bytes.clear();
         std::mem::take(&mut self.io.to_blades)
@@ -176,7 +176,7 @@ impl Rig {
         self.pipeline.tick(self.now, &mut self.io);
     }
 
-    /// Sends a request from a task's port and slot. A write has a whole page.
+    /// Sends a request from the given task, port index and slot. A write carries a whole page.
     pub fn request(&mut self, (task, index, slot): (u16, u16, u16), op: Op, extent: u32, page: u32) {
         let (port, fresh) = (PortId { task: TaskId(task.into()), index }, FIRST_PORT_LINK + self.ports.len() as u64);
         let link = *self.ports.entry(port).or_insert_with(|| {
@@ -198,7 +198,7 @@ impl Rig {
         self.hear(link, &[request.as_bytes(), body].concat());
     }
 
-    /// How many replies had this status.
+    /// Returns the number of replies with `status`.
     pub fn count(&self, status: Status) -> usize {
         self.io.replies.iter().filter(|(it, _)| *it == status).count()
     }

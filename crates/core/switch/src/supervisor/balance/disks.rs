@@ -1,9 +1,10 @@
-//! Noticing that a copy of a volume stays much slower than its mirror, and asking to move it.
+//! Detects a copy of a volume that stays much slower than its mirror, and asks the controller to move it.
 //!
-//! A copy is judged only against the other copies of the same pages, so nothing moves when all disks are slow. A blade
-//! that a copy has had to leave is offered no other slow copy for a long time, so no copy goes back and forth.
+//! A copy is compared only with the other copies of the same pages, so nothing moves when all disks are slow. A blade
+//! that was found slow is not offered as a destination for a long time, so no copy moves back and forth.
 //!
-//! A slow link delays a copy as a slow disk does, and delays every other blade of that host too. So those are offered none.
+//! A slow link delays a copy just as a slow disk does, and it delays the other blades of that host too. Blades behind a
+//! slow link are therefore not offered as destinations either.
 
 use crate::mail::{Activity, Lag};
 use fatewire_wire::command::{Shift, Way};
@@ -12,34 +13,36 @@ use fatewire_wire::{GroupId, Incarnation, PartId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A copy is slow in a window if it is late for this fraction of it, and for this many times as long as its quickest
-/// mirror owed any answer.
+/// A copy is slow in a window if it was late for at least 1/`LATE_FRACTION` of the window, and for at least `SLOWER`
+/// times as long as its fastest mirror had any request outstanding.
 const LATE_FRACTION: u32 = 3;
 const SLOWER: u32 = 4;
 
-/// A copy moves once it has been slow in this many more windows than it has been in use and not slow.
+/// A copy moves when its score reaches this. The score rises by one in each slow window, and falls by one in each
+/// window in which the copy was used and not slow.
 const PATIENCE: u32 = 6;
 
-/// For how long a blade that was found slow is offered no copy, unless it restarts.
-const DISTRUST: Duration = Duration::from_secs(3600);
+/// How long a blade that was found slow is excluded as a destination. A restart ends the exclusion.
+const EXCLUDE_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Disks {
-    /// The groups that were used in this window, and how their members kept them waiting.
+    /// For each group that was used in the current window, the total lag of each member.
     window: BTreeMap<GroupId, BTreeMap<Incarnation, Lag>>,
     scores: BTreeMap<(GroupId, Incarnation), u32>,
-    distrusted_until: BTreeMap<Incarnation, Time>,
+    excluded_until: BTreeMap<Incarnation, Time>,
 }
 
 impl Disks {
     pub fn count(&mut self, activity: &Activity) {
         for (incarnation, lag) in &activity.lags {
             let sum = self.window.entry(activity.group).or_default().entry(*incarnation).or_default();
-            (sum.late, sum.owing) = (sum.late + lag.late, sum.owing + lag.owing);
+            sum.late += lag.late;
+            sum.owing += lag.owing;
         }
     }
 
-    /// Closes a window of this `length`, and returns the copies that are due to move.
+    /// Ends a window of the given `length`, updates the scores, and returns the copies that are due to move.
     fn judge(&mut self, length: Duration) -> Vec<(GroupId, Incarnation)> {
         for (group, lags) in std::mem::take(&mut self.window) {
             for (incarnation, lag) in &lags {
@@ -53,7 +56,7 @@ impl Disks {
         due.filter(|(_, score)| *score > 0).map(|(copy, _)| copy).collect()
     }
 
-    /// Closes a window, and returns the moves that are due.
+    /// Ends a window, and returns the moves to propose, each with the blades that may receive the copy.
     pub fn choose(
         &mut self,
         now: Time,
@@ -64,14 +67,14 @@ impl Disks {
         self.scores.retain(|(group, incarnation), _| {
             view.groups.get(group).is_some_and(|row| row.members.contains(incarnation))
         });
-        self.distrusted_until.retain(|_, until| now < *until);
+        self.excluded_until.retain(|_, until| now < *until);
         let due = self.judge(length).into_iter();
         let slow: BTreeSet<_> =
             due.filter_map(|(group, incarnation)| Some((view.groups.get(&group)?.region, incarnation))).collect();
-        self.distrusted_until.extend(slow.iter().map(|(_, incarnation)| (*incarnation, now + DISTRUST)));
+        self.excluded_until.extend(slow.iter().map(|(_, incarnation)| (*incarnation, now + EXCLUDE_FOR)));
         let disks = view.parts.iter().filter(|(id, row)| row.kind == PartKind::Storage && !has_slow_link(**id));
         let trusted =
-            disks.filter_map(|(id, _)| view.incarnation(*id)).filter(|it| !self.distrusted_until.contains_key(it));
+            disks.filter_map(|(id, _)| view.incarnation(*id)).filter(|it| !self.excluded_until.contains_key(it));
         let to: Vec<_> = trusted.map(|incarnation| incarnation.part).collect();
         let shift = |(region, from): (_, Incarnation)| Shift {
             region,
@@ -87,7 +90,8 @@ mod tests {
     use super::*;
     use fatewire_wire::Epoch;
 
-    /// The first window after which a copy is due to move, if `waits` gives the milliseconds for which each is late.
+    /// Returns the first window after which a copy is due to move, and that copy's blade. `waits` gives the
+    /// milliseconds for which each copy is late in a window.
     fn first_move(waits: impl Fn(u32) -> [u64; 2]) -> Option<(u32, PartId)> {
         let mut disks = Disks::default();
         (1..1000).find_map(|window| {

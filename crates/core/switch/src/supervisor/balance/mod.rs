@@ -1,8 +1,10 @@
-//! Noticing that a region has had busy neighbours for a while, on its pipeline or on a blade, and asking to move it.
+//! The load balancer. When other regions keep a region's pipeline or blade busy for a while, it asks the controller to
+//! move that region.
 //!
-//! A region moves only to where the others' load is at most half of what it leaves. Each such move lowers the sum of
-//! the squares of the loads, so under steady demand they come to an end. For demand that follows the moves, a region
-//! rests after each, twice as long every time. The controller may refuse, which counts as a move.
+//! A region moves only to a place whose load is at most half of the load of the neighbours that it leaves. Each such
+//! move lowers the sum of the squares of the loads, so under steady demand the moves come to an end. In case demand
+//! follows the moves, a region has a cooldown after each one, which doubles every time. A move that the controller
+//! refuses also starts a cooldown.
 
 mod disks;
 
@@ -16,40 +18,40 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Leaving a blade costs a copy, so it takes this many times the patience.
+/// Moving a region off a blade means copying it, so the overload must last this many times [`Balancing::patience`].
 const BLADE_PATIENCE: u32 = 3;
 
-/// A blade has a thread for each pipeline, so it takes this many times the load to crowd one.
-const BLADE_HEAT: u64 = 5;
+/// A blade has one thread for each pipeline, so it counts as busy only at this many times [`Balancing::busy`].
+const BLADE_BUSY_FACTOR: u64 = 5;
 
-/// A region is left alone if its load is under this fraction of what counts as busy.
+/// A region is never moved if its own load is less than the busy threshold divided by this.
 const IDLE_FRACTION: u64 = 200;
 
-/// Windows for which a region rests after its first move, and how often that can double.
-const REST: u32 = 30;
-const REST_DOUBLINGS_MAX: u32 = 5;
+/// The cooldown after a region's first move, in windows, and the most times that it doubles.
+const COOLDOWN_WINDOWS: u32 = 30;
+const COOLDOWN_DOUBLINGS_MAX: u32 = 5;
 
-/// How a switch balances its rack.
+/// The settings of the load balancer.
 #[derive(Clone, Copy, Debug)]
 pub struct Balancing {
-    /// The switch's pipelines.
+    /// The number of pipelines in the switch.
     pub pipelines: u16,
-    /// Load is summed for this long, and then at most one region moves.
+    /// The period over which load is summed. At most one region moves for load in each period.
     pub window: Duration,
-    /// The requests in a window that make a pipeline's other regions busy neighbours.
+    /// The number of requests in one window at which the other regions on a pipeline count as busy neighbours.
     pub busy: u64,
-    /// Windows in a row for which leaving a pipeline must be worth while.
+    /// The number of consecutive windows in which a move off a pipeline must be worthwhile before it is made.
     pub patience: u32,
 }
 
 impl Balancing {
-    /// For real parts, where `busy` is a rate a second.
+    /// The settings for a real switch. The window is one second, so `busy` is in requests a second.
     pub fn of(pipelines: u16, busy: u64) -> Self {
         Self { pipelines, window: Duration::from_secs(1), busy, patience: 3 }
     }
 }
 
-/// Each region's requests in one window, for each pipeline or each blade.
+/// For each place, which is a pipeline or a blade, the number of requests to each region in one window.
 type Loads<Place> = BTreeMap<Place, BTreeMap<RegionId, u64>>;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -60,23 +62,25 @@ struct Choice<Place> {
     to: Vec<Place>,
 }
 
-/// Weighs places of one kind against each other.
-struct Scale<Place> {
+/// Chooses the moves between places of one kind: either pipelines or blades.
+struct Planner<Place> {
     window: Duration,
     busy: u64,
     patience: u32,
-    /// Windows in a row for which some region would have been better off elsewhere.
+    /// For each place, the number of consecutive windows in which one of its regions would have been better off
+    /// elsewhere.
     streaks: BTreeMap<Place, u32>,
-    /// When each region that has moved may do so again, and how often it has.
-    rests: BTreeMap<RegionId, (Time, u32)>,
+    /// For each region that has moved, the end of its cooldown and the number of its moves.
+    cooldowns: BTreeMap<RegionId, (Time, u32)>,
 }
 
-impl<Place: Copy + Ord> Scale<Place> {
+impl<Place: Copy + Ord> Planner<Place> {
     fn new(window: Duration, busy: u64, patience: u32) -> Self {
-        Self { window, busy, patience, streaks: BTreeMap::new(), rests: BTreeMap::new() }
+        Self { window, busy, patience, streaks: BTreeMap::new(), cooldowns: BTreeMap::new() }
     }
 
-    /// Takes a window's loads, and returns the move that is due. `places` gives those that a region lies on.
+    /// Takes the `loads` of one window, and returns the move that is due, if any. `places` returns the places that a
+    /// region already occupies.
     fn weigh(
         &mut self,
         now: Time,
@@ -87,14 +91,14 @@ impl<Place: Copy + Ord> Scale<Place> {
         totals.sort_unstable();
         let least = totals.first()?.0;
         let best = |&(total, from): &(u64, Place)| {
-            let restless = |region: &RegionId| self.rests.get(region).is_none_or(|(until, _)| *until <= now);
+            let may_move = |region: &RegionId| self.cooldowns.get(region).is_none_or(|(until, _)| *until <= now);
             let gains = |own: u64| own >= self.busy / IDLE_FRACTION && total - own >= self.busy.max(2 * least);
-            let mut movers: Vec<_> = loads[&from].iter().filter(|(id, own)| gains(**own) && restless(id)).collect();
+            let mut movers: Vec<_> = loads[&from].iter().filter(|(id, own)| gains(**own) && may_move(id)).collect();
             movers.sort_by_key(|(_, own)| Reverse(**own));
             movers.into_iter().find_map(|(&region, own)| {
                 let (neighbours, taken) = (total - own, places(region));
                 let free = || totals.iter().filter(|(load, to)| 2 * load <= neighbours && !taken.contains(to));
-                // The controller picks among those that are about as quiet as the quietest.
+                // Offer every place that is about as quiet as the quietest one. The controller chooses among them.
                 let ceiling = free().next()?.0 + neighbours / 8;
                 let to = free().take_while(|(load, _)| *load <= ceiling).map(|(_, to)| *to).collect();
                 Some(Choice { region, neighbours, from, to })
@@ -108,8 +112,8 @@ impl<Place: Copy + Ord> Scale<Place> {
 
     fn moved(&mut self, now: Time, choice: &Choice<Place>) {
         self.streaks.remove(&choice.from);
-        let (until, moves) = self.rests.entry(choice.region).or_default();
-        *until = now + self.window * (REST << REST_DOUBLINGS_MAX.min(*moves));
+        let (until, moves) = self.cooldowns.entry(choice.region).or_default();
+        *until = now + self.window * (COOLDOWN_WINDOWS << COOLDOWN_DOUBLINGS_MAX.min(*moves));
         *moves = moves.saturating_add(1);
     }
 }
@@ -119,8 +123,8 @@ pub struct Balancer {
     switch_epoch: SwitchEpoch,
     window_ends: Time,
     requests: Map<GroupId, u64>,
-    pipelines: Scale<PipelineId>,
-    blades: Scale<PartId>,
+    pipelines: Planner<PipelineId>,
+    blades: Planner<PartId>,
     disks: disks::Disks,
 }
 
@@ -132,8 +136,8 @@ impl Balancer {
             switch_epoch,
             window_ends: now + window,
             requests: Map::default(),
-            pipelines: Scale::new(window, busy, patience),
-            blades: Scale::new(window, busy * BLADE_HEAT, patience * BLADE_PATIENCE),
+            pipelines: Planner::new(window, busy, patience),
+            blades: Planner::new(window, busy * BLADE_BUSY_FACTOR, patience * BLADE_PATIENCE),
             disks: disks::Disks::default(),
         }
     }
@@ -145,13 +149,17 @@ impl Balancer {
         }
     }
 
-    /// Closes the window if it is over. Load that was measured while the rack was not `calm` says little.
+    /// If the window is over, proposes the moves that are due. `calm` is false during a suspected failure or a rebuild,
+    /// and the window's request counts are then discarded as unrepresentative.
     pub fn tick(&mut self, now: Time, base: &mut Base, calm: bool) {
         if now < self.window_ends {
             return;
         }
         self.window_ends = now + self.settings.window;
-        let requests = Some(std::mem::take(&mut self.requests)).filter(|_| calm).unwrap_or_default();
+        let mut requests = std::mem::take(&mut self.requests);
+        if !calm {
+            requests.clear();
+        }
         if let Some(shift) = self.choose(now, base.uplink.view(), &requests) {
             tracing::info!(?shift, "asking to move a region away from busy neighbours");
             base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, shift });
@@ -171,11 +179,13 @@ impl Balancer {
         for (row, count) in requests.iter().filter_map(|(id, count)| Some((view.groups.get(id)?, *count))) {
             let add = |load: &mut BTreeMap<_, _>| *load.entry(row.region).or_default() += count;
             pipelines.entry(row.pipeline).and_modify(add);
-            // Only one member answers reads, but which one changes with the members.
-            row.members.iter().for_each(|incarnation| _ = blades.entry(incarnation.part).and_modify(add));
+            // Every member is charged. Only one of them answers reads, but which one depends on the membership.
+            for member in &row.members {
+                blades.entry(member.part).and_modify(add);
+            }
         }
-        self.pipelines.rests.retain(|region, _| view.regions.contains_key(region));
-        self.blades.rests.retain(|region, _| view.regions.contains_key(region));
+        self.pipelines.cooldowns.retain(|region, _| view.regions.contains_key(region));
+        self.blades.cooldowns.retain(|region, _| view.regions.contains_key(region));
 
         let groups = |region| view.regions[&region].extents.iter().map(|extent| &view.groups[&extent.group]);
         let pipeline = self.pipelines.weigh(now, &pipelines, |region| groups(region).map(|row| row.pipeline).collect());
@@ -200,9 +210,10 @@ mod tests {
 
     const WINDOW: Duration = Duration::from_secs(1);
 
-    /// Plays `windows` on four places, where region `n` lies at `homes[n]`. Returns each move's window and region.
+    /// Simulates `windows` windows on four places, with region `n` at `homes[n]`. Returns the window and the region of
+    /// each move.
     fn play(homes: &mut [u8], windows: u32, demand: impl Fn(u32, usize, &[u8]) -> u64) -> Vec<(u32, usize)> {
-        let (mut scale, mut moves) = (Scale::new(WINDOW, 1000, 3), Vec::new());
+        let (mut planner, mut moves) = (Planner::new(WINDOW, 1000, 3), Vec::new());
         let index = |region: RegionId| usize::try_from(region.0).unwrap();
         for window in 1..=windows {
             let mut loads: Loads<u8> = (0..4).map(|place| (place, BTreeMap::new())).collect();
@@ -210,8 +221,8 @@ mod tests {
                 loads.entry(*home).or_default().insert(RegionId(region as u64), demand(window, region, homes));
             }
             let now = Time(0) + WINDOW * window;
-            if let Some(choice) = scale.weigh(now, &loads, |region| [homes[index(region)]].into()) {
-                scale.moved(now, &choice);
+            if let Some(choice) = planner.weigh(now, &loads, |region| [homes[index(region)]].into()) {
+                planner.moved(now, &choice);
                 homes[index(choice.region)] = choice.to[0];
                 moves.push((window, index(choice.region)));
             }

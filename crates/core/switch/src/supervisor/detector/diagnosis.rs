@@ -1,4 +1,5 @@
-//! The active switch's account of what is wrong, which names the part at fault or says that this is not known.
+//! Describes in words what the active switch finds wrong. The text names the part at fault, or says that this is not
+//! known. `fatewire status` shows it, and so do the replies to requests that wait.
 
 use super::second_opinion::SecondOpinion;
 use crate::supervisor::Base;
@@ -6,11 +7,11 @@ use crate::supervisor::failover::lease::Lease;
 use fatewire_wire::Time;
 use std::sync::Arc;
 
-/// Puts the account where the pipelines find it.
+/// Stores the current diagnosis in the tables, where the pipelines read it.
 pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) {
-    let trouble = describe(now, base, lease, second_opinion);
-    if base.tables.diagnosis.load().as_deref() != trouble.as_ref() {
-        base.tables.diagnosis.store(trouble.map(Arc::new));
+    let diagnosis = describe(now, base, lease, second_opinion);
+    if base.tables.diagnosis.load().as_deref() != diagnosis.as_ref() {
+        base.tables.diagnosis.store(diagnosis.map(Arc::new));
     }
 }
 

@@ -1,4 +1,5 @@
-//! A link that carries nothing, and closes the moment the part at its other end is killed.
+//! A liveness link: an idle connection to a part, which closes as soon as the part's process is killed. It reveals a
+//! crash much sooner than missed heartbeats do.
 
 use crate::Mail;
 use fatewire_wire::blade::ToBlade;
@@ -12,15 +13,16 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct LivenessLink {
     pub link: Option<LinkId>,
-    /// The part has answered on `link`. A dial that fails proves nothing.
-    taut: bool,
-    /// A taut line has closed, and no other has been made since.
+    /// Whether the part has answered on `link`. Only the closing of an established link is evidence of a crash, and a
+    /// failed dial is not.
+    established: bool,
+    /// Whether an established link has closed, and no new one has been established since.
     pub cut: bool,
     dial_at: Time,
 }
 
 impl LivenessLink {
-    /// Dials, if there is no line.
+    /// Dials the part if there is no link and the redial delay has passed.
     pub fn keep(&mut self, now: Time, part: &PartRow, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
         if self.link.is_some() || now < self.dial_at {
             return;
@@ -34,12 +36,14 @@ impl LivenessLink {
         }
     }
 
-    /// Takes an event on the line.
+    /// Handles an event on the link. Any frame means that the link is established.
     pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>) {
         if let Event::Closed { .. } = event {
-            *self = Self { link: None, taut: false, cut: self.cut || self.taut, dial_at: now + REDIAL_DELAY };
+            *self =
+                Self { link: None, established: false, cut: self.cut || self.established, dial_at: now + REDIAL_DELAY };
         } else {
-            (self.taut, self.cut) = (true, false);
+            self.established = true;
+            self.cut = false;
         }
     }
 }

@@ -1,10 +1,13 @@
-//! Before the active switch blames a silent part, it compares what it hears with what the standby hears.
+//! Before the active switch declares a silent part dead, it compares the parts that it hears with those that the
+//! standby hears.
 //!
-//! If the standby would lose less, the fault is this switch's own, so it gives way and proposes no death. Both switches
-//! are ranked by one measure, and only a strictly better one takes over. So they cannot depose each other in turn.
+//! If the standby would lose less, the fault is probably in the active switch's own links. That switch then asks to be
+//! replaced, and proposes no death. Both switches are ranked by the same measure, [`Loss`], and only a strictly better
+//! one takes over, so they cannot keep replacing each other.
 //!
-//! A link that pages fill loses or delays some heartbeats, and only the active switch's links carry pages. So while this
-//! switch hears anything else from a part's host, it gives way only when that part would otherwise be declared dead.
+//! A link that is saturated with pages loses or delays some heartbeats, and only the active switch's links carry pages.
+//! So while the active switch hears anything else from a part's host, it asks to be replaced only when the part would
+//! otherwise be declared dead.
 
 use super::watch::Peer;
 use crate::supervisor::Base;
@@ -16,18 +19,22 @@ use fatewire_wire::{Incarnation, PartId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// An opinion counts for this long, and a standby that has been quiet for this long is not waited for.
+/// How long the standby's opinion stays valid. The active switch also stops waiting for a standby that has been quiet
+/// for this long.
 const FRESH_FOR: Duration = Duration::from_millis(200);
 
-/// The two switches hear of a part up to a heartbeat apart, so a difference must last for this many.
+/// The standby must stay better for this many heartbeat intervals, because the two switches' information about a part
+/// can be one interval apart.
 const HEARTBEATS_TO_CONFIRM: u32 = 2;
 
-/// A standby that has not taken over after this many silence timeouts probably cannot, so the death goes ahead.
+/// After a part has been quiet for this many silence timeouts, the standby probably cannot take over, so the part's
+/// declaration goes ahead.
 const SILENCES_TO_WAIT: u32 = 4;
 
 type Parts = BTreeSet<Incarnation>;
 
-/// What a switch would lose by declaring all that it does not hear. The earlier fields weigh more.
+/// The damage that a switch would cause by declaring dead every part that it does not hear. Losses compare field by
+/// field, in order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Loss {
     tasks: usize,
@@ -43,7 +50,7 @@ impl Loss {
             ..Seeds::default()
         };
         let domain = Domain::of(view, &seeds, |id, _| base.loader.edge(id));
-        // Tasks that no switch has ever served must not outweigh tasks that are at work.
+        // Count only tasks that some switch has served, so that tasks which never started do not outweigh running ones.
         let was_served =
             |part| view.incarnation(part).is_some_and(|incarnation| processors.has_been_served(incarnation));
         let is_lost = |incarnation: &Incarnation| unheard.contains(incarnation) || view.alive(*incarnation).is_none();
@@ -55,16 +62,18 @@ impl Loss {
     }
 }
 
-/// All times are on the detector's clock.
+/// The comparison of the two switches. All of its times are on the detector's clock.
 #[derive(Default)]
 pub struct SecondOpinion {
-    /// The blades and processors whose heartbeats are overdue here, or that get no answers from here.
+    /// The blades and processors whose heartbeats are overdue at this switch, and the processors that this switch's
+    /// leases do not reach.
     unheard: Parts,
     latest: Option<(Time, Opinion)>,
-    /// What each switch did not hear when they were last compared, and whether the standby would lose less.
+    /// The cached result of the last comparison: the parts unheard by this switch, those unheard by the standby, and
+    /// whether the standby would lose less.
     compared: (Parts, Parts, bool),
     better_since: Option<Time>,
-    /// A standby is there, and has yet to give its opinion.
+    /// Whether some part is unheard, and a live standby has not given a fresh opinion yet.
     awaited: bool,
     gives_way: bool,
 }
@@ -78,7 +87,8 @@ impl SecondOpinion {
         }
     }
 
-    /// Compares the two switches as they stand now.
+    /// Updates the set of unheard parts, compares it with the standby's latest opinion, and decides whether this switch
+    /// should be replaced.
     pub fn weigh(&mut self, base: &Base, processors: &Processors) {
         let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
         let parts = || base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
@@ -94,7 +104,9 @@ impl SecondOpinion {
         let hears_more =
             |it: &&Opinion| it.can_serve && it.heard.iter().any(|incarnation| self.unheard.contains(incarnation));
         let Some(opinion) = opinion.map(|(_, opinion)| opinion).filter(hears_more) else {
-            (self.better_since, self.gives_way, self.compared) = Default::default();
+            self.better_since = None;
+            self.gives_way = false;
+            self.compared = Default::default();
             return;
         };
         let theirs: Parts = parts()
@@ -110,7 +122,8 @@ impl SecondOpinion {
         let confirmed_after = heartbeat * HEARTBEATS_TO_CONFIRM + base.timing.slack();
         let is_confirmed = self.better_since.is_some_and(|since| clock.since(since) >= confirmed_after);
 
-        // Pipelines report only a few times a second, so their word counts for longer than a heartbeat does.
+        // Pipelines report only a few times a second, so their evidence that a blade is alive stays valid for longer
+        // than a heartbeat does.
         let is_heard = |peer: &Peer| {
             !self.unheard.contains(&peer.incarnation) || base.watch.quiet_to_pipelines(peer) < 2 * confirmed_after
         };
@@ -124,7 +137,7 @@ impl SecondOpinion {
             });
     }
 
-    /// What to tell the standby, if this switch's lease is in order.
+    /// The condition to report to the standby, provided that this switch's lease renewals are on time.
     pub fn condition(&self) -> Condition {
         match (self.gives_way, self.unheard.is_empty()) {
             (true, _) => Condition::CutOff,
@@ -133,12 +146,13 @@ impl SecondOpinion {
         }
     }
 
-    /// How many blades and processors this switch does not hear.
+    /// The number of blades and processors that this switch does not hear.
     pub fn unheard(&self) -> usize {
         self.unheard.len()
     }
 
-    /// Whether this part's silence must not count as its death yet.
+    /// Whether the declaration of a silent part must wait, because the standby's opinion is outstanding or the standby
+    /// may take over.
     pub fn defers(&self, base: &Base, incarnation: Incarnation) -> bool {
         let patience =
             base.uplink.view().parts[&incarnation.part].detect.silence * SILENCES_TO_WAIT + base.timing.slack();
@@ -147,7 +161,8 @@ impl SecondOpinion {
             && base.watch.quiet(incarnation.part) < patience
     }
 
-    /// The parts that this switch does not hear, each with whether the standby does, if that is known.
+    /// Lists the parts that this switch does not hear, each with whether the standby hears it. That is `None` without a
+    /// fresh opinion.
     pub fn findings(&self, base: &Base) -> impl Iterator<Item = (PartId, Option<bool>)> {
         let is_fresh = |at: &Time| base.watch.clock().since(*at) < FRESH_FOR + base.timing.slack();
         let opinion = self.latest.as_ref().filter(|(at, _)| is_fresh(at));

@@ -1,7 +1,8 @@
-//! Turning evidence into verdicts.
+//! Decides from the detector's evidence which parts are to be declared dead.
 //!
-//! A closed link is good evidence and silence is weak. Where a verdict would cost mirrored memory its last copy,
-//! only certainty or a long grace will do; and a blade does not count as a copy if it is in doubt itself.
+//! A closed link is strong evidence, and silence is weak evidence. A blade with the last copy of some mirrored memory
+//! is declared dead only if its death is certain, or after a long grace period. For that purpose, a copy on another
+//! blade that is also in doubt does not count.
 
 use crate::supervisor::Base;
 use crate::supervisor::processors::Processors;
@@ -11,16 +12,18 @@ use fatewire_wire::{Incarnation, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A data lane shares its core with tenants, and a storage blade's also waits for a disk, so each gets this many
-/// silence timeouts to answer while its blade's heartbeats go on.
+/// A blade whose heartbeats continue is declared dead when one of its data lanes has not answered for this many silence
+/// timeouts. The limits are generous because a data lane shares its core with tenants, and on a storage blade it also
+/// waits for the disk.
 const LANE_SILENCES_MEMORY: u32 = 5;
 const LANE_SILENCES_STORAGE: u32 = 20;
 
 #[derive(Default)]
 pub struct Suspects {
-    /// Parts to be declared dead.
+    /// The parts to be declared dead, each with the reason.
     pub verdicts: BTreeMap<Incarnation, Verdict>,
-    /// Those, and parts that have been quiet for half their silence timeout or have hung up.
+    /// The parts in `verdicts`, those already proposed, and those that have hung up or been quiet for half of their
+    /// silence timeout.
     pub doubted: BTreeSet<Incarnation>,
 }
 
@@ -30,8 +33,9 @@ fn holds_last_copy(view: &View, blade: Incarnation, doubted: &BTreeSet<Incarnati
 }
 
 impl Suspects {
-    /// Weighs the evidence. `unanswered` is how long each blade has kept some pipeline waiting, and `proposed` are
-    /// parts whose deaths may already have been committed.
+    /// Evaluates the evidence about every watched part. `unanswered` gives, for each blade, the longest that a pipeline
+    /// has been waiting for its answer. `proposed` gives the parts whose deaths the controller may already have
+    /// committed.
     pub fn weigh(
         now: Time,
         base: &Base,

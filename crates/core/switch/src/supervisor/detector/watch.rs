@@ -1,4 +1,5 @@
-//! Evidence about the rack's parts: how long each has been quiet, and heartbeats on their control lanes.
+//! Collects the evidence for the failure detector. It sends heartbeats to the control lanes of the rack's parts, and
+//! records how long each part has been quiet and whether its links have closed.
 
 use super::clock::DetectorClock;
 use super::liveness_link::LivenessLink;
@@ -11,63 +12,70 @@ use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, Switc
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// The longest sleep, so that silence is noticed about when it runs out.
+/// The longest that the supervisor sleeps, so that it notices promptly when a silence timeout expires.
 const SLEEP_MAX: Duration = Duration::from_millis(100);
 
-/// A blade that has just hung up is dialled again this soon, to tell a crash from a broken link.
+/// The first `QUICK_REDIALS` dials after a part's link closes follow each other this quickly. A refused dial shows that
+/// the part has crashed, and a successful one that only the link broke.
 const REDIAL_SOON: Duration = Duration::from_millis(1);
 const QUICK_REDIALS: u32 = 4;
 
-/// A link that has owed an answer for this long, and twice the topology's slack, is replaced.
-/// After a partition, TCP may wait for as long again.
+/// A link is replaced when a heartbeat on it has been unanswered for this long, plus twice the network's slack. After a
+/// partition heals, TCP's back-off could keep the old link stalled for as long as the partition lasted.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
-/// A blade is asked for its groups when one may have left it, and this often besides, for a copy that opened late.
+/// How often each blade is asked to list its groups, so that stray copies are freed. A blade is also asked as soon as a
+/// group may have left it, but that can miss a copy that is opened late.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
-/// A part that has been quiet for this many heartbeats is overdue.
+/// A part is overdue when it has been quiet for this many heartbeat intervals.
 const HEARTBEATS_UNTIL_OVERDUE: u32 = 2;
 
-/// A link counts as slow if a heartbeat's answer took this long, and the topology's slack. A request would be late too.
+/// A link counts as slow if a heartbeat's round trip exceeds this plus the network's slack. Page requests on such a
+/// link would count as late too.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(20);
 
-/// What is known of one incarnation of one part.
+/// The evidence about one incarnation of one part.
 pub struct Peer {
     pub incarnation: Incarnation,
-    /// On the detector's clock.
+    /// When the part was last heard from, on the detector's clock.
     heard_at: Time,
-    /// When it last sent a pipeline anything, on the same clock.
+    /// When the part last sent a frame to any pipeline, on the detector's clock.
     sent_pages_at: Time,
-    /// Its link has closed since it last spoke.
+    /// Whether the part's link has closed since the part was last heard from.
     hung_up: bool,
     liveness_link: LivenessLink,
-    /// Nothing listens at its address.
+    /// Whether the last dial was refused, which means that nothing listens at the part's address.
     pub refused: bool,
-    /// Why it says that it cannot go on.
+    /// The reason that the part gave, if it has reported its own failure.
     pub failed: Option<String>,
-    /// It has spoken on the present link.
+    /// Whether the part has sent a frame on the current link.
     greeted: bool,
-    /// The link for its heartbeats, when next to use or dial it, and the dials since it last spoke.
+    /// The link for heartbeats, the time of the next heartbeat or dial, and the number of dials since the part was last
+    /// heard from.
     link: Option<LinkId>,
     due: Time,
     dials: u32,
     sweep_at: Time,
-    /// Since when that link has owed an answer, and whether one has been given up since the blade last spoke.
+    /// Since when an answer on `link` has been outstanding, and whether a stale link has been replaced since the part
+    /// was last heard from.
     asked_at: Option<Time>,
     stale: bool,
-    /// When each heartbeat that a blade has yet to answer on that link was sent, and how long the last answer took.
+    /// The send time of each unanswered heartbeat to a blade on `link`, and the round trip of the last answered one.
     unanswered: VecDeque<Time>,
     round_trip: Duration,
 }
 
 impl Peer {
-    /// Whether one of its links has closed, and not been made again.
+    /// Whether the part's heartbeat link or liveness link has closed, and has not been established again.
     pub fn hung_up(&self) -> bool {
         self.hung_up || self.liveness_link.cut
     }
 
     fn close(self, io: &mut impl Io<Mail>) {
-        self.link.into_iter().chain(self.liveness_link.link).for_each(|link| io.close(link));
+        for link in [self.link, self.liveness_link.link].into_iter().flatten() {
+            io.close(link);
+        }
     }
 }
 
@@ -75,12 +83,14 @@ pub struct Watch {
     clock: DetectorClock,
     slack: Duration,
     stale_after: Duration,
-    /// Processors send their heartbeats to the active switch, so a standby that wants to hear them must ask.
+    /// Whether this switch pings the processors. They send heartbeats only to the active switch, so a standby that
+    /// needs to hear them must ask.
     pings_processors: bool,
-    /// What links to blades claim. Zero on a standby.
+    /// The epoch that this switch presents in its `Claim` on each link to a blade. It is zero on a standby.
     switch_epoch: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
-    /// Blades that have spoken in this turn on a link that replaced a stale one. Their data links may be stale too.
+    /// The blades that answered during this turn on a link that replaced a stale one. The pipelines' links to them may
+    /// be stale too.
     pub returned: Vec<Incarnation>,
     pub own_ids: OwnIds,
 }
@@ -89,8 +99,8 @@ fn is_blade(row: &PartRow) -> bool {
     matches!(row.kind, PartKind::Memory | PartKind::Storage)
 }
 
-/// Whether a copy of `group` has no place on `part`. A group that these rows have yet to hear of is left alone, and so
-/// is one from a log that was lost.
+/// Whether `part` should free its copy of `group`. An unknown group is stray only if this controller log issued its id.
+/// Otherwise the group is newer than these rows, or comes from a log that was lost, and its data must be kept.
 fn is_stray(view: &View, own_ids: &OwnIds, part: PartId, group: GroupId) -> bool {
     match view.groups.get(&group) {
         Some(row) => row.copies().all(|copy| copy.part != part) && !row.former.contains(&part),
@@ -113,17 +123,17 @@ impl Watch {
         }
     }
 
-    /// Moves the detector's clock on.
+    /// Advances the detector's clock.
     pub fn advance(&mut self, now: Time) {
         self.clock.advance(now);
     }
 
-    /// The detector's clock.
+    /// The current time on the detector's clock, which leaves out stalls.
     pub fn clock(&self) -> Time {
         self.clock.now()
     }
 
-    /// Has every core answer a stall probe, once this part has been quiet for so long.
+    /// Starts a stall probe if `part` has been quiet for `span`. See [`DetectorClock::confirm`].
     pub fn confirm_silence(&mut self, part: PartId, span: Duration) {
         if let Some(peer) = self.peers.get(&part) {
             self.clock.confirm(peer.heard_at + span);
@@ -136,13 +146,16 @@ impl Watch {
             for peer in
                 self.peers.values_mut().filter(|peer| view.parts[&peer.incarnation.part].kind == PartKind::Processor)
             {
-                peer.link.take().into_iter().for_each(|link| io.close(link));
-                (peer.greeted, peer.asked_at) = (false, None);
+                if let Some(link) = peer.link.take() {
+                    io.close(link);
+                }
+                peer.greeted = false;
+                peer.asked_at = None;
             }
         }
     }
 
-    /// Whether a part that has been so quiet has missed a heartbeat.
+    /// Whether a part that has been quiet for `quiet` has missed a heartbeat.
     pub fn is_overdue(&self, row: &PartRow, quiet: Duration) -> bool {
         quiet >= row.detect.heartbeat * HEARTBEATS_UNTIL_OVERDUE + self.slack
     }
@@ -176,10 +189,12 @@ impl Watch {
         }
     }
 
-    /// Watches exactly the living parts, other than this switch and the controller.
+    /// Updates the set of watched parts to be the live parts in `view`, other than this switch and the controller's
+    /// replicas.
     pub fn follow(&mut self, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
-        let gone = self.peers.extract_if(.., |_, peer| view.alive(peer.incarnation).is_none());
-        gone.for_each(|(_, peer)| peer.close(io));
+        for (_, peer) in self.peers.extract_if(.., |_, peer| view.alive(peer.incarnation).is_none()) {
+            peer.close(io);
+        }
         for (part, _) in view.parts.iter().filter(|(part, row)| **part != me.part && row.kind != PartKind::Controller) {
             if let Some(incarnation) = view.incarnation(*part).filter(|_| !self.peers.contains_key(part)) {
                 self.peers.insert(*part, self.fresh(incarnation));
@@ -187,16 +202,18 @@ impl Watch {
         }
     }
 
-    /// Starts every part's record afresh, and claims the blades for `switch_epoch`.
+    /// Discards all evidence and closes all links, because this switch has been promoted. New links to blades present
+    /// `switch_epoch`.
     pub fn begin_switch_epoch(&mut self, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
-        (self.switch_epoch, self.pings_processors) = (switch_epoch, false);
+        self.switch_epoch = switch_epoch;
+        self.pings_processors = false;
         for (part, old) in std::mem::take(&mut self.peers) {
             self.peers.insert(part, self.fresh(old.incarnation));
             old.close(io);
         }
     }
 
-    /// The parts being watched, with their rows and how long each has been quiet.
+    /// Lists the watched parts, each with its row and the time for which it has been quiet.
     pub fn peers<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a Peer, &'a PartRow, Duration)> {
         self.peers
             .values()
@@ -207,7 +224,8 @@ impl Watch {
         self.peers.get(&part).map_or(Duration::ZERO, |peer| self.clock.now().since(peer.heard_at))
     }
 
-    /// Whether the blade answers even its heartbeats late, which do not wait for its disk.
+    /// Whether the blade's heartbeats have a long round trip. Heartbeats do not wait for the disk, so the delay is in
+    /// the link.
     pub fn has_slow_link(&self, part: PartId) -> bool {
         self.peers.get(&part).is_some_and(|peer| peer.round_trip >= SLOW_ROUND_TRIP + self.slack)
     }
@@ -216,46 +234,57 @@ impl Watch {
         self.peers.get(&part).is_some_and(Peer::hung_up)
     }
 
+    /// Records that a frame has arrived directly from `part`.
     pub fn heard(&mut self, part: PartId) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
-        (peer.heard_at, peer.greeted, peer.dials) = (self.clock.now(), true, 0);
-        (peer.hung_up, peer.refused, peer.asked_at) = (false, false, None);
-        self.returned.extend(std::mem::take(&mut peer.stale).then_some(peer.incarnation));
+        peer.heard_at = self.clock.now();
+        peer.greeted = true;
+        peer.dials = 0;
+        peer.hung_up = false;
+        peer.refused = false;
+        peer.asked_at = None;
+        if std::mem::take(&mut peer.stale) {
+            self.returned.push(peer.incarnation);
+        }
     }
 
-    /// Notes that a part lives, which says nothing about the links to it.
+    /// Records indirect evidence that `part` is alive. Unlike [`Watch::heard`], it does not mark the link to the part
+    /// as working.
     pub fn heard_of(&mut self, part: PartId) {
         if let Some(peer) = self.peers.get_mut(&part) {
             peer.heard_at = self.clock.now();
         }
     }
 
-    /// Notes that a blade sent a pipeline something, so long ago.
+    /// Records that a pipeline received a frame from the blade, at a time `ago` before now.
     pub fn heard_by_pipeline(&mut self, incarnation: Incarnation, ago: Duration) {
         if let Some(peer) = self.peers.get_mut(&incarnation.part).filter(|peer| peer.incarnation == incarnation) {
             peer.sent_pages_at = peer.sent_pages_at.max(Time(0) + self.clock.now().since(Time(0) + ago));
         }
     }
 
-    /// How long a part has sent the pipelines nothing. Pages can fill a link so that its heartbeats are lost.
+    /// The time since any pipeline received a frame from the part. This counts as evidence because pages can saturate a
+    /// link so that heartbeats are lost.
     pub fn quiet_to_pipelines(&self, peer: &Peer) -> Duration {
         if peer.sent_pages_at == Time(0) { Duration::MAX } else { self.clock.now().since(peer.sent_pages_at) }
     }
 
-    /// Whether some blade or processor is half an interval late with a heartbeat, and not yet silent.
+    /// Whether some blade or processor is at least half an interval late with a heartbeat, but has not reached its
+    /// silence timeout.
     pub fn misses_a_heartbeat(&self, view: &View) -> bool {
         let mut parts = self.peers(view).filter(|(peer, row, _)| row.kind != PartKind::Switch && peer.greeted);
         parts.any(|(_, row, quiet)| (row.detect.heartbeat * 3 / 2 + self.slack..row.detect.silence).contains(&quiet))
     }
 
-    /// Notes that a link which this switch dialled has ended.
+    /// Records that a link which this switch dialled to `part` has closed, or was `refused`.
     pub fn closed(&mut self, part: PartId, refused: bool) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
         peer.hung_up |= std::mem::take(&mut peer.greeted);
         peer.refused = refused;
     }
 
-    /// Whether at least half of the blades have answered lately, if only to refuse a link.
+    /// Whether at least half of the live blades have responded recently. A refused dial counts as a response, because
+    /// it shows that the network works.
     pub fn hears_blades(&self, view: &View) -> bool {
         let blades = self.peers(view).filter(|(_, row, _)| is_blade(row) && row.state == PartState::Live);
         blades
@@ -264,12 +293,14 @@ impl Watch {
             >= 0
     }
 
-    /// Has every blade asked which copies it holds, so that those with no place there are freed.
+    /// Makes the next heartbeat to each blade ask for its list of groups, so that stray copies are freed.
     pub fn sweep(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.sweep_at = Time(0));
+        for peer in self.peers.values_mut() {
+            peer.sweep_at = Time(0);
+        }
     }
 
-    /// Takes the event if it is on a link for heartbeats, and says whether it was.
+    /// Handles `event` if it is on a heartbeat link or a liveness link, and returns whether it was.
     pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
         if let Some(peer) = self.peers.values_mut().find(|peer| peer.liveness_link.link == Some(link)) {
@@ -304,21 +335,24 @@ impl Watch {
             _ => {
                 io.close(link);
                 let delay = if peer.dials < QUICK_REDIALS { REDIAL_SOON } else { row.detect.heartbeat };
-                (peer.link, peer.asked_at, peer.due) = (None, None, now + delay);
+                peer.link = None;
+                peer.asked_at = None;
+                peer.due = now + delay;
                 self.closed(part, matches!(event, Event::Closed { refused: true, .. }));
             }
         }
         true
     }
 
-    /// Sends the heartbeats that are due. Returns when the next turn must begin, which is no later than `due`.
+    /// Sends the heartbeats that are due. Returns the time of the supervisor's next turn, which is no later than `due`.
     pub fn tick(&mut self, now: Time, view: &View, due: Time, io: &mut impl Io<Mail>) -> Time {
         let mut next = due.min(now + SLEEP_MAX).max(now);
         self.returned.clear();
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
             self.clock.confirm(peer.heard_at + row.detect.silence / 2);
-            // The active switch needs to hear of a blade's crash at once, and the standby of the active switch's.
+            // Liveness links cover the crashes that must be noticed at once: a blade's by the active switch, and the
+            // active switch's by the standby.
             let urgent = if self.switch_epoch.0 == 0 {
                 view.active.is_some_and(|it| it.switch == peer.incarnation)
             } else {
@@ -333,9 +367,12 @@ impl Watch {
             if peer.due <= now {
                 let clock = self.clock.now();
                 if peer.asked_at.take_if(|at| clock.since(*at) >= self.stale_after).is_some() {
-                    // That this end hangs up is no evidence against the blade.
-                    peer.link.take().into_iter().for_each(|link| io.close(link));
-                    (peer.greeted, peer.stale) = (false, true);
+                    // The switch closes this link itself, so `hung_up` is not set.
+                    if let Some(link) = peer.link.take() {
+                        io.close(link);
+                    }
+                    peer.greeted = false;
+                    peer.stale = true;
                 }
                 peer.asked_at.get_or_insert(clock);
                 let link = *peer.link.get_or_insert_with(|| {
@@ -347,7 +384,9 @@ impl Watch {
                     peer.unanswered.clear();
                     link
                 });
-                peer.unanswered.extend(is_blade(row).then_some(now));
+                if is_blade(row) {
+                    peer.unanswered.push_back(now);
+                }
                 if !is_blade(row) {
                     io.say(link, &Question::Ping);
                 } else if self.switch_epoch.0 != 0 && peer.sweep_at <= now {

@@ -1,9 +1,11 @@
-//! Telling processors of a new switch epoch, in case no controller replica can.
+//! Announces a new active switch directly to the processors, in case they cannot reach any controller replica.
 //!
-//! A processor that is cut off from the controller would go on dialling the old switch, and be declared dead for its
-//! silence. This is only news of a committed promotion, which the processor would have followed from any replica.
+//! Such a processor would keep dialling the old switch, and the new one would declare it dead for its silence. The
+//! announcement is safe, because it only reports a committed promotion that the processor would accept from any
+//! replica.
 //!
-//! One whose join was committed just as the leader was lost cannot report at all, so it only says that it lives.
+//! If the controller's leader failed just as a processor's join was committed, the processor does not know its
+//! incarnation and cannot report. It answers `Joining` instead, which counts as a heartbeat.
 
 use crate::Mail;
 use crate::supervisor::Base;
@@ -13,7 +15,8 @@ use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Time, decode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Processors that hear a replica have reported by then, and cost no link.
+/// The delay before the first announcement. Processors that hear a controller replica report within it, and need no
+/// link.
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 
@@ -27,12 +30,12 @@ impl Announcer {
         Self { links: BTreeMap::new(), due: now + FIRST_DELAY }
     }
 
-    /// Notes that a processor may have joined.
+    /// Schedules a round of announcements, because a processor may have joined.
     pub fn expect(&mut self, now: Time) {
         self.due = self.due.min(now + FIRST_DELAY);
     }
 
-    /// Takes the event if it is on one of its links, and says whether it was.
+    /// Handles `event` if it is on one of the announcer's links, and returns whether it was.
     pub fn handle(&mut self, base: &mut Base, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
         let Some((incarnation, _)) = self.links.extract_if(.., |_, open| *open == link).next() else { return false };
@@ -46,7 +49,8 @@ impl Announcer {
         true
     }
 
-    /// Dials each of the `unreported` that has no link, and hangs up on the others. Returns when to call again.
+    /// Sends the announcement to each `unreported` processor that has no link, and closes the links to all other
+    /// processors. Returns the time at which to call again.
     pub fn tick(
         &mut self,
         now: Time,
@@ -56,9 +60,9 @@ impl Announcer {
     ) -> Time {
         let Some((active, switch)) = view.active_switch().filter(|_| self.due <= now) else { return self.due };
         let unreported: BTreeSet<_> = unreported.collect();
-        self.links
-            .extract_if(.., |incarnation, _| !unreported.contains(incarnation))
-            .for_each(|(_, link)| io.close(link));
+        for (_, link) in self.links.extract_if(.., |incarnation, _| !unreported.contains(incarnation)) {
+            io.close(link);
+        }
         for (incarnation, row) in
             unreported.iter().filter_map(|incarnation| Some((*incarnation, view.alive(*incarnation)?)))
         {

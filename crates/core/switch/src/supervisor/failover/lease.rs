@@ -1,7 +1,9 @@
-//! The active switch's lease, from the standby or from a controller majority.
+//! The active switch's lease, without which it serves no request. The standby or a controller majority grants it.
 //!
-//! A lease counts from before it was asked for. None is used until every lease of an earlier switch epoch must be over:
-//! this switch stopped granting when it heard of its promotion, and no majority grants once a majority has heard.
+//! A lease is measured from the time at which it was requested. A new switch uses none until all leases of earlier
+//! switches must have expired. Those were last granted by this switch before it learned of its promotion, or by a
+//! majority before a majority learned of it. So the new switch waits for one lease length from when it sees that a
+//! majority knows.
 
 use super::lease_length::{self, LeaseLength};
 use crate::Mail;
@@ -14,43 +16,46 @@ use fatewire_wire::view::PartKind;
 use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
 use std::time::Duration;
 
-/// Renewals in one lease, so that a few may be late.
+/// The number of renewals in each lease length, so that a few can be late without the lease expiring.
 const RENEWALS: u32 = 4;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 
-/// A switch calls itself slow once no grant has come within half a lease for this many leases.
+/// The switch reports itself as slow when no grant has been timely for this many lease lengths. A grant is timely if it
+/// arrives within half a lease of its request.
 const LEASES_UNTIL_SLOW: u32 = 5;
 
-/// A switch that has had no grant at all for this long was probably cut off itself.
+/// A switch that gets no grant at all for this long assumes that it was itself cut off from the network.
 const ISOLATION_MIN: Duration = Duration::from_millis(400);
 
-/// Its other links may take as long again to recover, and it allows them up to this much.
+/// After such an isolation, TCP's back-off may stall the switch's other links for as long again. The switch allows them
+/// that time, up to this limit, before it trusts a silence.
 const RECOVERY_MAX: Duration = Duration::from_secs(2);
 
 pub struct Lease {
-    /// When any grant last came, and when links should have recovered from the last isolation, on the detector's clock.
+    /// When the last grant arrived, and when the links should have recovered from the last isolation. Both are on the
+    /// detector's clock.
     granted_at: Time,
     recovered_at: Option<Time>,
     length: LeaseLength,
-    /// When a grant last came within half a lease, on the detector's clock.
+    /// When the last timely grant arrived, on the detector's clock.
     timely_at: Time,
-    /// When the replicas may next be asked to relay a renewal.
+    /// The earliest time at which the controller's replicas may be asked again to relay a renewal to the standby.
     relay_at: Time,
     switch_epoch: SwitchEpoch,
-    /// When earlier leases are over, once that is known.
+    /// The time by which all leases of earlier switches have expired, once it is known.
     starts_at: Option<Time>,
-    /// The latest request that has been granted.
+    /// The time of the latest request that anyone has granted.
     granted: Option<Time>,
-    /// What the pipelines have been told.
+    /// The expiry that was last written to the tables, where the pipelines read it.
     published: Time,
     renew_at: Time,
     standby: Option<(Incarnation, LinkId)>,
     dial_at: Time,
-    /// The standby has yet to grant this request.
+    /// The time of the latest request to the standby, until the standby grants it.
     owed: Option<Time>,
     probing: bool,
-    /// The latest request that a controller majority has granted, and when it did.
+    /// The time of the latest request that a controller majority has granted, and the time at which that grant arrived.
     controller_granted: Option<(Time, Time)>,
 }
 
@@ -75,7 +80,7 @@ impl Lease {
         }
     }
 
-    /// When the last lease of an earlier switch epoch ended, if it has.
+    /// Returns the time at which the leases of earlier switches expired, or `None` if one may still be valid.
     pub fn started(&self, now: Time) -> Option<Time> {
         self.starts_at.filter(|at| *at <= now)
     }
@@ -85,12 +90,12 @@ impl Lease {
         self.controller_granted.is_some_and(|(_, at)| now.since(at) < base.timing.switch_lease() * 4)
     }
 
-    /// Whether its renewals have been coming late, or not at all.
+    /// Whether this switch's grants have recently been late or missing.
     pub fn is_slow(&self, base: &Base) -> bool {
         base.watch.clock().since(self.timely_at) >= base.timing.switch_lease() * LEASES_UNTIL_SLOW
     }
 
-    /// Whether a silence of this length could still be this switch's own recent isolation.
+    /// Whether this switch's own recent isolation could still explain why a part has been quiet for `silence`.
     pub fn may_explain(&self, base: &Base, silence: Duration) -> bool {
         self.recovered_at.is_some_and(|at| base.watch.clock() < at + silence)
     }
@@ -112,7 +117,8 @@ impl Lease {
     }
 
     pub fn granted_by_controller(&mut self, now: Time, base: &Base, switch_epoch: SwitchEpoch, asked: Time) {
-        // Each replica's grant repeats what the majority has granted, even if only that replica still answers.
+        // The uplink repeats the majority's latest grant whenever any one replica answers. Only a newer grant shows
+        // that a majority is still reachable.
         if switch_epoch == self.switch_epoch && self.controller_granted.is_none_or(|(latest, _)| latest < asked) {
             self.controller_granted = Some((asked, now));
             self.take_grant(now, base, asked);
@@ -123,7 +129,7 @@ impl Lease {
         self.length.answered(id);
     }
 
-    /// Takes the event if it is on the link to the standby, and says whether it was.
+    /// Handles `event` if it is on the link to the standby, and returns whether it was.
     pub fn handle(
         &mut self,
         now: Time,
@@ -147,7 +153,9 @@ impl Lease {
             _ => {
                 io.close(link);
                 base.watch.closed(standby.part, matches!(event, Event::Closed { refused: true, .. }));
-                (self.standby, self.dial_at, self.renew_at) = (None, now + REDIAL_DELAY, now);
+                self.standby = None;
+                self.dial_at = now + REDIAL_DELAY;
+                self.renew_at = now;
             }
         }
         true
@@ -164,8 +172,11 @@ impl Lease {
         }
     }
 
-    /// Renews and publishes the lease. The controller is asked only if the standby is slow, or if `probe` wants to
-    /// know that it is there; so a leader that is granting knows that the standby alone has lost touch.
+    /// Renews the lease when that is due, and writes its expiry to the tables. Returns the time at which to call again.
+    ///
+    /// The controller is asked too only if the standby is absent or late, or if `probe` is set to test that the
+    /// controller is reachable. A controller leader that is granting leases can therefore tell that the active switch
+    /// is alive, and that only the standby has lost contact with it.
     pub fn tick(
         &mut self,
         now: Time,
@@ -212,7 +223,7 @@ impl Lease {
         let until = usable.map(|asked| self.length.end_of_lease(asked, active, base.timing));
         if let Some(until) = until.filter(|until| *until > self.published) {
             base.tables.set_lease(until);
-            // A pipeline may have found the last lease over at any moment before the line above.
+            // Pipelines may have parked requests because the previous lease had expired, so make them retry.
             base.tables.changed();
             self.published = until;
         }

@@ -1,7 +1,8 @@
-//! The length of the active switch's leases. They are short, so that a takeover is quick.
+//! Chooses the length of the active switch's leases. They are normally short, so that a takeover is quick.
 //!
-//! A switch whose renewals keep coming too late, and that no standby has replaced, can serve only with long ones. The
-//! rows allow that before any is used, and go on saying so until the last has ended. So a successor knows how long to wait.
+//! If renewals keep arriving too late for short leases and no standby takes over, the switch can serve only with long
+//! ones. It has the controller record that before it uses a long lease, and has the record cleared only after the last
+//! one has expired. A successor therefore knows from the rows how long it must wait.
 
 use crate::supervisor::Base;
 use fatewire_wire::command::Command;
@@ -10,13 +11,14 @@ use fatewire_wire::view::Active;
 use fatewire_wire::{Time, Timing};
 use std::time::Duration;
 
-/// Leases become long once only late grants have come for this long. A standby that does better has taken over by then.
+/// The switch asks for long leases when all grants have been late for this long. A faster standby would have taken over
+/// by then.
 const LENGTHEN_AFTER: Duration = Duration::from_millis(500);
 
-/// They become short again once timely grants have come for this long.
+/// The switch returns to short leases when timely grants have been arriving for this long.
 const SHORTEN_AFTER: Duration = Duration::from_secs(3);
 
-/// A pause in grants that is this long ends a run of them.
+/// A gap between two grants that is longer than this ends a [`Run`].
 const PAUSE: Duration = Duration::from_millis(250);
 
 /// An unbroken run of grants that were all timely, or all late.
@@ -43,20 +45,21 @@ impl Run {
 pub struct LeaseLength {
     timely: Run,
     late: Run,
-    /// This switch has given up the long leases that the rows allow at this count of changes.
+    /// The value of `Active::lease_changes` at which this switch stopped using the long leases that the rows still
+    /// allow.
     given_up: Option<u32>,
-    /// No long lease that it has used outlasts this.
+    /// The time by which every long lease that this switch has used has expired.
     long_until: Time,
     in_flight: Option<RequestId>,
 }
 
-/// The longest lease that any switch may hold under these rows.
+/// The longest lease that any switch may hold while the rows show `active`.
 pub fn longest(active: Active, timing: Timing) -> Duration {
     if active.has_long_leases() { timing.long_switch_lease() } else { timing.switch_lease() }
 }
 
 impl LeaseLength {
-    /// Notes a grant, and whether it came in time for a short lease.
+    /// Records a grant. It is `timely` if it arrived soon enough for a short lease.
     pub fn granted(&mut self, now: Time, timely: bool) {
         if timely {
             self.timely.extend(now);
@@ -70,7 +73,7 @@ impl LeaseLength {
         self.in_flight.take_if(|in_flight| *in_flight == id);
     }
 
-    /// The end of a lease that was asked for at this time, and that is about to be used.
+    /// Returns the expiry of a lease that was requested at `asked`, and records that the switch is about to use it.
     pub fn end_of_lease(&mut self, asked: Time, active: Active, timing: Timing) -> Time {
         if active.has_long_leases() && self.given_up != Some(active.lease_changes) {
             self.long_until = asked + timing.long_switch_lease();
@@ -79,7 +82,8 @@ impl LeaseLength {
         asked + timing.switch_lease()
     }
 
-    /// Proposes the other length if that is due. Every lease of an earlier switch epoch must be over.
+    /// Proposes to change between short and long leases, if a change is due. Call it only after all leases of earlier
+    /// switches have expired.
     pub fn tick(&mut self, now: Time, base: &mut Base, active: Active) {
         let is_due = if active.has_long_leases() {
             if self.timely.length(now) >= SHORTEN_AFTER {

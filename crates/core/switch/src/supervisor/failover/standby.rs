@@ -1,8 +1,10 @@
-//! The standby: it grants the active switch its lease, says what it hears when that switch is in doubt, and asks to be
-//! promoted when that switch is gone, slow or cut off.
+//! The role of the standby switch. It grants the active switch its lease, and reports which parts it hears when the
+//! active switch is in doubt. It asks the controller for promotion when the active switch is dead, slow, cut off or
+//! drained.
 //!
-//! It grants for as long as its rows name that switch epoch as the active one. A takeover waits out a full lease from after
-//! the rows have changed, so asking for promotion, and being refused, costs the active switch nothing.
+//! The standby keeps granting leases for as long as its rows name the same active switch, even while it asks for
+//! promotion. A takeover waits for a full lease after the rows change, so a request for promotion that is refused does
+//! not disturb the active switch.
 
 use crate::mail::{Mail, Message};
 use crate::supervisor::Base;
@@ -16,30 +18,33 @@ use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// After this many silence timeouts, a standby that hears few blades still beats no switch at all.
-const SILENCES_UNTIL_DESPERATE: u32 = 3;
+/// When the active switch has been quiet for this many silence timeouts, the standby asks for promotion even if it
+/// hears few blades, since a poor switch is better than none.
+const SILENCES_UNTIL_FORCED_TAKEOVER: u32 = 3;
 
-/// The active switch must call itself slow for this long, so that word which has lain in a queue decides nothing.
+/// The active switch must have reported itself as slow for this long before the standby acts, so that one report that
+/// was delayed in a queue cannot cause a takeover.
 const SLOW_FOR: Duration = Duration::from_millis(100);
 
-/// While the active switch is in trouble, the standby times the replicas this often.
+/// While the standby is probing, it measures the round trip to the controller's replicas this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// It goes on probing for this long after the trouble.
+/// The standby keeps probing for this long after the last sign of trouble at the active switch.
 const PROBING_LASTS: Duration = Duration::from_millis(500);
 
-/// It gives no opinion until it has probed for this long, so that the processors have had time to answer.
+/// The standby gives no opinion until it has probed for this long, so that the processors have had time to answer its
+/// pings.
 const OPINION_DELAY: Duration = Duration::from_millis(50);
 const OPINION_INTERVAL: Duration = Duration::from_millis(20);
 
-/// What the active switch of one switch epoch has shown.
+/// What the standby has received from the active switch in one switch epoch.
 #[derive(Clone, Copy)]
 struct Contact {
-    /// Its latest request, by whichever way that came.
+    /// The active switch's latest request for a lease, whether it came directly or through a controller replica.
     renewal: Renewal,
-    /// When it first reported that condition, on the detector's clock.
+    /// When the active switch first reported the condition in `renewal`, on the detector's clock.
     since: Time,
-    /// Its direct link, and whether the last one has closed.
+    /// The direct link from the active switch, and whether the last such link has closed.
     link: Option<LinkId>,
     hung_up: bool,
 }
@@ -59,17 +64,19 @@ pub struct Standby {
     contact: Option<Contact>,
     asking: Option<(RequestId, Command)>,
     ask_at: Time,
-    /// When the present probing began, on the detector's clock, and when it ends.
+    /// When the current period of probing began, on the detector's clock, and when it ends, in real time.
     probing: Option<(Time, Time)>,
     probe_at: Time,
-    /// When the next opinion may go straight to the active switch, and when through the replicas.
+    /// The earliest times at which the next opinion may be sent directly (index 0) and through the controller's
+    /// replicas (index 1).
     opinion_at: [Time; 2],
     /// Pipelines whose threads have been started.
     started: BTreeSet<PipelineId>,
 }
 
 impl Standby {
-    /// Takes a request for a lease from the switch called `name`. One that a replica has relayed has no link.
+    /// Handles a request for a lease from the switch called `name`. `link` is `None` if a controller replica relayed
+    /// the request, in which case the standby may answer with an opinion but grants no lease.
     pub fn renew(
         &mut self,
         now: Time,
@@ -94,14 +101,16 @@ impl Standby {
             base.watch.heard_of(active.switch.part);
         }
         if let Some(link) = link {
-            (contact.link, contact.hung_up) = (Some(link), false);
+            contact.link = Some(link);
+            contact.hung_up = false;
             base.watch.heard(active.switch.part);
             io.say(link, &ToSwitch::Grant { switch, asked });
         }
         if condition != Condition::Well {
             self.keep_probing(now, clock);
         }
-        // An answer through the replicas also shows that this switch lives.
+        // A relayed request is answered even if all is well, because the answer shows the active switch that the
+        // standby is alive.
         let opinion_at = &mut self.opinion_at[usize::from(link.is_none())];
         if (condition != Condition::Well || link.is_none()) && *opinion_at <= now {
             *opinion_at = now + OPINION_INTERVAL;
@@ -126,7 +135,8 @@ impl Standby {
         })
     }
 
-    /// Starts the pipelines that a takeover would need. Starting them then would put off the wait for the old lease.
+    /// Starts the threads of the pipelines that own the groups in `update`. Starting them during a takeover would delay
+    /// the start of the wait for the old lease.
     pub fn start_pipelines(&mut self, update: &Update, io: &mut impl Io<Mail>) {
         for change in &update.changes {
             if let Change::Group(_, Some(row)) = change
@@ -139,7 +149,8 @@ impl Standby {
 
     pub fn closed(&mut self, link: LinkId) {
         if let Some(contact) = self.contact.as_mut().filter(|contact| contact.link == Some(link)) {
-            (contact.link, contact.hung_up) = (None, true);
+            contact.link = None;
+            contact.hung_up = true;
         }
     }
 
@@ -160,10 +171,12 @@ impl Standby {
         let (quiet, silence) = (base.watch.quiet(active.switch.part), row.detect.silence + base.timing.slack());
         let contact = self.contact.filter(|contact| contact.renewal.switch == active.epoch);
         let hears_blades = base.watch.hears_blades(view);
-        // Quick answers from the replicas show that the silence or the slowness is not this switch's own.
+        // Quick answers from the controller's replicas show that the standby's own network is not the cause of the
+        // silence or the delay.
         let is_quick = base.uplink.majority_is_quick(now);
         let reported = contact.map(|contact| (contact.renewal.condition, base.watch.clock().since(contact.since)));
-        // A slow switch can still serve under long leases, which beats losing parts that only it hears.
+        // A slow switch can still serve with long leases. That is better than a takeover that loses parts which only
+        // the slow switch hears.
         let hears_as_much = || {
             let parts = base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch).count();
             contact.is_some_and(|contact| parts - base.watch.answering(view).count() <= contact.renewal.unheard)
@@ -180,10 +193,11 @@ impl Standby {
         let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.hung_up(active.switch.part);
         let has_stopped = contact.is_some() && is_quick && quiet >= base.timing.switch_silence();
         let is_gone = hung_up || has_stopped || quiet >= silence;
-        ((is_gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_DESPERATE).then_some(Reason::Gone)
+        ((is_gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_FORCED_TAKEOVER).then_some(Reason::Gone)
     }
 
-    /// Asks for promotion while there is a reason, and stops asking when there is none.
+    /// Asks the controller for promotion while there is a reason to, and withdraws the request when there is none.
+    /// Returns the time at which to call again.
     fn ask(&mut self, now: Time, base: &mut Base) -> Time {
         let reason = self.reason_to_take_over(now, base);
         let replacing = base.uplink.view().active.map_or(SwitchEpoch(0), |active| active.epoch);
@@ -201,7 +215,8 @@ impl Standby {
         Time::NEVER
     }
 
-    /// Times the replicas, and has the processors pinged, while the active switch is in trouble.
+    /// While the active switch is in trouble, measures the round trip to the controller's replicas and pings the
+    /// processors. Returns the time at which to call again.
     fn probe(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.probing.take_if(|(_, until)| *until <= now);
         base.watch.ping_processors(self.probing.is_some(), base.uplink.view(), io);

@@ -1,4 +1,4 @@
-//! What a greedy tenant can do to the links and the memory that it shares with others.
+//! Tests that one greedy tenant cannot exhaust the links and the memory that it shares with other tenants.
 
 use super::rig::{Rig, assignment, group};
 use fatewire_wire::blade::{Fetched, Inbound, Mark, Tag};
@@ -14,12 +14,15 @@ const FLOOD: u32 = 70_000;
 
 const QUIET: u16 = 1000;
 
-/// Tasks of region 1 send [`FLOOD`] requests for different pages, and keep to their ports' credits.
+/// Returns a rig in which the tasks of region 1 have sent [`FLOOD`] requests for different pages, within their ports'
+/// credits.
 fn flood(op: Op, durable: bool, extents: u32) -> Rig {
     let mut rig = Rig::new();
     rig.serve(extents, &assignment(1, durable, &[1]));
     rig.serve(1, &assignment(2, durable, &[1]));
-    (1..=5).for_each(|task| rig.admit(task, 1, extents));
+    for task in 1..=5 {
+        rig.admit(task, 1, extents);
+    }
     rig.admit(QUIET, 2, 1);
     let slots = (1..=5).flat_map(|task| (0..64).flat_map(move |port| (0..256).map(move |slot| (task, port, slot))));
     for (nth, slot) in (0..FLOOD).zip(slots) {
@@ -28,7 +31,7 @@ fn flood(op: Op, durable: bool, extents: u32) -> Rig {
     rig
 }
 
-/// Has the blades answer these frames. A page is a hole.
+/// Makes the blades answer `frames`. Every page that is read is a hole.
 fn answer(rig: &mut Rig, frames: Vec<(LinkId, Vec<u8>)>) {
     for (link, frame) in frames {
         match Inbound::parse(&frame).unwrap() {
@@ -45,7 +48,7 @@ fn answer(rig: &mut Rig, frames: Vec<(LinkId, Vec<u8>)>) {
     }
 }
 
-/// Has the blades answer until nothing more is asked of them.
+/// Makes the blades answer until the pipeline sends them nothing more.
 fn answer_all(rig: &mut Rig) {
     while !rig.io.to_blades.is_empty() {
         let frames = rig.take_frames();
@@ -76,8 +79,8 @@ fn a_flood_of_writes_to_many_extents_fits_in_the_link_and_lets_another_tenant_pa
         assert!(queued < LINK_BYTES_MAX, "{queued} bytes are queued");
         rig.request((QUIET, 0, 0), Op::Write, 0, 0);
         assert_eq!(rig.io.to_blades.len(), sent + 1, "another tenant's write waits");
-        // A write that waited without its data goes back to its port. These ports never send it again, so the room
-        // that is kept for it comes free only in the next round.
+        // The port of a write that was parked without its data is told to resend it. These ports never do, so the room
+        // reserved for the write is released only in the next round.
         for _ in 0..100 {
             answer_all(&mut rig);
             rig.pass(250);
@@ -159,7 +162,11 @@ fn writes_that_waited_without_their_data_are_sent_again_about_once() {
         let nth = u32::from(port) * 256 + u32::from(slot);
         rig.request((1, port, slot), Op::Write, nth % 1000, nth / 1000);
     };
-    (0..64).flat_map(|port| (0..256).map(move |slot| (port, slot))).for_each(|name| send(&mut rig, name));
+    for port in 0..64 {
+        for slot in 0..256 {
+            send(&mut rig, (port, slot));
+        }
+    }
     while !rig.io.to_blades.is_empty() {
         answer_all(&mut rig);
         for name in std::mem::take(&mut rig.io.retries) {
@@ -180,7 +187,8 @@ fn sparse_slots_take_only_their_tenant_s_share_of_memory_until_their_tasks_end()
     sibling.row.tenant = TenantId(1);
     rig.serve(1, &sibling);
     let mut taken = 0;
-    // Each write is the first of its port to its extent, and its slot makes room for 255 others.
+    // Each write is its port's first to that extent. It uses slot 255, so the retry table allocates records for all 256
+    // slots.
     let greedy = (1..=30).find(|&task| {
         rig.admit(task, 1, EXTENTS);
         for (port, extent) in (0..64).flat_map(|port| (0..EXTENTS).map(move |extent| (port, extent))) {
@@ -208,7 +216,9 @@ fn sparse_slots_take_only_their_tenant_s_share_of_memory_until_their_tasks_end()
     assert!(write(&mut rig, (QUIET, 0, 255)), "another tenant is refused");
     assert!(write(&mut rig, (1, 0, 7)), "a slot that has a record is refused");
     assert!(!write(&mut rig, (100, 0, 255)), "a second region gives the tenant a second share");
-    (1..greedy.unwrap()).for_each(|task| rig.end(task));
+    for task in 1..greedy.unwrap() {
+        rig.end(task);
+    }
     rig.pass(5000);
     assert!(write(&mut rig, (100, 0, 255)), "ended tasks still count");
 }

@@ -1,4 +1,4 @@
-//! A pipeline whose host or links are crowded.
+//! Tests of a pipeline whose host or links are overloaded.
 
 use super::rig::{Rig, assignment, holder};
 use crate::mail::Message;
@@ -6,7 +6,7 @@ use fatewire_wire::blade::{FromBlade, Inbound};
 use fatewire_wire::encode;
 use fatewire_wire::page::Op;
 
-/// A pipeline with one read in flight, which no blade answers.
+/// Returns a rig with one read in flight, which no blade answers.
 fn reading() -> Rig {
     let mut rig = Rig::new();
     rig.admit(1, 1, 1);
@@ -16,7 +16,7 @@ fn reading() -> Rig {
     rig
 }
 
-/// After how many turns, which come so far apart, the read goes to the other copy too.
+/// Returns the number of turns, `millis` apart, after which the read is also sent to the other replica.
 fn turns_until_second_fetch(millis: u64) -> Option<u32> {
     let mut rig = reading();
     (1..100).find(|_| {
