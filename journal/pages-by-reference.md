@@ -73,5 +73,18 @@ it. So under load healthy blades were declared dead, mirrored memory lost both c
 | Probe at start | Simple | Keeps two mechanisms for one problem, since shared rings also avoid the kernel's buffers |
 | Delete spools (chosen) | Nothing is left to refuse, and about 300 lines go | The cost below |
 
-The cost is the gain measured above, and was not measured again: with `--links sockets`, about a fifth of the peak rate on B (8.5 M
-to 6.7 M operations a second), and nothing on A. A lone request never took this path. `--links shared` did 9.0 M.
+A lone request never took this path, so the cost is only in the peak rate of `--links sockets`. We guessed a fifth on machines like B,
+and it is a third. For a while we blamed later changes to polling and the emulated fabric. They cost nothing that we can measure:
+
+| Build, on a machine like B with Linux 7.3. Two alternating runs. | Placed, M/s | Scattered, M/s |
+| --- | --- | --- |
+| 6ad22e0, which splices | 8.29, 8.13 | 4.43, 4.59 |
+| 94269ef, the commit that removed it | 5.60, 5.52 | 4.06, 3.96 |
+| 6af19fa, with all later changes | 5.42, 5.44 | 3.86, 3.89 |
+| The same, with `sendmmsg` in pieces of 32 KiB, so that each is one allocation | 4.73, 4.87 | 3.47, 3.45 |
+| The same, on loopback TCP | 6.02, 6.35 | 3.92, 3.84 |
+
+The profile is led again by `page_counter_cancel` and `page_counter_charge` (13%), which are cgroup v1's count of socket buffers.
+Pieces lose, although they won in the C program. TCP gains an eighth, but a lone request takes half as long again on it, and that is what
+a page fault waits for. Neither trial was committed; each was a few lines. We left splicing out, because the default carrier on one host is
+now shared memory, which is faster than splicing ever was, and links between hosts never spliced.
