@@ -182,14 +182,14 @@ fn metrics_name_a_tenants_tasks_only_to_a_token_that_may_see_them() {
     for token in [token(&[]), token(&["--tenant", "alice"])] {
         wait_until("the task's samples", || {
             let text = scrape(&token);
-            assert!(text.contains("fatewire_control_state_serving") && text.matches("# EOF").count() == 1, "{text}");
+            assert!(text.contains("fatewire_rack_serving") && text.matches("# EOF").count() == 1, "{text}");
             let names = ["remote_faults_total", "stall_seconds_total", "stall_share", "local_bytes", "remote_bytes"];
             names.iter().all(|name| sample(&text, &format!("fatewire_task_{name}")) > 0.0)
         });
     }
     for token in [String::new(), token(&["--tenant", "bob"])] {
         let text = scrape(&token);
-        assert!(text.contains("fatewire_control_state_serving") && !text.contains("alice"), "{text}");
+        assert!(text.contains("fatewire_rack_serving") && !text.contains("alice"), "{text}");
     }
     assert!(scrape("stale").starts_with("HTTP/1.1 401"));
 }
