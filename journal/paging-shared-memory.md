@@ -47,9 +47,8 @@ seals and System V segments cannot live on it, and an ordinary user cannot mount
 | Robust lists and exit words | Brought in and held at the exit stop, like private ones. |
 | `/proc/PID/mem` | Brought in and held for the task's own calls. Others get `EIO` on a hole. |
 | `process_vm_readv` | It waits. |
-| Pins: `O_DIRECT`, io_uring, `process_vm_writev`, `--map` | A hole ignores pins. The call that makes one possible stops all eviction first, for good. |
-| Pins: devices, FUSE and other file systems that may read directly, registered memory | Checked at the mapping, at each `open` with `O_RDWR` and without `O_CREAT`, and twice a second. |
-| Pins: an outsider's `process_vm_writev` | Its first fault stops all eviction. Without that, 6 of 1,233 writes of 16 pages were lost, and 32 of 112 of 512 pages. With it, none of 290,000 was. |
+| Pins: direct I/O, devices, `vmsplice`, anyone's `process_vm_writev` | Victims are write-protected in every process and then checked for pins. See below. |
+| io_uring, `--map` | The call that makes one possible stops all eviction first, for good. |
 | Core dumps | Every page comes back first. |
 | A memfd's `read`, `write`, `splice`, `sendfile`, `fallocate`, `ftruncate`, `lseek` and seals; its descriptor in a socket, in a ring or outside the task; a private, read-only, small or foreign mapping of it | All of them need the tenant's open file. The pager puts a `flock` on that, and maps another. Paging begins only when the lock has gone, and if nobody has opened the file again. |
 | `/proc/PID/map_files`, and the pager's `/proc/PID/fd` | The pager has a lease, so `open` waits while every page comes back. If the task ends first, the file is cut to nothing. |
@@ -79,23 +78,31 @@ Those are three runs at commit 45912ed, with `fsync` off. One run at an earlier 
 
 A futex call that is not private took 39 µs on a busy host, against 0.4.
 
-## Why it is off by default
+## Pins
 
-It was on at first, with the two ways of losing a write that are listed below. A default may not lose data, so it now takes `--page-shared`.
-That also spares every other task the stops at futex calls and opens. We looked at two ways to close the gap for descriptors, and built neither:
+A hole ignores pins. A direct read or an outsider's `process_vm_writev` that has pinned a page goes on writing to it after it has left the file.
 
-- A second filter, installed when a process maps paged memory, could stop every `open` and `recvmsg`. A process that has dropped root without
-  `no_new_privs`, as PostgreSQL has, cannot install one.
-- No new pin can begin once the hole is made, so the pipe could be read only after every thread with a doubtful descriptor has been stopped once.
-  That needs a look at every running thread for each batch. It is the next thing to try.
+| Design | Result |
+| --- | --- |
+| Stop all eviction at each call that could lead to a pin, scan descriptors twice a second, and stop at an outsider's first fault (9bd383c) | No write of 290,000 was lost, against 32 of 112 without it. But an outsider's writes before its first fault, and a read through a descriptor that the scan had yet to find, were still at risk. |
+| The same behind `--page-shared` (393c3d8) | A safe default, with the feature missing from it |
+| Stop every doubtful thread once after the hole is made | Not built: it does not cover outsiders. |
+| Asynchronous write protection, read back after the hole is made | Not built: it shows that a page was written, when it is too late to keep it. |
+| **Blocking write protection, then migration as a test for pins** | No window is left. It replaced the scan, the outsider rule and the stops at `open`. |
 
-Neither covers a writer outside the task.
+No call reports a shared page's reference count. But the kernel migrates a page only if nothing else refers to it, and `mbind` with the default
+policy and `MPOL_MF_MOVE_ALL` migrates every mapped page, even on a host with one node. A page whose frame number has changed had no pin.
+In a C prototype on a busy host that cost 12 µs a page in batches of 64, and 6 in batches of 512. It needs privilege, so an ordinary user's pager asks its processor blade.
+
+New pins must be kept off from the check until the hole is made. That takes write protection that blocks. The private userfaultfd has the asynchronous kind,
+because that is the only cheap way to ask which mappings are registered, and the kind is fixed for a whole userfaultfd. So an address space
+gets a second one with its first paged shared mapping. `fork`, `mremap` and `shmat` wait for the evictions under way, so that no unprotected mapping appears.
+
+Both halves are needed. With either the check or the protection taken out, the tests of direct reads and of an outsider's writes both found a lost write,
+the outsider's within seven rounds. The price, in one run of the benchmark above: reads 2.2 and 4.9 times slower than native at 50% and 25%, and TPC-B 1.6 and 2.3.
 
 ## What is left
 
-- **Pins that the pager does not see can lose a write.** Those are an outsider's writes before its first fault, and a direct read through a
-  descriptor that the survey has yet to find. We found no call that refuses a pinned shared page as `UFFDIO_MOVE` refuses a private
-  one. Migration does, but new pins would have to be kept off until the hole is made, by write protection in every process. That was not built.
 - A memfd whose descriptor stays open, as in QEMU, stays local. A filter cannot tell its `read` from others.
 - A segment that keeps its id stays local, as with PostgreSQL's `shared_memory_type = sysv`. Nothing makes `shmat` wait. Cutting the
   segment's file would make it fail, which breaks programs that share on purpose.
@@ -106,3 +113,5 @@ Neither covers a writer outside the task.
 
 - We expected userfaultfd to cover System V memory. Registering an attached segment gives `EINVAL`.
 - The first FUSE server was a thread of the process that mapped the file. When that process died, it waited for itself.
+- We wrote that no call refuses a pinned shared page, and made the feature an option. Migration was the call, and we had dismissed it as too much work.
+- A page that had been found pinned was never tried again, because only unpinned pages counted towards an object's turn. The test of a pin that ends found it.

@@ -92,7 +92,7 @@ def main() -> None:
         print(f"native: {memory:.0f} MiB, {native[0]:.0f} reads/s, {native[1]:.0f} TPC-B/s", flush=True)
         for percent in options.percents:
             cap = round(memory * percent / 100)
-            rates, most = measure(data, [fatewire, "run", "--page-shared", "--local", str(cap * MIB), "--"], options)
+            rates, most = measure(data, [fatewire, "run", "--local", str(cap * MIB), "--"], options)
             pairs = zip(rates, native, strict=True)
             reads, writes = (f"{rate:.0f} ({usual / rate:.2f} times as slow)" for rate, usual in pairs)
             print(f"{percent}%: {most:.0f} MiB under a cap of {cap}, reads/s {reads}, TPC-B/s {writes}", flush=True)

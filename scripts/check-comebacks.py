@@ -192,8 +192,7 @@ def check_postgres(rack: Rack, size: Size) -> None:
     must("sync", "--file-system", data)
     settings = ("-c", f"shared_buffers={size.shared_buffers}MB", "-c", "listen_addresses=", "-k", sockets)
     server = (*as_postgres, tools / "postgres", "-D", data, *settings)
-    memory = ["--page-shared", "--local", f"{size.postgres_local}MiB"]
-    rack("run", "--detach", "--fate", "database", "--name", "db", *memory, "--", *server)
+    rack("run", "--detach", "--fate", "database", "--name", "db", "--local", f"{size.postgres_local}MiB", "--", *server)
     wait_for("PostgreSQL to start", life)
     must(tools / "pgbench", *login, "--initialize", "--quiet", "--scale", str(size.pgbench_scale), "postgres")
     must(*psql, "create extension pg_prewarm")

@@ -8,9 +8,11 @@ use fatewire_port::Marks;
 use fatewire_port::control_page::{ControlPage, Doorbell, State};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
-use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
+use fatewire_wire::local::{
+    Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, PrivilegedStep, STEP_BYTES_MAX, Unpinned,
+};
 use fatewire_wire::{decode, encode};
-use rustix::event::{Timespec, epoll};
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
@@ -29,6 +31,8 @@ pub(crate) struct Session {
     control_page: OnceLock<ControlPage>,
     /// The channel of [`FromTask::Favour`].
     favours: OnceLock<PacketSocket>,
+    /// Held by the thread that waits for an answer on that channel.
+    checking_pins: Mutex<()>,
     inbox: Mutex<Inbox>,
     /// Held for the length of a call. It says whether an earlier call gave up on an answer that is still to come.
     calling: Mutex<bool>,
@@ -51,8 +55,17 @@ impl Session {
             advice: VecDeque::new(),
             ended: false,
         };
-        let (control_page, favours, calling) = Default::default();
-        Self { socket, processor: processor.into(), patience, control_page, favours, inbox: Mutex::new(inbox), calling }
+        let (control_page, favours, calling, checking_pins) = Default::default();
+        Self {
+            socket,
+            processor: processor.into(),
+            patience,
+            control_page,
+            favours,
+            inbox: Mutex::new(inbox),
+            calling,
+            checking_pins,
+        }
     }
 
     /// The control page, which arrives with the welcome.
@@ -102,8 +115,28 @@ impl Session {
     }
 
     /// Sends a userfaultfd to be enabled, and says whether it went. [`Session::borrow_device`] must come first.
-    pub fn send_userfaultfd(&self, userfaultfd: BorrowedFd<'_>) -> bool {
-        self.favours.get().is_some_and(|channel| channel.send(&[0], Some(userfaultfd)).is_ok())
+    pub fn send_userfaultfd(&self, userfaultfd: BorrowedFd<'_>, is_for_shared: bool) -> bool {
+        let step = encode(&PrivilegedStep::Enable { is_for_shared });
+        self.favours.get().is_some_and(|channel| channel.send(&step, Some(userfaultfd)).is_ok())
+    }
+
+    /// Has the processor blade check pages for pins, and waits for as long as the blade lives.
+    pub fn find_unpinned(&self, file: BorrowedFd<'_>, pages: &[u64]) -> io::Result<Vec<bool>> {
+        let channel = self.favours.get().ok_or(io::ErrorKind::NotConnected)?;
+        let _turn = lock(&self.checking_pins);
+        channel.send(&encode(&PrivilegedStep::FindUnpinned(pages.to_vec())), Some(file))?;
+        let mut packet = [0; STEP_BYTES_MAX];
+        loop {
+            match channel.receive_plain(&mut packet) {
+                Received::Packet(length, _) => {
+                    let found: Unpinned = decode(&packet[..length]).map_err(io::Error::other)?;
+                    return found.map_err(io::Error::from_raw_os_error);
+                }
+                // Giving up after an error would leave this answer for the next question.
+                Received::Nothing => _ = poll(&mut [PollFd::new(channel, PollFlags::IN)], None),
+                Received::End => return Err(io::ErrorKind::NotConnected.into()),
+            }
+        }
     }
 
     fn await_mail<T>(&self, waiter: &Waiter, deadline: Instant, take: fn(&mut Inbox) -> Option<T>) -> Result<T, Error> {

@@ -218,8 +218,13 @@ impl Task {
 
     /// For a `run` task without privilege: asks the processor blade to enable a userfaultfd. It does not wait, since
     /// the caller has a lease to watch. Returns false if it must be asked again.
-    pub fn enable_userfaultfd(&self, userfaultfd: BorrowedFd<'_>) -> bool {
-        self.session().send_userfaultfd(userfaultfd)
+    pub fn enable_userfaultfd(&self, userfaultfd: BorrowedFd<'_>, is_for_shared: bool) -> bool {
+        self.session().send_userfaultfd(userfaultfd, is_for_shared)
+    }
+
+    /// For a `run` task without privilege: has the processor blade say which pages of a shared memory file have no pin.
+    pub fn find_unpinned(&self, file: BorrowedFd<'_>, pages: &[u64]) -> std::io::Result<Vec<bool>> {
+        self.session().find_unpinned(file, pages)
     }
 
     pub(crate) fn session(&self) -> &Session {

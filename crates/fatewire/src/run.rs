@@ -31,10 +31,6 @@ pub struct Args {
     /// Memory blades that must each hold a copy of its memory
     #[arg(long, value_name = "BLADE[,BLADE]", value_delimiter = ',')]
     memory_on: Vec<String>,
-    /// Page its shared memory too. A write there can be lost if it comes from a debugger or another process outside the
-    /// task, or from a device's or FUSE file's direct read just after the descriptor was opened or received
-    #[arg(long)]
-    page_shared: bool,
     /// Run it as a service and print its name. `logs` shows its output, and its class may restart it
     #[arg(long)]
     detach: bool,
@@ -66,7 +62,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let task = Task::open(&global.dir, &options)?;
     let mapped_devices = fatewire_sys::tenant::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let job = Job { command: &args.command, cap, mapped_devices: &mapped_devices, pages_shared: args.page_shared };
+    let job = Job { command: &args.command, cap, mapped_devices: &mapped_devices };
     let (ending, summary) =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     // The end is recorded first, since a full pipe behind standard error could delay the summary.

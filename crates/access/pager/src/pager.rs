@@ -18,6 +18,7 @@ use crate::crew::{self, Crew, lock};
 use crate::fill::Run;
 use crate::fork::Sharing;
 use crate::growth::{Growth, Parallelism};
+use crate::privilege::PinCheck;
 use crate::remote::Remote;
 use crate::shmem::Objects;
 use crate::slots::{DigestKey, Slot, Slots};
@@ -36,8 +37,10 @@ const SERVERS_MAX: usize = 16;
 pub const RECLAIMERS_MAX: usize = 8;
 /// This many reclaimers keep one evictor busy. More would only take their buffers from the cap.
 const RECLAIMERS_PER_EVICTOR: usize = 5;
-/// The key of [`Pager::request_doorbell`] in the epoll set. Every other key is a space's place.
+/// The key of [`Pager::request_doorbell`] in the epoll set. Every other key is a space's place, plus [`SHARED_UFFD`] or not.
 pub const REQUESTS: u64 = u64::MAX;
+/// Marks the key of a space's userfaultfd for shared memory.
+pub const SHARED_UFFD: u64 = 1 << 32;
 
 /// What a thread of a [`Crew`] does until that is disbanded.
 type Work = fn(&Arc<Pager>) -> Result<(), Failure>;
@@ -89,7 +92,7 @@ pub struct Pager {
 }
 
 impl Pager {
-    pub fn new(remote: Arc<dyn Remote>, cap: i64, descriptors: u64) -> io::Result<Arc<Self>> {
+    pub fn new(remote: Arc<dyn Remote>, cap: i64, descriptors: u64, pin_check: PinCheck) -> io::Result<Arc<Self>> {
         let places = u32::try_from(descriptors / DESCRIPTORS_PER_SPACE).unwrap_or(u32::MAX).min(SPACES_MAX);
         let doorbell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let (faults, request_doorbell) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, doorbell()?);
@@ -123,7 +126,7 @@ impl Pager {
             clock: 0.into(),
             streams: Mutex::default(),
             sharing: Sharing::default(),
-            objects: Objects::default(),
+            objects: Objects::new(pin_check),
             has_starved: false.into(),
             bar: Bar::default(),
             failure: OnceLock::new(),
@@ -149,6 +152,16 @@ impl Pager {
         Ok(space)
     }
 
+    /// Gives an address space its userfaultfd for shared memory, which is anchored in the second half of the anchor.
+    pub fn add_shared_uffd(&self, space: &Arc<Space>, uffd: Uffd) -> io::Result<()> {
+        space.origin.anchor.set(self.places + space.place, Some(uffd.as_fd()))?;
+        let key = epoll::EventData::new_u64(u64::from(space.place) | SHARED_UFFD);
+        epoll::add(&self.faults, &uffd, key, epoll::EventFlags::IN)?;
+        space.shared_uffd.set(uffd).expect("only the tracer adds one, and only once");
+        self.objects.add_mapper(space);
+        Ok(())
+    }
+
     /// Forgets an address space in which no thread will run again.
     pub fn remove_space(&self, space: &Space) {
         space.close();
@@ -157,6 +170,10 @@ impl Pager {
         // Neither can fail for a space that was added, and a failure would only keep a descriptor open.
         let _ = epoll::delete(&self.faults, &space.uffd);
         let _ = space.origin.anchor.set(space.place, None);
+        if let Some(uffd) = space.shared_uffd.get() {
+            let _ = epoll::delete(&self.faults, uffd);
+            let _ = space.origin.anchor.set(self.places + space.place, None);
+        }
     }
 
     pub fn holds(&self) -> Option<&Holds> {
@@ -166,7 +183,10 @@ impl Pager {
     /// How many descriptors may be used for speed, which is those of half the places that no space has taken.
     pub fn spare_descriptors(&self) -> usize {
         let spaces = crew::read(&self.spaces);
-        let used: usize = spaces.values().map(|space| 1 + lock(&space.hold_events).len()).sum();
+        let used: usize = spaces
+            .values()
+            .map(|space| 1 + usize::from(space.shared_uffd.get().is_some()) + lock(&space.hold_events).len())
+            .sum();
         (self.places as usize).saturating_sub(used) / 2
     }
 

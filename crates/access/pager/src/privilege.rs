@@ -1,11 +1,16 @@
-//! The two steps of paging that an ordinary user may not take, and who takes them.
+//! The steps of paging that an ordinary user may not take, and who takes them.
 
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use fatewire_client::{Error, Task};
-use fatewire_sys::uffd::{self, Uffd};
+use fatewire_sys::pins;
+use fatewire_sys::uffd::{self, MemoryKind, Uffd};
 
 use crate::Failure;
+
+/// Does what [`pins::find_unpinned`] does, from any thread. It may block.
+pub type PinCheck = Box<dyn Fn(BorrowedFd<'_>, &[u64]) -> io::Result<Vec<bool>> + Send + Sync>;
 
 /// A source of userfaultfds that serve system calls and follow forks.
 pub trait Privilege {
@@ -13,7 +18,10 @@ pub trait Privilege {
     fn device(&self) -> BorrowedFd<'_>;
 
     /// Has [`Uffd::enable`] called, now or soon, without blocking. Returns false if it must be asked again.
-    fn enable(&self, uffd: &Uffd) -> Result<bool, Failure>;
+    fn enable(&self, uffd: &Uffd, kind: MemoryKind) -> Result<bool, Failure>;
+
+    /// The way to check shared pages for pins.
+    fn pin_check(&self) -> PinCheck;
 }
 
 /// This process's own privilege if it has any, and otherwise that of the task's processor blade.
@@ -44,8 +52,12 @@ impl Privilege for OwnPrivilege {
         self.0.as_fd()
     }
 
-    fn enable(&self, uffd: &Uffd) -> Result<bool, Failure> {
-        uffd.enable().map(|()| true).map_err(|error| Failure::NoPrivilege(error.to_string()))
+    fn enable(&self, uffd: &Uffd, kind: MemoryKind) -> Result<bool, Failure> {
+        uffd.enable(kind).map(|()| true).map_err(|error| Failure::NoPrivilege(error.to_string()))
+    }
+
+    fn pin_check(&self) -> PinCheck {
+        Box::new(pins::find_unpinned)
     }
 }
 
@@ -59,7 +71,12 @@ impl Privilege for LentPrivilege {
         self.device.as_fd()
     }
 
-    fn enable(&self, uffd: &Uffd) -> Result<bool, Failure> {
-        Ok(self.task.enable_userfaultfd(uffd.as_fd()))
+    fn enable(&self, uffd: &Uffd, kind: MemoryKind) -> Result<bool, Failure> {
+        Ok(self.task.enable_userfaultfd(uffd.as_fd(), kind == MemoryKind::Shared))
+    }
+
+    fn pin_check(&self) -> PinCheck {
+        let task = self.task.clone();
+        Box::new(move |file, pages| task.find_unpinned(file, pages))
     }
 }

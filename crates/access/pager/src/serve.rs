@@ -18,7 +18,7 @@ use crate::abi::PAGE;
 use crate::crew::lock;
 use crate::fetch::Fetcher;
 use crate::fill::{RUN_PAGES_MAX, Run};
-use crate::pager::{Pager, REQUESTS, ring, silence};
+use crate::pager::{Pager, REQUESTS, SHARED_UFFD, ring, silence};
 use crate::polling::Polling;
 use crate::shmem::{self, Served};
 use crate::space::{CROWD, Fault, Space};
@@ -233,8 +233,8 @@ impl Server<'_> {
             if key == REQUESTS {
                 silence(&pager.request_doorbell);
                 self.faults.append(&mut lock(&pager.requests));
-            } else if let Some(space) = u32::try_from(key).ok().and_then(|place| pager.space(place)) {
-                space.receive(&mut self.faults, now)?;
+            } else if let Some(space) = u32::try_from(key & !SHARED_UFFD).ok().and_then(|place| pager.space(place)) {
+                space.receive(&mut self.faults, key & SHARED_UFFD != 0, now)?;
                 holds::note_fault(pager, &space);
                 if self.faults.len() > CROWD / 2 {
                     ring(&pager.alarm);
@@ -247,7 +247,7 @@ impl Server<'_> {
 
     /// Sets about a fault. Returns false if it has to wait.
     fn serve(&mut self, fault: &Fault) -> Result<bool, Failure> {
-        let &Fault { ref space, address, write, heard, is_held } = fault;
+        let &Fault { ref space, address, write, heard, is_held, is_shared } = fault;
         let (pager, page) = (self.pager, address / PAGE);
         let events = space.steady();
         if events.closed {
@@ -261,6 +261,11 @@ impl Server<'_> {
                 let Served::By(runs) = served else { return Ok(false) };
                 return runs.into_iter().try_for_each(|run| self.fetcher.start(run)).map(|()| true);
             }
+        }
+        // The shared mapping has been replaced since the fault.
+        if is_shared {
+            space.wake_shared(page..page + 1);
+            return Ok(true);
         }
         let mut table = space.table();
         let entry = table.get(page);

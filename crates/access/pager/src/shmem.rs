@@ -2,7 +2,7 @@
 //!
 //! Behind each such mapping is a file in memory. The pager has that file open as an [`Object`], with one
 //! table for all the processes that map it. A page is evicted by making a hole in the file, and comes back into the
-//! file. Each mapping is registered with its address space's userfaultfd, so a thread that meets a hole waits.
+//! file. Each mapping is registered with its address space's [`Space::shared_uffd`], so a thread that meets a hole waits.
 //!
 //! The pager keeps no record of who maps what. It asks the kernel at each fault, and if the answer is out of date by
 //! the time that the page comes, the page still goes to its own place in its own file.
@@ -10,14 +10,14 @@
 mod evict;
 mod hold;
 mod object;
+mod protection;
 mod serve;
-mod writers;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use fatewire_sys::maps::{Mapping, Maps};
 
@@ -27,13 +27,13 @@ pub use self::object::Object;
 pub use self::serve::{Served, serve};
 use crate::abi::PAGE;
 use crate::crew;
+use crate::privilege::PinCheck;
 use crate::space::{Space, addresses, pages};
 
 /// A System V segment is on the same device as memfds, and has its id for the number of its file. This bit is added.
 pub const SEGMENT: u64 = 1 << 63;
 
 /// A task's paged shared memory.
-#[derive(Default)]
 pub struct Objects {
     /// By their files.
     all: RwLock<BTreeMap<(u64, u64), Arc<Object>>>,
@@ -41,7 +41,10 @@ pub struct Objects {
     /// Their pages that are local, and those of them that may be evicted.
     local: AtomicI64,
     evictable: AtomicI64,
-    writers: writers::Writers,
+    /// The address spaces that have a userfaultfd for shared memory. One stays here for as long as an outsider could use it.
+    mappers: Mutex<Vec<Weak<Space>>>,
+    pin_check: PinCheck,
+    cannot_check_pins: AtomicBool,
 }
 
 /// The part of an object that one mapping shows.
@@ -54,6 +57,37 @@ pub struct Window {
 }
 
 impl Objects {
+    pub fn new(pin_check: PinCheck) -> Self {
+        Self {
+            all: RwLock::default(),
+            is_any: false.into(),
+            local: 0.into(),
+            evictable: 0.into(),
+            mappers: Mutex::default(),
+            pin_check,
+            cannot_check_pins: false.into(),
+        }
+    }
+
+    pub fn add_mapper(&self, space: &Arc<Space>) {
+        crew::lock(&self.mappers).push(Arc::downgrade(space));
+    }
+
+    pub fn mapper_count(&self) -> usize {
+        let mut mappers = crew::lock(&self.mappers);
+        mappers.retain(|space| space.strong_count() > 0);
+        mappers.len()
+    }
+
+    fn mappers(&self) -> Vec<Arc<Space>> {
+        crew::lock(&self.mappers).iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Whether an eviction has found that this host or this user cannot check pages for pins.
+    pub fn cannot_check_pins(&self) -> bool {
+        self.cannot_check_pins.load(SeqCst)
+    }
+
     /// Whether there is any. This is all that a task without one pays on a fault.
     pub fn is_any(&self) -> bool {
         self.is_any.load(SeqCst)

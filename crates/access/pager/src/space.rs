@@ -45,7 +45,10 @@ pub struct Space {
     pager: Arc<Pager>,
     /// Its place in the anchor, which another space gets after it.
     pub place: u32,
+    /// Reports faults on private memory, and changes to it.
     pub uffd: Uffd,
+    /// Reports faults on shared memory. The space gets it with its first shared mapping that is paged, or from its parent.
+    pub shared_uffd: OnceLock<Uffd>,
     pub origin: Arc<Origin>,
     /// It has one from its first fork on, or from the fork that made it.
     pub family: OnceLock<Arc<Family>>,
@@ -96,11 +99,13 @@ pub struct Fault {
     pub write: bool,
     pub heard: Instant,
     pub is_held: bool,
+    /// Whether [`Space::shared_uffd`] reported it.
+    pub is_shared: bool,
 }
 
 impl Fault {
     pub fn new(space: &Arc<Space>, address: u64, write: bool, heard: Instant) -> Self {
-        Self { space: Arc::clone(space), address, write, heard, is_held: false }
+        Self { space: Arc::clone(space), address, write, heard, is_held: false, is_shared: false }
     }
 
     pub fn held(space: &Arc<Space>, address: u64, heard: Instant) -> Self {
@@ -114,6 +119,8 @@ pub struct Events {
     pub forker: Option<Tracee>,
     /// The copy that the fork under way has made.
     pub newborn: Option<Arc<Space>>,
+    /// That copy's userfaultfd for shared memory, which the kernel reports separately.
+    pub newborn_shared_uffd: Option<Uffd>,
     /// Whether that copy is left to the kernel, because every page is local and the task has no place for it.
     pub leaves_child_unpaged: bool,
     pub closed: bool,
@@ -127,6 +134,7 @@ impl Space {
         Self {
             place,
             uffd,
+            shared_uffd: OnceLock::new(),
             origin,
             family: OnceLock::new(),
             events: RwLock::default(),
@@ -255,17 +263,37 @@ impl Space {
         self.release(pages);
     }
 
+    /// The same for pages of shared memory.
+    pub fn wake_shared(&self, pages: Range<u64>) {
+        if let Some(uffd) = self.shared_uffd.get() {
+            uffd.wake(addresses(pages.clone()));
+        }
+        self.release(pages);
+    }
+
     pub fn sentinel(&self) -> Range<u64> {
         self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
     }
 
-    /// Applies the events that are waiting, and appends the pages that threads wait for.
-    pub fn receive(self: &Arc<Self>, faults: &mut VecDeque<Fault>, now: Instant) -> Result<(), Failure> {
+    /// Applies the events that wait on one of the two userfaultfds, and appends the pages that threads wait for.
+    pub fn receive(
+        self: &Arc<Self>,
+        faults: &mut VecDeque<Fault>,
+        is_shared: bool,
+        now: Instant,
+    ) -> Result<(), Failure> {
         let mut events = self.exclusive();
         // A thread reports its fork some time after the copy is made. An unmapping that another began in between must not
         // be read first, or the child would lose pages that it has a right to.
         if events.closed || events.forker.is_some_and(|forker| !proc::may_wait_for_pager(forker)) {
             return Ok(());
+        }
+        // A fork is reported to the two userfaultfds in turn, so a forker that waits may have yet to reach `uffd`.
+        if is_shared || events.forker.is_some() {
+            let has_forked = self.receive_shared(&mut events, faults, now)?;
+            if is_shared || has_forked {
+                return Ok(());
+            }
         }
         let mut messages = Vec::new();
         self.uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
@@ -282,9 +310,6 @@ impl Space {
                         lock(&self.faulters).insert(thread);
                     }
                     self.pager.parallelism.record_fault(thread);
-                    if write {
-                        self.pager.objects.note_writer(self, thread);
-                    }
                 }
                 Message::Unmap(addresses) => self.follow_unmapping(pages(addresses)),
                 // The evictor takes unwritable pages this way, and answers for them itself.
@@ -297,6 +322,33 @@ impl Space {
             }
         }
         Ok(())
+    }
+
+    /// Reads [`Space::shared_uffd`], and returns whether it has reported a fork.
+    fn receive_shared(
+        self: &Arc<Self>,
+        events: &mut Events,
+        faults: &mut VecDeque<Fault>,
+        now: Instant,
+    ) -> Result<bool, Failure> {
+        let Some(uffd) = self.shared_uffd.get() else { return Ok(false) };
+        let (mut messages, mut has_forked) = (Vec::new(), false);
+        uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
+        for message in messages {
+            match message {
+                Message::Fault { address, write, thread } => {
+                    faults.push_back(Fault { is_shared: true, ..Fault::new(self, address, write, now) });
+                    self.pager.parallelism.record_fault(thread);
+                }
+                Message::Fork(uffd) => {
+                    events.newborn_shared_uffd = (!events.leaves_child_unpaged).then_some(uffd);
+                    has_forked = true;
+                }
+                // The pager asks the kernel where a shared mapping is whenever it needs to know.
+                Message::Remap { .. } | Message::Unmap(_) => {}
+            }
+        }
+        Ok(has_forked)
     }
 
     fn fork(self: &Arc<Self>, uffd: Uffd) -> Result<Arc<Space>, Failure> {

@@ -42,12 +42,6 @@ pub struct Job<'a> {
     pub cap: Cap,
     /// The device numbers of its mapped files, on which asynchronous I/O is restricted.
     pub mapped_devices: &'a [u64],
-    /// Whether shared memory that only the task can reach is evicted too, which holds PostgreSQL to a quarter of its size.
-    ///
-    /// It is off by default because evicting a shared page cannot see a pin, so a write through one that the tracer did
-    /// not foresee is lost. Turn it on if nothing outside the task writes to its memory, and it reads no device or FUSE
-    /// file into shared memory. See `journal/paging-shared-memory.md`.
-    pub pages_shared: bool,
 }
 
 /// How a job ended.
@@ -93,14 +87,8 @@ impl Job<'_> {
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
         let cap = task.admission().cap.unwrap_or(self.cap);
-        let tenant = Tenant::start(
-            self.command,
-            cap.first_bytes(),
-            self.mapped_devices,
-            self.pages_shared,
-            remote,
-            privilege::find(task)?,
-        )?;
+        let tenant =
+            Tenant::start(self.command, cap.first_bytes(), self.mapped_devices, remote, privilege::find(task)?)?;
         Ok(Supervisor {
             task,
             say,

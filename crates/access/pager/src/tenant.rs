@@ -94,7 +94,6 @@ impl Tenant {
         command: &[OsString],
         local_bytes: u64,
         mapped_devices: &[u64],
-        pages_shared: bool,
         remote: Arc<dyn Remote>,
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
@@ -102,7 +101,7 @@ impl Tenant {
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoAnchor)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let watches_arrivals = arrivals::must_watch();
-        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty(), pages_shared);
+        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty());
         let first = Child::spawn(command, &filter, &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
         // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
@@ -112,13 +111,11 @@ impl Tenant {
         setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
             .map_err(Failure::step("raise the limit on open files"))?;
         let for_spaces = descriptors.map_or(u64::MAX, |all| all - OWN_DESCRIPTORS.min(all / 2));
-        let pager = Pager::new(remote, cap_pages(local_bytes), for_spaces).map_err(Failure::step("start"))?;
+        let pager = Pager::new(remote, cap_pages(local_bytes), for_spaces, privilege.pin_check())
+            .map_err(Failure::step("start"))?;
         pager.report();
         let mut tracer =
             Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped_devices.to_vec());
-        if !pages_shared {
-            tracer.keep_all_shared_local();
-        }
         tracer.freeze();
         Ok(Self {
             pager,

@@ -27,8 +27,10 @@ pub mod area {
     pub const STACK_BYTES: u64 = 3 * PAGE;
     /// The top of the first thread's. The others follow it.
     pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + STACK_BYTES;
+    /// The same as [`SENTINEL`], for the userfaultfd of shared memory.
+    pub const SHARED_SENTINEL: u64 = LAUNCHER_STACK + THREADS as u64 * STACK_BYTES;
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
-    pub const SENTINEL: u64 = LAUNCHER_STACK + THREADS as u64 * STACK_BYTES;
+    pub const SENTINEL: u64 = SHARED_SENTINEL + PAGE;
     /// The size of a bay, and of the siding.
     pub const BAY_BYTES: u64 = BATCH_PAGES as u64 * PAGE;
     /// Where evicted pages wait for the pager to read them.
@@ -56,7 +58,7 @@ pub mod job {
     pub const START_EVICTOR: u64 = 1;
     /// Enable the io_uring whose descriptor is the third argument.
     pub const ENABLE_RING: u64 = 2;
-    /// Receive a descriptor, and have it mapped.
+    /// Receive a descriptor, and have it mapped. If the third argument is not zero, first make a userfaultfd for shared memory.
     pub const MAP_SHARED: u64 = 3;
     /// Replace the read-only bytes from the third argument up to the fourth by an anonymous copy.
     pub const COPY: u64 = 4;

@@ -37,7 +37,7 @@ extern "C" fn run(job: u64, base: u64, argument: u64, end: u64) -> ! {
         job::ATTACH => attach().map(|()| 0),
         job::START_EVICTOR => evictor::start(base).map(|()| 0),
         job::ENABLE_RING => enable_ring(argument),
-        job::MAP_SHARED => map_shared(),
+        job::MAP_SHARED => map_shared(argument != 0),
         job::COPY => copy(argument, end - argument).map(|()| 0),
         _ => Ok(0),
     };
@@ -50,8 +50,6 @@ extern "C" fn run(job: u64, base: u64, argument: u64, end: u64) -> ! {
 ///
 /// The io_uring is mapped, so it lives as long as this address space, or any that is forked from it.
 fn attach() -> Result<()> {
-    const NEW_USERFAULTFD: u64 = 0xAA00;
-    const NONBLOCK_AND_CLOEXEC: u64 = 0o2_004_000;
     const SHARED: u64 = 1;
     let mut parameters = [0_u64; 15];
     // SAFETY: `parameters` has the size of `io_uring_params`.
@@ -61,15 +59,25 @@ fn attach() -> Result<()> {
     // SAFETY: the kernel chooses the address.
     unsafe { kernel::map(0, PAGE, 0, SHARED, anchor.0) }?;
     drop(anchor);
+    make_userfaultfd(&channel)
+}
+
+/// Receives `/dev/userfaultfd` from the pager, and sends back a userfaultfd of this address space.
+fn make_userfaultfd(channel: &Fd) -> Result<()> {
+    const NEW_USERFAULTFD: u64 = 0xAA00;
+    const NONBLOCK_AND_CLOEXEC: u64 = 0o2_004_000;
     let device = Fd(kernel::pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
     // SAFETY: the request takes only flags.
     let uffd = Fd(unsafe { call(kernel::IOCTL, [device.0, NEW_USERFAULTFD, NONBLOCK_AND_CLOEXEC, 0, 0]) }?);
     kernel::pass_descriptor(kernel::SENDMSG, channel.0, uffd.0).map(drop)
 }
 
-/// Returns the address of the mapping. It needs two descriptors, and leaves none behind.
-fn map_shared() -> Result {
+/// Returns the address of the mapping. It needs up to three descriptors, and leaves none behind.
+fn map_shared(needs_userfaultfd: bool) -> Result {
     let channel = kernel::channel_to_pager(0)?;
+    if needs_userfaultfd {
+        make_userfaultfd(&channel)?;
+    }
     let file = Fd(kernel::pass_descriptor(kernel::RECVMSG, channel.0, 0)?);
     kernel::trap_to_map(file.0)
 }

@@ -83,7 +83,7 @@ fn a_tenants_descriptor_does_not_stall_a_processor() {
     let task = Task::open(scene.cluster.dir(), &Options::default()).unwrap();
     task.userfaultfd_device().unwrap();
     let _blocking = scene.pass_lingering_socket(|socket| {
-        assert!(task.enable_userfaultfd(socket));
+        assert!(task.enable_userfaultfd(socket, false));
         true
     });
     scene.assert_unharmed();

@@ -20,19 +20,14 @@ fn as_nobody(cluster: &Cluster) -> impl Fn(&[&str]) -> Command {
     std::os::unix::fs::chown(&credentials, Some(NOBODY), None).unwrap();
     move |args| {
         let mut command = cluster.program(&binary);
-        command
-            .args(["run", "--page-shared", "--local"])
-            .args(args)
-            .env("FATEWIRE_CREDENTIALS", &credentials)
-            .uid(NOBODY)
-            .gid(NOBODY);
+        command.args(["run", "--local"]).args(args).env("FATEWIRE_CREDENTIALS", &credentials).uid(NOBODY).gid(NOBODY);
         command
     }
 }
 
 /// Starts the model as task `name`, and returns once its workers are changing memory that is mostly remote.
 fn start_model(cluster: &Cluster, model: &str, name: &str) -> Background {
-    let mut run = cluster.spawn(&["run", "--page-shared", "--local", "4MiB", "--name", name, "--", model, "7", "0"]);
+    let mut run = cluster.spawn(&["run", "--local", "4MiB", "--name", name, "--", model, "7", "0"]);
     await_pass(&mut run);
     cluster.wait_task(name, |task| task.remote_bytes >= 8 * MIB);
     run
@@ -41,8 +36,7 @@ fn start_model(cluster: &Cluster, model: &str, name: &str) -> Background {
 /// Starts a scene as the task of that name, and returns once it waits for input.
 fn start_scene(cluster: &Cluster, cap: &str, scene: &str) -> Background {
     let program = build(cluster, "shared", &[]);
-    let mut command =
-        cluster.command(&["run", "--page-shared", "--local", cap, "--name", "scene", "--", &program, scene]);
+    let mut command = cluster.command(&["run", "--local", cap, "--name", "scene", "--", &program, scene]);
     let mut run = Background::spawn(command.stdin(Stdio::piped()));
     wait_until("the scene to be ready", || run.stdout() == "ready\n" || !run.is_running());
     run
@@ -57,7 +51,7 @@ fn processes_that_change_shared_memory_in_every_way_agree_with_a_model() {
     let cluster = Cluster::up_with(SMALL);
     let model = build(&cluster, "shared_model", &[]);
     for (seed, cap) in [("1", "1MiB"), ("2", "4MiB"), ("3", "12MiB")] {
-        assert_eq!(cluster.ok(&["run", "--page-shared", "--local", cap, "--", &model, seed, "2"]), "right\n");
+        assert_eq!(cluster.ok(&["run", "--local", cap, "--", &model, seed, "2"]), "right\n");
     }
 }
 
@@ -70,16 +64,7 @@ fn no_way_to_reach_shared_memory_gives_other_data() {
     for scene in scenes.lines() {
         // Direct I/O needs a real file system, which the temporary folder may not be.
         let file = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let ended = cluster.run(&[
-            "run",
-            "--page-shared",
-            "--local",
-            "4MiB",
-            "--",
-            &program,
-            scene,
-            file.path().to_str().unwrap(),
-        ]);
+        let ended = cluster.run(&["run", "--local", "4MiB", "--", &program, scene, file.path().to_str().unwrap()]);
         assert_eq!((ended.status.code(), &*ended.stdout), (Some(0), "right\n"), "{scene}: {ended:?}");
     }
 }
@@ -88,8 +73,7 @@ fn no_way_to_reach_shared_memory_gives_other_data() {
 fn shared_memory_comes_back_for_a_child_that_cannot_be_paged() {
     let cluster = Cluster::up_with(SMALL);
     let program = build(&cluster, "shared", &[]);
-    let run =
-        ["--nofile=256", FATEWIRE, "run", "--page-shared", "--local", "4MiB", "--", &program, "forks_past_the_limit"];
+    let run = ["--nofile=256", FATEWIRE, "run", "--local", "4MiB", "--", &program, "forks_past_the_limit"];
     let ended = output(cluster.program("prlimit").args(run));
     assert!(ended.stderr.contains("paged processes already") && ended.stdout == "right\n", "{ended:?}");
 }
@@ -152,10 +136,7 @@ fn a_core_dump_has_the_shared_pages_that_were_remote() {
     let cluster = Cluster::up_with(SMALL);
     let program = build(&cluster, "shared", &["-g"]);
     let script = "mkdir dump && cd dump && ulimit -c unlimited && exec \"$0\" crashes";
-    assert_eq!(
-        cluster.run(&["run", "--page-shared", "--local", "4MiB", "--", "sh", "-c", script, &program]).status.code(),
-        None
-    );
+    assert_eq!(cluster.run(&["run", "--local", "4MiB", "--", "sh", "-c", script, &program]).status.code(), None);
     let core = std::fs::read_dir(cluster.scratch("dump")).unwrap().next().unwrap().unwrap().path();
     let options = ["-batch", "-ex", "print dumped[0][0]", "-ex", "print dumped[500][0]", &program];
     let said = output(cluster.program("gdb").args(options).arg(core)).ok();
@@ -163,12 +144,11 @@ fn a_core_dump_has_the_shared_pages_that_were_remote() {
 }
 
 #[test]
-fn shared_memory_stays_local_once_an_outsider_writes_to_it() {
+fn an_outsiders_writes_to_shared_memory_survive_its_eviction() {
     let cluster = Cluster::up_with(SMALL);
     let mut run = start_scene(&cluster, "4MiB", "is_written_from_outside");
     wait_until("its address", || run.stderr().ends_with('\n'));
     output(cluster.program(cluster.scratch("shared")).args(["writes_from_outside", &run.stderr()])).ok();
-    wait_until("the reason", || run.stderr().contains("outside the task has written"));
     go_on(&mut run);
     assert!(run.finish().ok().ends_with("right\n"));
 }
@@ -182,16 +162,6 @@ fn unmapped_shared_memory_frees_its_remote_pages() {
     cluster.wait_task("scene", |task| task.remote_bytes < 4 * MIB);
     go_on(&mut run);
     assert!(run.finish().ok().ends_with("right\n"));
-}
-
-#[test]
-fn by_default_shared_memory_is_counted_and_none_of_it_is_paged() {
-    let cluster = Cluster::up_with(SMALL);
-    let model = build(&cluster, "shared_model", &[]);
-    let run = cluster.spawn(&["run", "--local", "4MiB", "--name", "model", "--", &model, "7", "0"]);
-    wait_until("the reason", || run.stderr().contains("started without --page-shared"));
-    cluster.wait_task("model", |task| task.local.shared_bytes > 4 * MIB);
-    cluster.ok(&["stop", "model"]);
 }
 
 #[test]

@@ -181,36 +181,45 @@ static void locked_memory_stays_local(void) {
     must_stay_local(all);
 }
 
+/* Starts a child that keeps memory short until it is killed. */
+static pid_t keep_pushing(void) {
+    pid_t child = fork();
+    while (!child) push();
+    return child;
+}
+
+static void end_child(pid_t child) { MUST(!kill(child, SIGKILL) && waitpid(child, NULL, 0) == child); }
+
+/* Each read pins its pages long before the disk writes to them, while they look cold to the pager. */
 static void direct_reads_land_in_it(void) {
-    char *memory = remote(), *later;
+    char *memory = remote();
     MUST(write(open(file_name, O_WRONLY), fill(map(BYTES, 0), PAGES), BYTES) == BYTES);
-    MUST(read(open(file_name, O_RDONLY | O_DIRECT), memset(memory, 1, BYTES), BYTES) == BYTES);
-    must_stay_local(memory);
-    later = fill(share(BYTES), PAGES);
-    must_stay_local(later);
+    int file = open(file_name, O_RDONLY | O_DIRECT);
+    pid_t child = keep_pushing();
+    for (int round = 0; round < 50; round++) {
+        MUST(pread(file, memset(memory, 1, BYTES), BYTES, 0) == BYTES);
+        verify(memory, 0, PAGES, "after a direct read");
+    }
+    end_child(child);
+    verify(chill(memory, PAGES), 0, PAGES, "once the reads have ended");
+}
+
+/* A pipe refers to a page just as a device would, and shows later stores only while that page is the program's. */
+static void a_page_stays_for_as_long_as_it_is_pinned(void) {
+    char *memory = fill(share(BYTES), PAGES), copy[PAGE];
+    int tube[2];
+    MUST(!pipe(tube) && vmsplice(tube[1], &(struct iovec){memory, PAGE}, 1, 0) == PAGE);
+    chill(memory + PAGE, PAGES - 1);
+    for (int i = 0; i < 4; i++) push();
+    stamp(memory, 77);
+    MUST(read(tube[0], copy, PAGE) == PAGE);
+    expect(copy, 77, "through the pin");
+    expect(chill(memory, 1), 77, "once the pin has gone");
 }
 
 static void a_ring_keeps_it_local(void) {
     char *memory = remote();
     MUST(syscall(SYS_io_uring_setup, 1, &(struct io_uring_params){0}) >= 0);
-    must_stay_local(memory);
-}
-
-static void a_write_by_another_process_keeps_it_local(void) {
-    char *memory = remote();
-    struct iovec here = {fill(map(PAGE, 0), 1), PAGE}, there = {memory, PAGE};
-    MUST(process_vm_writev(getpid(), &here, 1, &there, 1, 0) == PAGE);
-    must_stay_local(memory);
-}
-
-static void a_descriptor_of_a_device_keeps_it_local(void) {
-    MUST(open("/dev/fuse", O_RDONLY) >= 0);
-    must_stay_local(fill(share(BYTES), PAGES));
-}
-
-static void a_device_that_is_opened_for_a_moment_keeps_it_local(void) {
-    char *memory = remote();
-    MUST(!close(open("/dev/fuse", O_RDWR)));
     must_stay_local(memory);
 }
 
@@ -383,15 +392,27 @@ static void crashes(void) {
 
 static void is_written_from_outside(void) {
     char *memory = chill(memset(share(BYTES), 1, BYTES), PAGES);
+    pid_t child = keep_pushing();
     dprintf(2, "%d %zu\n", getpid(), (size_t)memory);
     wait_for_input();
-    must_stay_local(memory);
+    end_child(child);
+    verify(chill(memory, PAGES), 0, PAGES, "after the outsider's last write");
 }
 
-/* This one runs outside the task, and is given what that one printed. */
+/* This one runs outside the task, and is given what that one printed. Its source is a file that it has yet to fault
+ * in, which stretches the time between pinning the target and writing to it. */
 static void writes_from_outside(void) {
-    struct iovec here = {fill(map(BYTES, 0), PAGES), BYTES}, there = {(char *)atol(strchr(file_name, ' ')), BYTES};
-    MUST(process_vm_writev(atoi(file_name), &here, 1, &there, 1, 0) == BYTES);
+    pid_t target = atoi(file_name);
+    int file = memfd_create("source", 0);
+    char *back = map(BYTES, 0), *source;
+    MUST(!ftruncate(file, BYTES) && (source = mmap(NULL, BYTES, RW, MAP_SHARED, file, 0)) != MAP_FAILED);
+    struct iovec here = {source, BYTES}, copy = {back, BYTES}, there = {(char *)atol(strchr(file_name, ' ')), BYTES};
+    for (size_t round = 60; round--;) {
+        for (size_t i = 0; i < PAGES; i++) stamp(source + i * PAGE, round * PAGES + i + 1);
+        MUST(!madvise(source, BYTES, MADV_DONTNEED) && process_vm_writev(target, &here, 1, &there, 1, 0) == BYTES);
+        MUST(process_vm_readv(target, &copy, 1, &there, 1, 0) == BYTES);
+        for (size_t i = 0; i < PAGES; i++) expect(back + i * PAGE, round * PAGES + i + 1, "read back from outside");
+    }
 }
 
 static void unmaps(void) {
@@ -424,11 +445,11 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_futex_waiter_is_woken_after_any_pressure), SCENE(the_kernel_writes_to_remote_futexes),
     SCENE(robust_mutexes_in_remote_pages_are_released), SCENE(the_memory_file_and_other_processes_read_remote_pages),
     SCENE(locked_memory_stays_local), SCENE(direct_reads_land_in_it), SCENE(a_ring_keeps_it_local),
-    SCENE(a_write_by_another_process_keeps_it_local), SCENE(a_descriptor_of_a_device_keeps_it_local),
+    SCENE(a_page_stays_for_as_long_as_it_is_pinned),
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
     SCENE(a_memfd_is_paged_once_its_descriptors_are_closed), SCENE(a_memfd_that_can_still_be_reached_stays_local),
-    SCENE(a_device_that_is_opened_for_a_moment_keeps_it_local), SCENE(a_request_for_huge_pages_keeps_it_local),
+    SCENE(a_request_for_huge_pages_keeps_it_local),
     SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
 };
 enum { UNLISTED = 8 };

@@ -24,6 +24,7 @@ pub mod heap;
 pub mod hold;
 pub mod maps;
 pub mod page_map;
+pub mod pins;
 pub mod ptrace;
 mod raw;
 pub mod ring;

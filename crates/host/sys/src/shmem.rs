@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr;
 
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
@@ -46,7 +46,7 @@ impl Shmem {
             // SAFETY: the mapping is this value's own, and the advice changes no contents.
             unsafe { mm::madvise(mapping, bytes, advice) }?;
         }
-        this.uffd.register_shared(this.start..this.start + bytes as u64)?;
+        this.uffd.register_missing(this.start..this.start + bytes as u64)?;
         Ok(this)
     }
 
@@ -59,7 +59,7 @@ impl Shmem {
     /// Turns these runs of small pages into holes, and leaves their last contents in `data`, one after another.
     ///
     /// A pipe holds on to the pages while the kernel removes them from the file and from every mapping. They are
-    /// read only after that, so no store is missed. The kernel does not check whether they are pinned.
+    /// read only after that, so no store is missed. The caller must know that none is pinned for writing; see [`crate::pins`].
     pub fn take(&self, runs: &[Range<u64>], data: &mut [u8]) -> Result<(), TakeError> {
         let mut pages = self.hold(runs, data.len()).map_err(TakeError::Refused)?;
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
@@ -110,6 +110,12 @@ impl Shmem {
     /// Cuts the file to nothing, so that whoever still reaches it gets an error in place of zeros.
     pub fn destroy(&self) -> io::Result<()> {
         self.file.set_len(0)
+    }
+}
+
+impl AsFd for Shmem {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 }
 

@@ -16,9 +16,10 @@ const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_EVENT_UNMAP: u64 = 1 << 6;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
+const FEATURE_WP_SHMEM: u64 = 1 << 12;
 const FEATURE_WP_ASYNC: u64 = 1 << 15;
 const FEATURE_MOVE: u64 = 1 << 16;
-const EVENTS: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_EVENT_UNMAP;
+const COMMON_FEATURES: u64 = FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_THREAD_ID | FEATURE_EXACT_ADDRESS;
 
 const REGISTER_MISSING: u64 = 1 << 0;
 const REGISTER_WP: u64 = 1 << 1;
@@ -31,6 +32,7 @@ mod request {
     pub const WAKE: u64 = 0x02;
     pub const COPY: u64 = 0x03;
     pub const ZEROPAGE: u64 = 0x04;
+    pub const WRITEPROTECT: u64 = 0x06;
     pub const API: u64 = 0x3F;
 }
 
@@ -94,6 +96,16 @@ pub enum FillError {
     Gone,
 }
 
+/// The memory that a userfaultfd is for. An address space needs one for each kind, because write protection is
+/// either asynchronous or blocking for a whole userfaultfd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryKind {
+    /// No page is ever write-protected. Asynchronous protection only lets the page map say which mappings are registered.
+    Private,
+    /// A write to a protected page waits for the pager.
+    Shared,
+}
+
 /// A non-blocking userfaultfd.
 #[derive(Debug)]
 pub struct Uffd(OwnedFd);
@@ -105,14 +117,17 @@ impl Uffd {
     }
 
     /// Turns on the events that the pager relies on. Needs `CAP_SYS_PTRACE`.
-    pub fn enable(&self) -> io::Result<()> {
+    pub fn enable(&self, kind: MemoryKind) -> io::Result<()> {
         // The descriptor may come from another user, and these request numbers mean something else to a device.
         let target = std::fs::read_link(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
         if target.as_os_str() != "anon_inode:[userfaultfd]" {
             return Err(Errno::BADF.into());
         }
-        Ok(self
-            .call(request::API, &mut [API, EVENTS | FEATURE_THREAD_ID | FEATURE_EXACT_ADDRESS | FEATURE_WP_ASYNC, 0])?)
+        let features = match kind {
+            MemoryKind::Private => FEATURE_EVENT_UNMAP | FEATURE_WP_ASYNC,
+            MemoryKind::Shared => FEATURE_WP_SHMEM,
+        };
+        Ok(self.call(request::API, &mut [API, COMMON_FEATURES | features, 0])?)
     }
 
     /// Whether [`Uffd::enable`] has been called, by any process.
@@ -121,15 +136,19 @@ impl Uffd {
         poll(&mut fd, Some(&Timespec::default())).is_ok() && !fd[0].revents().contains(PollFlags::ERR)
     }
 
-    /// Reports every fault on a missing page in `range` from now on.
+    /// Reports every fault on a missing page in `range` from now on, and allows write protection there.
     pub fn register(&self, range: Range<u64>) -> io::Result<()> {
-        // No page is ever write-protected. That mode only lets the page map say which mappings are registered.
         let mode = REGISTER_MISSING | REGISTER_WP;
         Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, mode, 0])?)
     }
 
-    /// Reports every fault on a hole in the shared memory at `range`. The page map does not show it as registered.
-    pub fn register_shared(&self, range: Range<u64>) -> io::Result<()> {
+    /// Sets or lifts the write protection of `range`. Lifting it wakes the threads that wait there.
+    pub fn write_protect(&self, range: Range<u64>, is_protected: bool) -> io::Result<()> {
+        Ok(self.call(request::WRITEPROTECT, &mut [range.start, range.end - range.start, is_protected.into()])?)
+    }
+
+    /// The same as [`Uffd::register`], without write protection.
+    pub(crate) fn register_missing(&self, range: Range<u64>) -> io::Result<()> {
         Ok(self.call(request::REGISTER, &mut [range.start, range.end - range.start, REGISTER_MISSING, 0])?)
     }
 

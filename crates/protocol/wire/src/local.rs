@@ -28,8 +28,8 @@ pub enum FromTask {
     Crash(Cause),
     /// A pager without privilege asks, once, for a channel for the steps that need it. It does not wait behind a call.
     ///
-    /// The channel's first packet carries an open `/dev/userfaultfd`. The pager then sends each userfaultfd that is to
-    /// be enabled, and gets a `Ring` when that is done. No other packet to a processor may carry a descriptor.
+    /// The channel's first packet carries an open `/dev/userfaultfd`. The pager then sends a [`PrivilegedStep`] in each
+    /// packet. No other packet to a processor may carry a descriptor.
     Favour,
     /// From the operator, in place of a task: stop every program. The other tasks are stopped at SIGTERM, or when this
     /// connection ends, and then the processor exits. Each of the two steps sends `Stopping` and then `Stopped`.
@@ -42,6 +42,24 @@ pub enum FromTask {
     /// A pager whose cap is automatic wants room for this many bytes. The control page shows what it gets.
     ReserveLocal(u64),
 }
+
+/// What a pager without privilege asks its processor blade to do with the descriptor that comes in the same packet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PrivilegedStep {
+    /// Enables a userfaultfd. The pager gets a [`FromProcessor::Ring`] when that is done.
+    Enable {
+        /// Whether it is for shared memory, and not private memory.
+        is_for_shared: bool,
+    },
+    /// Checks these pages of a shared memory file for pins. [`Unpinned`] comes back on the channel.
+    FindUnpinned(Vec<u64>),
+}
+
+/// For each page, whether it has no pin; or else the kernel's error number.
+pub type Unpinned = Result<Vec<bool>, i32>;
+
+/// The largest packet on the channel of [`PrivilegedStep`]s.
+pub const STEP_BYTES_MAX: usize = 4096;
 
 impl FromTask {
     /// Refuses a [`Call::Open`] or [`Call::Detach`] of another version, whose other fields may have any layout.

@@ -1,12 +1,15 @@
 //! Evicting shared memory, and sharing the shortage between it and private memory.
 
+use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use fatewire_sys::shmem::TakeError;
 use rand::seq::IndexedRandom;
 
 use super::Object;
+use super::protection::Protection;
 use crate::crew::lock;
 use crate::evict::Writer;
 use crate::pager::Pager;
@@ -21,13 +24,15 @@ const CHUNKS_PER_BATCH_MAX: usize = 16;
 /// Evicts a batch of shared pages if it is their turn, by way of `data`. Says whether it did.
 pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {
     // Each kind of memory gives up batches in proportion to its size, so that all hands turn at about the same rate.
-    let evictable = pager.objects.evictable.load(Relaxed);
-    if evictable <= 0 || rand::random_range(0..pager.budget.charged().max(1)) >= evictable || pager.bar.is_set() {
+    // Pinned pages count, because only another try shows that a pin has gone.
+    let (evictable, local) = (pager.objects.evictable.load(Relaxed), pager.budget.charged() + pager.budget.pinned());
+    if evictable <= 0 || rand::random_range(0..local.max(1)) >= evictable || pager.bar.is_set() {
         return Ok(false);
     }
     let size = |object: &Arc<Object>| {
         let contents = object.lock();
-        if contents.may_evict() { contents.table.census().charged } else { 0 }
+        let census = contents.table.census();
+        if contents.may_evict() { census.charged + census.pinned } else { 0 }
     };
     let objects: Vec<_> = pager.objects.all().into_iter().map(|object| (size(&object), object)).collect();
     let Ok((_, object)) = objects.choose_weighted(&mut rand::rng(), |(size, _)| *size) else { return Ok(false) };
@@ -35,10 +40,11 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
     let victims = object.claim(pager.budget.batch());
     if !victims.is_empty() {
         data.resize(data.len().max(victims.len() * PAGE_BYTES), 0);
-        object.take(&victims, writer, &mut data[..victims.len() * PAGE_BYTES])?;
+        object.take(&victims, writer, data)?;
         pager.report();
     }
-    Ok(true)
+    // An object that is all pinned must not keep a reclaimer from pausing.
+    Ok(object.lock().table.census().charged > 0)
 }
 
 impl Object {
@@ -63,26 +69,45 @@ impl Object {
         victims
     }
 
-    /// Takes `Moving` pages out of the file, and stores them.
-    fn take(&self, victims: &[u64], writer: &mut Writer, data: &mut [u8]) -> Result<(), Failure> {
-        let pager = &self.pager;
-        let runs = victims.chunk_by(|a, b| a + 1 == *b).map(|run| addresses(run[0]..run[run.len() - 1] + 1));
-        match self.memory.take(&runs.collect::<Vec<_>>(), data) {
-            Ok(()) => pager.budget.count_evictions(victims.len()),
-            Err(TakeError::Refused(_)) => {
-                let mut contents = self.lock();
-                for page in victims {
-                    match contents.table.get(*page).state() {
-                        State::Dropped => contents.table.forget(*page),
-                        _ => contents.table.set(*page, State::Pinned).standing.arrive(clock::RANK_MAX),
-                    }
-                }
-                return Ok(());
+    /// Takes out of the file those `victims` that have no pin, and returns them. Their contents are left in `data`.
+    fn take_unpinned(&self, victims: &[u64], data: &mut [u8]) -> Result<Vec<u64>, TakeError> {
+        let objects = &self.pager.objects;
+        let _turn = lock(&self.protecting);
+        let _protection = Protection::new(self, &runs(victims)).map_err(TakeError::Refused)?;
+        let unpinned = (objects.pin_check)(self.memory.as_fd(), victims).map_err(|error| {
+            if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EACCES | libc::ENOSYS)) {
+                objects.cannot_check_pins.store(true, SeqCst);
             }
+            TakeError::Refused(error)
+        })?;
+        let taken: Vec<u64> =
+            victims.iter().zip(unpinned).filter(|(_, is_free)| *is_free).map(|(page, _)| *page).collect();
+        if !taken.is_empty() {
+            let bytes: Vec<_> = runs(&taken).into_iter().map(addresses).collect();
+            self.memory.take(&bytes, &mut data[..taken.len() * PAGE_BYTES])?;
+        }
+        Ok(taken)
+    }
+
+    /// Takes `Moving` pages out of the file, and stores them. Those that cannot go become `Pinned`.
+    fn take(&self, claimed: &[u64], writer: &mut Writer, data: &mut [u8]) -> Result<(), Failure> {
+        let pager = &self.pager;
+        let victims = match self.take_unpinned(claimed, data) {
+            Ok(taken) => taken,
+            Err(TakeError::Refused(_)) => Vec::new(),
             // The pages stay `Moving`, so whoever wants one waits until the task has been ended.
             Err(TakeError::Lost(error)) => return Err(Failure::step("evict shared memory")(error)),
+        };
+        pager.budget.count_evictions(victims.len());
+        let mut contents = self.lock();
+        for page in claimed.iter().filter(|page| victims.binary_search(page).is_err()) {
+            match contents.table.get(*page).state() {
+                State::Dropped => contents.table.forget(*page),
+                _ => contents.table.set(*page, State::Pinned).standing.arrive(clock::RANK_MAX),
+            }
         }
-        let pages = data.chunks_exact(PAGE_BYTES);
+        drop(contents);
+        let pages = data[..victims.len() * PAGE_BYTES].chunks_exact(PAGE_BYTES);
         let digest = |data: &[u8]| (data != &ZEROS[..PAGE_BYTES]).then(|| pager.key.digest(data));
         let digests: Vec<_> = pages.clone().map(digest).collect();
         let (now, mut writes, mut contents) = (pager.budget.now(), Vec::new(), self.lock());
@@ -108,4 +133,9 @@ impl Object {
         drop(contents);
         writer.write(pager, &writes)
     }
+}
+
+/// Groups ascending pages into runs.
+fn runs(pages: &[u64]) -> Vec<Range<u64>> {
+    pages.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1).collect()
 }

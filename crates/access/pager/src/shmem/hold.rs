@@ -28,6 +28,7 @@ enum Kind {
     Pages,
     Whole,
     Removal,
+    Remapping,
 }
 
 impl Hold {
@@ -45,6 +46,11 @@ impl Hold {
     /// Keeps pages from entering or leaving the file while the tenant has these removed from it.
     pub fn for_removal(object: Arc<Object>, pages: Range<u64>) -> Self {
         Self::new(object, pages, Kind::Removal)
+    }
+
+    /// Keeps an object from being evicted while the tenant copies, moves or adds a mapping of it.
+    pub fn for_remapping(object: Arc<Object>) -> Self {
+        Self::new(object, 0..0, Kind::Remapping)
     }
 
     fn new(object: Arc<Object>, pages: Range<u64>, kind: Kind) -> Self {
@@ -71,14 +77,19 @@ impl Hold {
         &self.object
     }
 
-    pub fn covers(&self, object: &Arc<Object>, pages: &Range<u64>) -> bool {
-        Arc::ptr_eq(&self.object, object) && self.pages.start <= pages.start && pages.end <= self.pages.end
+    /// Whether this hold makes `other` needless.
+    pub fn covers(&self, other: &Self) -> bool {
+        let Self { object, pages, kind, .. } = other;
+        Arc::ptr_eq(&self.object, object)
+            && self.kind == *kind
+            && self.pages.start <= pages.start
+            && pages.end <= self.pages.end
     }
 
     /// Says whether the pages are ready, and asks for some of those that are not. `space` is any of the task's.
     pub fn is_ready(&mut self, space: &Arc<Space>) -> bool {
         let (object, mut contents) = (&self.object, self.object.lock());
-        if self.kind == Kind::Removal {
+        if matches!(self.kind, Kind::Removal | Kind::Remapping) {
             return contents.table.census().moving == 0;
         }
         let (table, left) = (&contents.table, self.next..self.pages.end);

@@ -22,6 +22,8 @@ pub struct Object {
     pub file: (u64, u64),
     pub pages: u64,
     contents: Mutex<Contents>,
+    /// Held while any page is write-protected, since one eviction's end would lift another's protection.
+    pub(super) protecting: Mutex<()>,
 }
 
 /// A thread that waits for one of an object's pages.
@@ -67,7 +69,14 @@ impl Object {
         if !about.len().is_multiple_of(PAGE) {
             contents.table.keep(pages - 1);
         }
-        Ok(Arc::new(Self { pager: Arc::clone(pager), memory, file: id, pages, contents: contents.into() }))
+        Ok(Arc::new(Self {
+            pager: Arc::clone(pager),
+            memory,
+            file: id,
+            pages,
+            contents: contents.into(),
+            protecting: Mutex::default(),
+        }))
     }
 
     /// Takes note of the pages that the file has, once all of its mappings are registered.
@@ -156,7 +165,10 @@ impl Drop for Locked<'_> {
             (census.charged + census.pinned, if contents.stays_local { Census::default() } else { census });
         if (local, booked) != (contents.local, contents.booked) {
             pager.budget.record(contents.booked, booked);
-            pager.objects.evictable.fetch_add(booked.charged - contents.booked.charged, Relaxed);
+            pager
+                .objects
+                .evictable
+                .fetch_add(booked.charged + booked.pinned - contents.booked.charged - contents.booked.pinned, Relaxed);
             pager.objects.local.fetch_add(local - contents.local, Relaxed);
             (contents.local, contents.booked) = (local, booked);
         }

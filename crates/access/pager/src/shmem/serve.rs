@@ -11,7 +11,7 @@ use crate::crew::lock;
 use crate::fill::Run;
 use crate::pager::Pager;
 use crate::readahead::{self, Plan};
-use crate::space::{Fault, Space};
+use crate::space::{Fault, Space, addresses};
 use crate::table::{State, Table};
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
@@ -45,9 +45,12 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     });
     let try_again = || {
         if fault.is_held {
-            space.release(mapped_at..mapped_at + 1)
+            space.release(mapped_at..mapped_at + 1);
+        } else if fault.is_shared {
+            space.wake_shared(mapped_at..mapped_at + 1);
         } else {
-            space.wake(mapped_at..mapped_at + 1)
+            // The fault was on a private mapping that this one has replaced, or is a request of the tracer's.
+            space.wake(mapped_at..mapped_at + 1);
         }
         Served::By(Vec::new())
     };
@@ -67,8 +70,17 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
             if !fault.is_held {
                 let _ = object.memory.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
             }
+            // An eviction may have failed to lift its protection. No other can begin on this page while `contents` is locked.
+            if fault.write
+                && let Some(uffd) = space.shared_uffd.get()
+            {
+                let _ = uffd.write_protect(addresses(mapped_at..mapped_at + 1), false);
+            }
             return try_again();
         }
+    }
+    if !fault.is_held && !fault.is_shared {
+        space.wake(mapped_at..mapped_at + 1);
     }
     contents.waiters.push(Waiter { page, space: Arc::clone(space), mapped_at });
     let table = &mut contents.table;
@@ -121,7 +133,7 @@ impl Object {
         let waiters: Vec<Waiter> = contents.waiters.extract_if(.., |waiter| run.pages.contains(&waiter.page)).collect();
         drop(contents);
         for Waiter { space, mapped_at, .. } in waiters {
-            space.wake(mapped_at..mapped_at + 1);
+            space.wake_shared(mapped_at..mapped_at + 1);
         }
     }
 }

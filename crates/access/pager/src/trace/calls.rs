@@ -160,6 +160,7 @@ impl Tracer {
 
     pub(super) fn enter_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<Option<Call>, Hitch> {
         self.pause_eviction(id, space)?;
+        self.pause_shared_eviction(id)?;
         let is_full = self.is_full();
         if is_full && !self.prepare_unpaged_fork(id, space)? {
             return Ok(None);
@@ -307,6 +308,7 @@ impl Tracer {
         if let Phase::Calling(Call::Fork) = was {
             let mut events = image.space.exclusive();
             events.forker = None;
+            events.newborn_shared_uffd = None;
             // A fork can still fail after its copy has been reported.
             let stillborn = events.newborn.take();
             drop(events);

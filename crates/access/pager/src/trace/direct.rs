@@ -19,7 +19,7 @@ use super::{Handled, Hitch, Tracer};
 use crate::{bar, proc};
 
 /// The file systems that are known to pin the buffers of direct I/O, and to mark them dirty after a read. Any other is assumed not to.
-pub(super) const PINNING: &[&str] = &[
+const PINNING: &[&str] = &[
     "bcachefs", "btrfs", "devtmpfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "vfat",
     "xfs",
 ];
@@ -66,13 +66,11 @@ pub(super) struct Scans {
 impl Tracer {
     /// Stops eviction if the descriptor, which has or is about to get `O_DIRECT`, is on such a file system.
     pub(super) fn check_direct_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
-        self.bar_shared(super::shmem::Reason::DirectIo)?;
         if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.bar_and_await_evictions(Risk::Read) }
     }
 
     /// The same for a descriptor that has just been opened, perhaps without that flag.
     pub(super) fn check_opened_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
-        self.check_shared_against(id, fd)?;
         if is_direct(id, &fd.to_string()) { self.check_direct_descriptor(id, fd) } else { self.check_hidden(id) }
     }
 
@@ -116,7 +114,6 @@ impl Tracer {
     fn bar_and_await_evictions(&mut self, risk: Risk) -> Handled {
         self.pager.bar.set();
         self.direct_scans.may_have_read |= risk == Risk::Read;
-        self.bar_shared(super::shmem::Reason::DirectIo)?;
         if self.images.values().any(|image| image.space.table().census().moving > 0) {
             Err(Hitch::Wait)
         } else {
@@ -246,7 +243,7 @@ fn descriptor_field(id: Tracee, fd: &str, label: &str, radix: u32) -> Option<u64
     u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(label))?.trim(), radix).ok()
 }
 
-pub(super) fn is_direct(id: Tracee, fd: &str) -> bool {
+fn is_direct(id: Tracee, fd: &str) -> bool {
     descriptor_field(id, fd, "flags:", 8).is_some_and(|flags| has(flags, libc::O_DIRECT))
 }
 

@@ -50,7 +50,6 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_mlock, &[]),
         (SYS_mlock2, &[]),
         (SYS_remap_file_pages, &[]),
-        (SYS_process_vm_writev, &[]),
         (SYS_shmat, &[]),
         (SYS_shmdt, &[]),
         (SYS_shmctl, &[Is(argument(1), -1, IPC_RMID)]),
@@ -125,15 +124,6 @@ const UNIX_SOCKETS: &[(i64, &[Test])] = {
     &[(libc::SYS_socket, IS_UNIX), (libc::SYS_socketpair, IS_UNIX)]
 };
 
-/// These stop too if shared memory is paged. They are how a device is opened that could pin it, and how few files are.
-const OPENING_DEVICES: &[(i64, &[Test])] = {
-    use libc::*;
-    &[
-        (SYS_open, &[Test::Is(argument(1), O_ACCMODE | O_CREAT, O_RDWR)]),
-        (SYS_openat, &[Test::Is(argument(2), O_ACCMODE | O_CREAT, O_RDWR)]),
-    ]
-};
-
 /// These stop too if the task has mapped files.
 const SUBMITTING: &[(i64, &[Test])] = &[
     (libc::SYS_io_submit, &[]),
@@ -160,7 +150,7 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
 }
 
 /// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
-pub fn program(watches_arrivals: bool, has_maps: bool, pages_shared: bool) -> Vec<Instruction> {
+pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     let unknown = step(RETURN, libc::SECCOMP_RET_TRACE | TAG);
     let mut program = vec![
         // The 32-bit calls have other numbers, and would get past the rows. So they all stop.
@@ -175,8 +165,7 @@ pub fn program(watches_arrivals: bool, has_maps: bool, pages_shared: bool) -> Ve
     let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
     program.extend([branch(IF_EQUAL, futex, 0, verdicts + 5), step(LOAD, argument(2))]);
     program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 3, 0));
-    let if_not_private = if pages_shared { FUTEX_WRITES.len() + 2 } else { 0 };
-    let unless_private = branch(IF_ANY_SET, libc::FUTEX_PRIVATE_FLAG.cast_unsigned(), 0, if_not_private);
+    let unless_private = branch(IF_ANY_SET, libc::FUTEX_PRIVATE_FLAG.cast_unsigned(), 0, FUTEX_WRITES.len() + 2);
     program.extend([step(LOAD, argument(1)), unless_private, step(AND, FUTEX_OPERATION)]);
     for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {
         program.push(branch(IF_EQUAL, operation.cast_unsigned(), FUTEX_WRITES.len() - index, 0));
@@ -185,7 +174,7 @@ pub fn program(watches_arrivals: bool, has_maps: bool, pages_shared: bool) -> Ve
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
     let arrivals = if watches_arrivals { RECEIVING } else { UNIX_SOCKETS };
     let optional = arrivals.iter().chain(SUBMITTING.iter().filter(|_| has_maps));
-    for (number, tests) in TRACED.iter().chain(optional).chain(OPENING_DEVICES.iter().filter(|_| pages_shared)) {
+    for (number, tests) in TRACED.iter().chain(optional) {
         let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
         let number = u32::try_from(*number).expect("call numbers are small");
         program.extend([step(LOAD, NUMBER), branch(IF_EQUAL, number, 0, left(0))]);

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use fatewire_sys::anchor::Anchor;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
-use fatewire_sys::uffd::Uffd;
+use fatewire_sys::uffd::{MemoryKind, Uffd};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
 };
@@ -240,9 +240,13 @@ impl Tracer {
 
     /// Has a thread make a shared mapping from a descriptor of the pager's. If it cannot, it goes on with `registers`.
     pub(super) fn begin_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
-        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
         self.borrow(id, registers, false, Step::MapShared)?;
-        self.redirect(id, entering(stub, job::MAP_SHARED, registers))
+        let needs_uffd = space.shared_uffd.get().is_none();
+        self.redirect(
+            id,
+            Registers { rdx: needs_uffd.into(), ..entering(space.origin.stub, job::MAP_SHARED, registers) },
+        )
     }
 
     pub(super) fn end_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
@@ -326,7 +330,7 @@ impl Tracer {
             }
             // If this fails, the stub finds its channel closed and gives up.
             Step::Attach { handover, .. } if now.rdi == trap::CHANNEL => {
-                let anchor = take_descriptor(id, now.rdx).and_then(|ring| Anchor::new(ring, self.pager.places));
+                let anchor = take_descriptor(id, now.rdx).and_then(|ring| Anchor::new(ring, 2 * self.pager.places));
                 *handover = Some(anchor.and_then(|anchor| {
                     let socket = take_descriptor(id, now.rsi)?;
                     send_descriptor(&socket, self.privilege.device()).map(|()| (socket, anchor))
@@ -350,7 +354,7 @@ impl Tracer {
                 Err(obstacle) => self.end_job(id, Some(obstacle)),
             },
             Step::Enable { uffd, asked, .. } => {
-                *asked = *asked || self.privilege.enable(uffd).map_err(Hitch::Fatal)?;
+                *asked = *asked || self.privilege.enable(uffd, MemoryKind::Private).map_err(Hitch::Fatal)?;
                 if !uffd.is_enabled() {
                     return Err(Hitch::Wait);
                 }

@@ -40,8 +40,9 @@ impl Tracer {
     pub(super) fn enter_mremap(&mut self, id: Tracee, space: &Space, registers: &Registers) -> Result<Call, Hitch> {
         let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
         self.pause_eviction(id, space)?;
+        self.pause_shared_eviction(id)?;
         let is_shared = self.image(id).is_some_and(|image| image.users > 1) && self.processes_sharing(id) > 1;
-        // Shared memory is reported when it moves, but has no place in this table.
+        // A move of shared memory is reported to the other userfaultfd, and has no place in this table.
         let is_object = !self.windows(id, source.start..source.start + 1)?.is_empty();
         let _events = space.caught_up().ok_or(Hitch::Wait)?;
         let mut table = space.table();

@@ -30,8 +30,6 @@ const EVERYTHING: Range<u64> = 0..u64::MAX;
 /// Why shared memory stays local.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Reason {
-    #[error("the task was started without --page-shared")]
-    NotAsked,
     #[error("it is in mappings of under 256 KiB")]
     Small,
     #[error("it is in System V segments, which stay local while a process outside the task could attach them")]
@@ -44,14 +42,14 @@ pub enum Reason {
     HugePages,
     #[error("the program has called {0}")]
     Call(&'static str),
-    #[error("the task has opened a file or device that the kernel may read straight into it, as with O_DIRECT")]
-    DirectIo,
+    #[error("the task has --map")]
+    MappedVolume,
     #[error("a process that is not paged, or that forbids inspection, maps it")]
     UnpagedProcess,
     #[error("a process has opened its file in /proc, or holds on to the memory of one that has ended")]
     Outsider,
-    #[error("a process outside the task has written to the task's memory")]
-    OutsideWriter,
+    #[error("checking it for pins needs a kernel with NUMA support, and CAP_SYS_NICE and CAP_SYS_ADMIN")]
+    NoPinCheck,
     #[error("paging it needs Linux 6.11")]
     OldKernel,
     #[error("the pager could not follow it: {0}")]
@@ -80,11 +78,6 @@ pub struct Shared {
 }
 
 impl Tracer {
-    /// Pages none of the shared memory of a task that has yet to run. It is still counted.
-    pub fn keep_all_shared_local(&mut self) {
-        self.shared.bar = Some(Reason::NotAsked);
-    }
-
     /// Deals with the entry of a call if it concerns only shared memory.
     pub(super) fn enter_shared_call(&mut self, id: Tracee, number: i64) -> Option<Handled> {
         let is_candidate = [libc::SYS_mmap, libc::SYS_madvise, libc::SYS_process_madvise].contains(&number);
@@ -98,14 +91,8 @@ impl Tracer {
                 Ok(())
             }
             libc::SYS_mlock | libc::SYS_mlock2 | libc::SYS_remap_file_pages => self.enter_keeping_call(id),
-            libc::SYS_process_vm_writev => self.bar_shared(Reason::Call("process_vm_writev")),
             _ if FUTEX2_CALLS.contains(&number) => self.bar_shared(Reason::Call("futex_waitv or one of its kin")),
             _ if is_candidate => return self.enter_by_arguments(id, &id.registers().ok()?),
-            libc::SYS_open | libc::SYS_openat => {
-                let call = id.registers().ok()?;
-                let is_direct = has(if number == libc::SYS_open { call.rsi } else { call.rdx }, libc::O_DIRECT);
-                (!is_direct && (self.shared.bar.is_some() || !self.maps_objects(id))).then_some(Ok(()))?
-            }
             // These calls have more to them.
             libc::SYS_io_uring_setup => return self.bar_shared(Reason::Call("io_uring_setup")).err().map(Err),
             libc::SYS_fork | libc::SYS_clone if self.maps_objects(id) && !may_inspect(id) => {
@@ -137,20 +124,18 @@ impl Tracer {
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
     }
 
-    /// Stops eviction if the kernel could write to memory through a pin on behalf of this new descriptor.
-    pub(super) fn check_shared_against(&mut self, id: Tracee, fd: u64) -> Handled {
-        let may_pin = self.maps_objects(id) && survey::may_read_directly(id, &fd.to_string(), &mut Default::default());
-        if may_pin { self.bar_shared(Reason::DirectIo) } else { Ok(()) }
-    }
-
     /// Waits while another thread of this one's address space is in a traced call.
     fn await_turn(&mut self, id: Tracee) -> Handled {
         let is_taken = self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id));
         if is_taken { Err(Hitch::Wait) } else { Ok(()) }
     }
 
-    /// Lets the pager ask a forked child about its mappings, if it may have inherited an object.
+    /// Takes over a forked child's userfaultfd for shared memory, and opens its mappings if it may have inherited an object.
     pub(super) fn inherit_shared(&mut self, parent: Tracee, child: Tracee, place: u32) -> Handled {
+        let uffd = self.image(parent).and_then(|image| image.space.exclusive().newborn_shared_uffd.take());
+        if let Some(uffd) = uffd {
+            self.pager.add_shared_uffd(&self.images[&place].space, uffd).map_err(to("anchor a userfaultfd"))?;
+        }
         if self.maps_objects(parent) {
             match Maps::open(child.0) {
                 Ok(maps) => drop(self.images[&place].space.maps.set(maps)),
@@ -232,14 +217,19 @@ impl Tracer {
         let mut is_ready = true;
         for Window { object, pages, first } in self.pager.objects.within(space, pages).unwrap_or_default() {
             let holds = self.shared.holds.entry(id).or_default();
-            let is_this = |(at, hold): &(u64, Hold)| *at == first && hold.covers(&object, &pages);
-            let index = holds.iter().position(is_this).unwrap_or_else(|| {
-                holds.push((first, hold(object, pages)));
+            let wanted = hold(object, pages);
+            let index = holds.iter().position(|(at, held)| *at == first && held.covers(&wanted)).unwrap_or_else(|| {
+                holds.push((first, wanted));
                 holds.len() - 1
             });
             is_ready &= holds[index].1.is_ready(space);
         }
         if is_ready { Ok(()) } else { Err(Hitch::Wait) }
+    }
+
+    /// Waits until none of the shared memory that the thread maps is being evicted, and lets none be until its call ends.
+    pub(super) fn pause_shared_eviction(&mut self, id: Tracee) -> Handled {
+        self.hold_shared(id, EVERYTHING, |object, _| Hold::for_remapping(object))
     }
 
     /// Brings back all the shared memory that the thread maps, and holds it until the thread's call ends.

@@ -188,7 +188,9 @@ impl Tracer {
 
     /// Whether the anchors may have no place for another address space. Each owner of one may be forking.
     pub(super) fn is_full(&self) -> bool {
-        let (spaces, places) = (self.images.len(), self.pager.places as usize);
+        // A space with shared memory has two more descriptors, so it counts as one and a half.
+        let spaces = self.images.len() + self.pager.objects.mapper_count().div_ceil(2);
+        let places = self.pager.places as usize;
         2 * spaces >= places && spaces + self.images.values().filter(|image| image.owner.is_some()).count() >= places
     }
 }

@@ -6,9 +6,10 @@
 
 use crate::ClientId;
 use fatewire_sys::packet::{PacketSocket, Received};
-use fatewire_sys::uffd::{Uffd, open_device};
-use fatewire_wire::encode;
-use fatewire_wire::local::FromProcessor;
+use fatewire_sys::pins::find_unpinned;
+use fatewire_sys::uffd::{MemoryKind, Uffd, open_device};
+use fatewire_wire::local::{FromProcessor, PrivilegedStep, STEP_BYTES_MAX, Unpinned};
+use fatewire_wire::{Malformed, decode, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use std::collections::BTreeMap;
 use std::io;
@@ -55,7 +56,7 @@ fn refuse(connection: &PacketSocket, error: &io::Error) {
     let _ = connection.send(&encode(&FromProcessor::Favour(Err(error.to_string()))), None);
 }
 
-/// Sends a channel, and enables what comes on it until either it or the connection ends.
+/// Sends a channel, and takes each step that is asked for on it until either it or the connection ends.
 fn serve(connection: &PacketSocket) -> io::Result<()> {
     let (channel, far_end) = PacketSocket::pair()?;
     channel.send(&[0], Some(open_device()?.as_fd()))?;
@@ -65,11 +66,23 @@ fn serve(connection: &PacketSocket) -> io::Result<()> {
         let mut sources = [PollFd::new(&channel, PollFlags::IN), PollFd::new(connection, PollFlags::HUP)];
         rustix::io::retry_on_intr(|| poll(&mut sources, None))?;
         let has_ended = !sources[1].revents().is_empty();
-        let (false, Received::Packet(_, Some(userfaultfd))) = (has_ended, channel.receive(&mut [0])) else {
+        let mut packet = [0; STEP_BYTES_MAX];
+        let (false, Received::Packet(length, Some(file))) = (has_ended, channel.receive(&mut packet)) else {
             return Ok(());
         };
-        // The pager finds out by using the userfaultfd whether this worked, and the ring only saves it a wait.
-        let _ = Uffd::from(userfaultfd).enable();
-        let _ = connection.send(&encode(&FromProcessor::Ring), None);
+        match decode(&packet[..length]) {
+            Ok(PrivilegedStep::Enable { is_for_shared }) => {
+                // The pager finds out by using the userfaultfd whether this worked, and the ring only saves it a wait.
+                let _ = Uffd::from(file).enable(if is_for_shared { MemoryKind::Shared } else { MemoryKind::Private });
+                let _ = connection.send(&encode(&FromProcessor::Ring), None);
+            }
+            Ok(PrivilegedStep::FindUnpinned(pages)) => {
+                let found: Unpinned = find_unpinned(file.as_fd(), &pages).map_err(|it| it.raw_os_error().unwrap_or(0));
+                if channel.send(&encode(&found), None).is_err() {
+                    return Ok(());
+                }
+            }
+            Err(Malformed) => return Ok(()),
+        }
     }
 }

@@ -15,19 +15,20 @@ use fatewire_sys::maps::Maps;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::segment::Attachment;
 use fatewire_sys::shmem;
+use fatewire_sys::uffd::{FillError, MemoryKind, Uffd};
 use rustix::fs::{FlockOperation, MemfdFlags, OFlags, SealFlags};
 use rustix::process::{Resource, getrlimit};
 
 use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages, survey};
-use crate::abi::{PAGE, trap};
-use crate::proc;
-use crate::shmem::{Object, file_of, shared_mappings};
+use crate::abi::{PAGE, area, trap};
+use crate::shmem::{Hold, Object, file_of, shared_mappings};
 use crate::space::Space;
 use crate::trace::calls::{has, is_evicting, span};
-use crate::trace::inject::{send_descriptor, take_descriptor};
+use crate::trace::inject::{receive_descriptor, send_descriptor, take_descriptor};
 use crate::trace::screen::int;
 use crate::trace::signals::again;
 use crate::trace::{Handled, Hitch, Tracer, to};
+use crate::{PAGE_BYTES, ZEROS, proc};
 
 /// The name of a memfd that stands for a shared anonymous mapping.
 pub const MEMFD_NAME: &str = "fatewire-shared";
@@ -39,6 +40,19 @@ pub struct Job {
     map: Registers,
     file: Arc<File>,
     purpose: Purpose,
+    handover: Handover,
+}
+
+/// How far a job has come with getting its address space a userfaultfd for shared memory.
+enum Handover {
+    None,
+    /// The stub will send one on this socket.
+    Awaited(OwnedFd),
+    /// It has come, and may be waiting for the processor blade to enable it.
+    Received {
+        uffd: Uffd,
+        is_asked: bool,
+    },
 }
 
 impl Job {
@@ -114,7 +128,7 @@ impl Tracer {
         file: Arc<File>,
         purpose: Purpose,
     ) -> Handled {
-        self.shared.jobs.insert(id, Job { call, map, file, purpose });
+        self.shared.jobs.insert(id, Job { call, map, file, purpose, handover: Handover::None });
         self.begin_mapping(id, again(call))
     }
 
@@ -126,7 +140,7 @@ impl Tracer {
             return Err(Reason::Locked);
         }
         let space = Arc::clone(&image.space);
-        self.check_obstacles([id])?;
+        self.check_obstacles()?;
         if self.pager.objects.all().len() + self.shared.candidates.len() >= self.pager.spare_descriptors() {
             return Err(io::Error::from_raw_os_error(libc::EMFILE).into());
         }
@@ -173,14 +187,14 @@ impl Tracer {
         Object::new(&self.pager, file.try_clone()?, id)
     }
 
-    /// What keeps the memory of these processes from being paged.
-    fn check_obstacles(&self, processes: impl IntoIterator<Item = Tracee>) -> Result<(), Reason> {
+    /// What keeps all of the task's shared memory from being paged.
+    fn check_obstacles(&self) -> Result<(), Reason> {
         if let Some(reason) = self.shared.bar.clone() {
             Err(reason)
         } else if allows_huge_pages() {
             Err(Reason::HugePages)
-        } else if !self.mapped_devices.is_empty() || processes.into_iter().any(survey::may_pin) {
-            Err(Reason::DirectIo)
+        } else if !self.mapped_devices.is_empty() {
+            Err(Reason::MappedVolume)
         } else {
             Ok(())
         }
@@ -209,13 +223,19 @@ impl Tracer {
 
     /// Deals with a trap of the stub while it makes a mapping.
     pub(in crate::trace) fn follow_mapping(&mut self, id: Tracee, now: Registers) -> Handled {
-        let Some(Job { call, map, file, purpose }) = self.shared.jobs.get(&id) else { return Ok(()) };
+        let Some(Job { call, map, file, purpose, .. }) = self.shared.jobs.get(&id) else { return Ok(()) };
         let (call, map, file, purpose) = (*call, *map, Arc::clone(file), purpose.clone());
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
         if now.rdi == trap::CHANNEL {
             // If this fails, the stub finds its channel closed and gives up.
-            let _ = take_descriptor(id, now.rsi).and_then(|socket: OwnedFd| send_descriptor(&socket, file.as_fd()));
+            let _ = self.send_descriptors(id, &space, now.rsi, &file);
             return self.resume(id, Resume::Run(0));
         } else if now.rdi == trap::MAP {
+            self.adopt_shared_uffd(id, &space)?;
+            if space.shared_uffd.get().is_none() {
+                // The trap fails as a call, and the stub gives up.
+                return self.resume(id, Resume::Run(0));
+            }
             let Registers { orig_rax, rdi, rsi, rdx, r10, r9, .. } = map;
             id.set_registers(&Registers { orig_rax, rdi, rsi, rdx, r10, r8: now.rsi, r9, ..now })?;
             return self.resume(id, Resume::Run(0));
@@ -227,8 +247,9 @@ impl Tracer {
             self.shared.refusal = Some(io::Error::from_raw_os_error(int(now.rsi)).into());
             return self.end_mapping(id, again(call));
         }
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
         let new = span(now.rdx, map.rsi);
+        // An eviction that is under way has not write-protected the new mapping.
+        self.hold_shared(id, new.clone(), |object, _| Hold::for_remapping(object))?;
         let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Hitch::Wait)?;
         space.table().unmap(new);
         drop(events);
@@ -248,6 +269,42 @@ impl Tracer {
         }
         self.shared.jobs.remove(&id);
         self.end_mapping(id, Registers { rax: now.rdx, ..call })
+    }
+
+    /// Sends the stub `file` on its socket `fd`, after `/dev/userfaultfd` if the space has no userfaultfd for shared memory.
+    fn send_descriptors(&mut self, id: Tracee, space: &Space, fd: u64, file: &File) -> io::Result<()> {
+        let (socket, needs_uffd) = (take_descriptor(id, fd)?, space.shared_uffd.get().is_none());
+        if needs_uffd {
+            send_descriptor(&socket, self.privilege.device())?;
+        }
+        send_descriptor(&socket, file.as_fd())?;
+        if needs_uffd && let Some(job) = self.shared.jobs.get_mut(&id) {
+            job.handover = Handover::Awaited(socket);
+        }
+        Ok(())
+    }
+
+    /// Takes the userfaultfd that the stub has sent, if any, and gives it to the space once it is enabled.
+    fn adopt_shared_uffd(&mut self, id: Tracee, space: &Arc<Space>) -> Handled {
+        let Some(job) = self.shared.jobs.get_mut(&id) else { return Ok(()) };
+        let (uffd, is_asked) = match std::mem::replace(&mut job.handover, Handover::None) {
+            Handover::Awaited(socket) if let Ok(uffd) = receive_descriptor(&socket) => (uffd.into(), false),
+            Handover::Received { uffd, is_asked } => (uffd, is_asked),
+            Handover::Awaited(_) | Handover::None => return Ok(()),
+        };
+        let is_asked = is_asked || self.privilege.enable(&uffd, MemoryKind::Shared).map_err(Hitch::Fatal)?;
+        if !uffd.is_enabled() {
+            job.handover = Handover::Received { uffd, is_asked };
+            return Err(Hitch::Wait);
+        }
+        // The sentinel is filled, so that no reader of it ever waits. If a step fails, the mapping stays local.
+        let sentinel = space.origin.stub + area::SHARED_SENTINEL;
+        if uffd.register(sentinel..sentinel + PAGE).is_ok()
+            && matches!(uffd.fill(sentinel, &ZEROS[..PAGE_BYTES]), Ok(_) | Err(FillError::Present))
+        {
+            self.pager.add_shared_uffd(space, uffd).map_err(to("anchor a userfaultfd"))?;
+        }
+        Ok(())
     }
 
     /// Begins to answer these address spaces' faults on an object, and says whether it could be evicted. None of them
@@ -276,7 +333,7 @@ impl Tracer {
             let is_unfit = |id: &Tracee| survey::has_descriptor_of(*id, candidate.id) || has_locked(*id, &candidate);
             let is_fit = !self.shared.has_collapsed && allows_holes(&candidate.file) && !processes.iter().any(is_unfit);
             if is_fit
-                && self.check_obstacles(processes).is_ok()
+                && self.check_obstacles().is_ok()
                 && let Ok(object) = self.new_object(&candidate.file, candidate.id)
                 && self.adopt_shared(&object, &spaces)
             {
@@ -291,7 +348,7 @@ impl Tracer {
 fn register(space: &Space, object: &Object) -> io::Result<()> {
     let Some(maps) = space.maps.get() else { return Ok(()) };
     for mapping in shared_mappings(maps, 0..u64::MAX)?.into_iter().filter(|mapping| file_of(mapping) == object.file) {
-        space.uffd.register_shared(mapping.addresses)?;
+        space.shared_uffd.get().ok_or(io::ErrorKind::NotFound)?.register(mapping.addresses)?;
     }
     Ok(())
 }

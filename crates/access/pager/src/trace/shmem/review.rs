@@ -81,9 +81,9 @@ impl Tracer {
     }
 
     fn notice_outsiders(&mut self) {
-        if self.pager.objects.has_outside_writer() {
+        if self.pager.objects.cannot_check_pins() {
             // No thread waits for the evictions that are under way.
-            let _ = self.bar_shared(Reason::OutsideWriter);
+            let _ = self.bar_shared(Reason::NoPinCheck);
         }
         for object in self.pager.objects.all() {
             if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && !object.memory.is_leased() {
@@ -147,9 +147,7 @@ impl Tracer {
             review.survey_due = Some(Instant::now() + SURVEY_PERIOD.max(SURVEY_REST * took));
             review.survey = survey;
             // No thread waits for the evictions that are under way.
-            if review.survey.may_pin {
-                let _ = self.bar_shared(Reason::DirectIo);
-            } else if self.pager.objects.is_any() && allows_huge_pages() {
+            if self.pager.objects.is_any() && allows_huge_pages() {
                 let _ = self.bar_shared(Reason::HugePages);
             }
         } else if review.running.is_none() && review.survey_due.is_none_or(|due| due <= Instant::now()) {

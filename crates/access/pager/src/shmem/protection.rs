@@ -1,0 +1,77 @@
+//! Write-protecting the victims of an eviction in every address space that maps them.
+//!
+//! A hole in the file ignores pins, so a direct read or `process_vm_writev` would write to a page that has left the
+//! file. Eviction therefore checks its victims for pins, and this protection keeps anyone from taking a new pin for
+//! writing between that check and the hole.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Object;
+use crate::space::{Space, addresses};
+
+/// How often an address space is tried. A try fails when the tenant replaces a mapping between two of its calls.
+const TRIES_MAX: usize = 4;
+
+/// Runs of an object's pages that nobody can write to for as long as this value lives.
+pub struct Protection<'a> {
+    object: &'a Object,
+    /// From the first protected page to the last.
+    span: Range<u64>,
+    spaces: Vec<Arc<Space>>,
+}
+
+impl<'a> Protection<'a> {
+    /// Protects `runs`, which are in order and `Moving`. The tracer lets no new mapping of them appear while they are.
+    pub fn new(object: &'a Object, runs: &[Range<u64>]) -> io::Result<Self> {
+        let span = runs.first().map_or(0, |run| run.start)..runs.last().map_or(0, |run| run.end);
+        let mut protection = Self { object, span, spaces: Vec::new() };
+        for space in object.pager.objects.mappers() {
+            let result = set(object, &space, runs, true);
+            protection.spaces.push(space);
+            result?;
+        }
+        Ok(protection)
+    }
+}
+
+impl Drop for Protection<'_> {
+    fn drop(&mut self) {
+        for space in &self.spaces {
+            // A page that stays protected is freed by the first write fault on it.
+            let _ = set(self.object, space, std::slice::from_ref(&self.span), false);
+        }
+    }
+}
+
+/// Sets or lifts the protection wherever `space` maps these runs.
+fn set(object: &Object, space: &Space, runs: &[Range<u64>], is_protected: bool) -> io::Result<()> {
+    let Some(uffd) = space.shared_uffd.get() else { return Ok(()) };
+    let attempt = || {
+        // While this is held the tracer registers no private mapping, so none can be protected by mistake.
+        let _events = space.steady();
+        for window in object.pager.objects.within(space, 0..u64::MAX)? {
+            if window.object.file != object.file {
+                continue;
+            }
+            for run in runs {
+                let shown = run.start.max(window.pages.start)..run.end.min(window.pages.end);
+                if !shown.is_empty() {
+                    let first = window.first + (shown.start - window.pages.start);
+                    uffd.write_protect(addresses(first..first + (shown.end - shown.start)), is_protected)?;
+                }
+            }
+        }
+        io::Result::Ok(())
+    };
+    let mut tries = 1;
+    loop {
+        match attempt() {
+            // The address space has no users left.
+            Err(error) if error.raw_os_error() == Some(libc::ESRCH) => return Ok(()),
+            Err(_) if tries < TRIES_MAX => tries += 1,
+            result => return result,
+        }
+    }
+}
