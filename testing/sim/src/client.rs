@@ -1,4 +1,5 @@
-//! A task: the shipped port and control page, a small workload, and the task's side of the talk with its processor.
+//! A simulated task. It runs the product's port and control page, makes requests on the rig's orders, and speaks the
+//! task's side of the protocol with its processor.
 
 use crate::history::{HALF, History, place};
 use crate::world::{Clock, ProcessId, Shared, WorldHandle};
@@ -18,25 +19,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Less than the shortest takeover.
+/// A call to map a region counts as slow after this long, which is less than the shortest takeover.
 const MAPPING_TIME: Nanos = 20 * MILLISECOND;
 
 /// What a request does to its page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
-    /// Reads it.
+    /// Reads the page.
     Read,
-    /// Writes all of it.
+    /// Writes the whole page.
     Write,
-    /// Writes its first half, or with `true` its second.
+    /// Writes the first half of the page, or the second half if the value is `true`.
     WriteHalf(bool),
-    /// Discards this many pages from it on.
+    /// Discards this many pages, starting with the given one.
     Discard(u32),
-    /// Flushes its extent.
+    /// Flushes the extent that contains the page.
     Flush,
 }
 
-/// What the rig and the processor post to a client.
+/// A message to a client, from the rig or from its processor.
 #[derive(Debug)]
 pub enum Order {
     Processor(FromProcessor, Option<ControlPage>),
@@ -46,24 +47,24 @@ pub enum Order {
     /// Makes this many random requests.
     Burst(u32),
     Request(Verb, RegionIndex, u64),
-    /// Reads every page in use of every region that it maps.
+    /// Reads every page that is in use in every region that the task maps.
     ReadAll,
-    /// Maps the region if it does not, and otherwise unmaps it.
+    /// Unmaps the region if the task has it mapped, and otherwise maps it.
     Toggle(RegionIndex),
-    /// Makes no more requests of its own accord.
+    /// Stops the task's background requests and any burst.
     Rest,
-    /// Ends with this status.
+    /// Exits with this status.
     Close(i32),
 }
 
-/// A processor's host, whose clients are processes of the world.
+/// The [`Host`] of a simulated processor blade. Its clients are processes in the simulated world.
 pub struct SimulatedHost {
     pub world_handle: WorldHandle,
     pub control_pages: BTreeMap<ClientId, ControlPage>,
     pub marks: Option<Marks>,
 }
 
-/// One of the connections of a process that makes several. The id of a process's only connection is the process's own.
+/// Returns the id of one of a process's connections to its processor. Connection 0 has the same id as the process.
 pub fn client_of(process: ProcessId, connection: u32) -> ClientId {
     ClientId(u64::from(connection) << 32 | process as u64)
 }
@@ -104,7 +105,7 @@ impl Host for SimulatedHost {
     fn signal(&mut self, _: ClientId, _: Signal) {}
 }
 
-/// The call that has yet to be answered.
+/// The kind of call to the processor that is awaiting its answer. An index refers to the task's mappings in the record.
 #[derive(Clone, Copy)]
 enum Asked {
     Open,
@@ -113,7 +114,7 @@ enum Asked {
     Close,
 }
 
-/// All that makes one client differ from another.
+/// The parameters of one client.
 pub struct Setup {
     pub task: TaskIndex,
     pub id: ClientId,
@@ -121,9 +122,9 @@ pub struct Setup {
     pub spec: NewTask,
     pub clock: Clock,
     pub identity: Shared<Identity>,
-    /// Requests that it keeps in flight.
+    /// The most requests that the client keeps in flight.
     pub depth: usize,
-    /// The longest wait between two requests that nobody ordered.
+    /// If set, the client makes random background requests, with at most this time between them.
     pub trickle: Option<Nanos>,
 }
 
@@ -136,18 +137,20 @@ pub struct Client {
     attached: BTreeMap<RegionIndex, Attachment>,
     asked: Option<Asked>,
     orders: VecDeque<Order>,
-    /// Orders that have been posted and have yet to arrive.
+    /// The number of orders that have been posted to the client and have not arrived yet.
     expected: usize,
     burst: u32,
     next_trickle: Time,
-    /// By token: the operations of the record that each request stands for.
+    /// For each request in flight, by its token, the range of operations in the record that it covers.
     in_flight: BTreeMap<u64, Range<usize>>,
-    /// The last state of the control page that it has acted on.
+    /// The last state of the control page on which the client has acted.
     seen: State,
-    /// Its program is frozen from this time on, until a later turn finds the control page open and the lease renewed.
+    /// The time from which the task's program counts as frozen. It moves forward when a turn finds the control page
+    /// open and the lease renewed.
     runs_until: Time,
     over: bool,
-    /// When it last asked for a mapping, and whether getting one with its marks has ever failed or been slow.
+    /// When the client last asked for a mapping, and whether any such call has failed or been slow, so that a mapping
+    /// may have existed without its marks.
     mapping_since: Nanos,
     unmarked: bool,
 }
@@ -178,12 +181,12 @@ impl Client {
         client
     }
 
-    /// Whether it has done all that it was told to.
+    /// Whether the client has carried out all of its orders.
     pub fn is_idle(&self) -> bool {
         self.asked.is_none() && self.orders.len() + self.expected == 0 && self.burst == 0 && self.in_flight.is_empty()
     }
 
-    /// Whether it had this mapping while the group still answered some task, and may be told more.
+    /// Whether the task is still live with `mapping`, and `group` has answered some task since the mapping was made.
     pub fn was_attached(&self, mapping: MapId, group: GroupId) -> bool {
         let record = &self.history.borrow().record;
         let (task, mut regions) = (&record.tasks[self.setup.task], self.attached.iter());
@@ -195,7 +198,7 @@ impl Client {
             && ops.any(|op| op.start >= since && op.outcome == Outcome::Done && within(op.page / 2))
     }
 
-    /// Whether one of its mappings may have gone without marks for as long as a takeover lasts.
+    /// Whether one of the task's mappings may have been without marks for as long as a takeover lasts.
     pub fn lacks_marks(&self) -> bool {
         self.unmarked || self.is_mapping() && self.world_handle.now() > self.mapping_since + MAPPING_TIME
     }
@@ -208,7 +211,7 @@ impl Client {
         self.expected += 1;
     }
 
-    /// Whether its program's threads may be running.
+    /// Whether the threads of the task's program may be running.
     pub fn program_runs(&self) -> bool {
         self.setup.clock.read(self.world_handle.now()) < self.runs_until
     }
@@ -272,14 +275,16 @@ impl Client {
         self.port = Some((Core::new(now, control_page.clone(), options), control_page));
         self.note(|task, now| {
             task.admitted.end = now;
-            task.mappings.iter_mut().for_each(|mapping| mapping.attached.end = now);
+            for mapping in &mut task.mappings {
+                mapping.attached.end = now;
+            }
         });
         for (index, attachment) in admission.private.into_iter().chain(admission.maps).enumerate() {
             self.attach(index, attachment);
         }
     }
 
-    /// Lets its port use the mapping that has this index in the record.
+    /// Attaches the mapping that has `index` in the record to the client's port.
     fn attach(&mut self, index: usize, attachment: Attachment) {
         let region = self.history.borrow().record.tasks[self.setup.task].mappings[index].region;
         if self.port.as_mut().is_some_and(|(core, _)| core.attach(&attachment).is_ok()) {
@@ -297,7 +302,7 @@ impl Client {
                 mappings[index].detached = Span::open(now);
                 self.call(Asked::Unmap(index), Call::Unmap(attachment.mapping));
             }
-            // An earlier call about this region may yet take effect.
+            // An earlier call to map or unmap this region may still take effect, so do nothing.
             (_, Some(index)) if mappings[index].detached.end == NEVER => {}
             _ => {
                 mappings.push(Mapping { region, attached: Span::open(now), detached: Span::NEVER });
@@ -310,7 +315,7 @@ impl Client {
         let (&region, attachment) = self.attached.iter().choose(&mut self.random)?;
         let pages = &self.history.borrow().pages[region];
         let busy = if self.random.random_ratio(1, 8) { pages.len() } else { pages.len().min(3) };
-        // Some tasks only read a region and some only write it, so that the kind of an edge matters.
+        // Some tasks only read a region and some only write it, so that runs distinguish the two kinds of edge.
         let verb = match ((self.setup.task + region) % 5, self.random.random_range(0..20)) {
             (0, _) | (2.., 0..8) => Verb::Read,
             (_, 8) => Verb::Discard(self.random.random_range(1..4)),
@@ -327,9 +332,9 @@ impl Client {
         let history = &mut *self.history.borrow_mut();
         let (value, mut image) = (history.fresh_value(), [0; PAGE_SIZE]);
         if matches!(verb, Verb::Write | Verb::WriteHalf(_)) {
-            (page * 2..)
-                .zip(image.chunks_mut(HALF))
-                .for_each(|(cell, half)| stamp::fill(half, place((region, cell)), value));
+            for (cell, half) in (page * 2..).zip(image.chunks_mut(HALF)) {
+                stamp::fill(half, place((region, cell)), value);
+            }
         }
         let (op, action, cells) = match verb {
             Verb::Read => (Op::Read { page }, Action::Read(0), page * 2..page * 2 + 2),
@@ -374,10 +379,12 @@ impl Client {
                     .any(|it| it.region == region && it.detached.start != NEVER);
             history.record.expect(Promise::Resumes, expected, || format!("request {token} was refused: {error}"));
         }
-        ops.for_each(|op| history.finish(op, now, outcome, result.as_deref().unwrap_or_default()));
+        for op in ops {
+            history.finish(op, now, outcome, result.as_deref().unwrap_or_default());
+        }
     }
 
-    /// Does what the library or the pager does when the control page changes.
+    /// Reacts to a change of the control page's state, as the library or the pager would.
     fn follow_control_page(&mut self) {
         let Some(state) =
             self.port.as_ref().map(|(_, control_page)| control_page.state()).filter(|state| *state != self.seen)
@@ -391,7 +398,9 @@ impl Client {
             State::Failed => {
                 tracing::info!("has failed");
                 self.note(|task, now| task.noticed = now);
-                runs_program.then(|| self.tell(FromTask::Signalled));
+                if runs_program {
+                    self.tell(FromTask::Signalled);
+                }
                 self.leave();
             }
             State::Open | State::Held(_) | State::Ended => {}
@@ -411,7 +420,9 @@ impl Client {
                 Some(Order::ReadAll) => {
                     let history = self.history.borrow();
                     let pages = self.attached.keys().flat_map(|it| history.pages[*it].iter().map(|page| (*it, *page)));
-                    pages.for_each(|(region, page)| self.orders.push_front(Order::Request(Verb::Read, region, page)));
+                    for (region, page) in pages {
+                        self.orders.push_front(Order::Request(Verb::Read, region, page));
+                    }
                 }
                 Some(Order::Toggle(region)) => self.toggle(region),
                 Some(Order::Close(status)) => {
@@ -435,7 +446,9 @@ impl Machine for Client {
                 self.answered(now, answer, control_page)
             }
             Event::Mail(Order::Volume(volume, marks)) => {
-                self.port.iter().for_each(|(_, control_page)| control_page.keep_marks(volume.mapping, marks.clone()));
+                if let Some((_, control_page)) = &self.port {
+                    control_page.keep_marks(volume.mapping, marks);
+                }
                 self.answered(now, Ok(Answer::Attached(volume)), None);
             }
             Event::Mail(Order::Processor(..)) => {}
@@ -449,7 +462,10 @@ impl Machine for Client {
                 self.expected -= 1;
                 match order {
                     Order::Burst(count) => self.burst = self.burst.max(count),
-                    Order::Rest => (self.setup.trickle, self.burst) = (None, 0),
+                    Order::Rest => {
+                        self.setup.trickle = None;
+                        self.burst = 0;
+                    }
                     order => self.orders.push_back(order),
                 }
             }
@@ -478,7 +494,9 @@ impl Machine for Client {
         let mut failed = Vec::new();
         let due = core.tick(now, io, |Completion { token, result, .. }| failed.push((token, result.map(|_| &[][..]))));
         let due = if failed.is_empty() { due.min(self.next_trickle).min(lapse) } else { now };
-        failed.into_iter().for_each(|(token, result)| self.complete(token, result));
+        for (token, result) in failed {
+            self.complete(token, result);
+        }
         due
     }
 

@@ -1,8 +1,8 @@
-//! A stand-in for Raft: one log, with the timing that Raft would give it, between the shipped `Front` and `Rack`.
+//! A model of Raft, which connects the product's `Front` and `Rack`. It keeps a single log, and imitates Raft's timing.
 //!
-//! A leader commits while it hears a majority that has caught up. Followers lag. An election takes time, and commits
-//! any prefix of what the old leader left open. A restarted replica counts for nothing until it has caught up from a
-//! majority of the others, or until all have met.
+//! A leader commits while it can reach a majority of replicas that have caught up. Followers apply commits late. An
+//! election takes time, and commits a random prefix of the old leader's uncommitted entries. A restarted replica does
+//! not vote until it has caught up from a leader, or until all replicas can reach each other.
 
 use crate::world::{ProcessId, Shared, SiteId, World, WorldHandle};
 use crate::{MILLISECOND, RACK, log_uniform};
@@ -17,16 +17,16 @@ use fatewire_wire::{Identity, LinkId, RackId, encode};
 use rand::prelude::*;
 use std::collections::VecDeque;
 
-/// How often an unsettled group looks again at who can hear whom.
+/// How often connectivity is checked again while no leader can commit.
 const REVIEW: Nanos = 10 * MILLISECOND;
 
-/// What a replica's front hands its proposals to.
-pub struct Door {
+/// The [`Backend`] of one replica's `Front`. It queues proposals for [`Consensus`].
+pub struct SimulatedBackend {
     process: ProcessId,
     inbox: Shared<Vec<(ProcessId, Proposal)>>,
 }
 
-impl Backend for Door {
+impl Backend for SimulatedBackend {
     fn propose(&self, proposal: Proposal) {
         self.inbox.borrow_mut().push((self.process, proposal));
     }
@@ -40,7 +40,7 @@ impl Backend for Door {
 struct Replica {
     site: SiteId,
     process: ProcessId,
-    /// Updates applied. None until it has caught up.
+    /// The number of updates that the replica has applied, or `None` if it has not caught up since it started.
     applied: Option<usize>,
     next_append: Nanos,
 }
@@ -70,7 +70,7 @@ pub struct Consensus {
     inbox: Shared<Vec<(ProcessId, Proposal)>>,
     replicas: Vec<Replica>,
     updates: Vec<Update>,
-    /// The leading replica, and its process then.
+    /// The index of the leader, and the process in which it was elected.
     leader: Option<(usize, ProcessId)>,
     election: Nanos,
     open: VecDeque<Entry>,
@@ -98,21 +98,21 @@ impl Consensus {
         }
     }
 
-    /// Takes note of a replica's new process.
-    pub fn door(&mut self, site: SiteId, process: ProcessId) -> Door {
+    /// Registers a replica's new process, and returns the backend for its `Front`.
+    pub fn register_replica(&mut self, site: SiteId, process: ProcessId) -> SimulatedBackend {
         let replica = Replica { site, process, applied: None, next_append: 0 };
         match self.replicas.iter_mut().find(|old| old.site == site) {
             Some(old) => *old = replica,
             None => self.replicas.push(replica),
         }
-        Door { process, inbox: self.inbox.clone() }
+        SimulatedBackend { process, inbox: self.inbox.clone() }
     }
 
     pub fn leader(&self) -> Option<ProcessId> {
         self.leader.map(|(_, process)| process)
     }
 
-    /// Whether nothing waits to be committed.
+    /// Whether no command is waiting to be committed.
     pub fn is_quiet(&self) -> bool {
         self.open.is_empty()
     }
@@ -125,24 +125,25 @@ impl Consensus {
         id
     }
 
-    /// Queues the operator's command under the id that it had before.
+    /// Queues a retry of the operator's command, under its original `id`.
     pub fn order_again(&mut self, id: RequestId, command: Command) {
         self.open.push_back(Entry { ready: 0, id, sender: Identity::Operator, command, asker: None });
         self.disturb();
     }
 
-    /// Makes the leader stand down, as after a few late heartbeats.
+    /// Makes the leader step down, as it would after a few late heartbeats.
     pub fn depose(&mut self) {
-        (self.leader, self.election) = (None, NEVER);
+        self.leader = None;
+        self.election = NEVER;
         self.disturb();
     }
 
-    /// Something about the world has changed.
+    /// Makes [`Consensus::advance`] due at once, because connectivity or the queue of commands has changed.
     pub fn disturb(&mut self) {
         self.due = 0;
     }
 
-    /// When to call [`Consensus::advance`].
+    /// The time at which [`Consensus::advance`] must next be called.
     pub fn due(&self) -> Nanos {
         if self.inbox.borrow().is_empty() { self.due } else { 0 }
     }
@@ -163,7 +164,7 @@ impl Consensus {
         (self.replicas[leader].process == process && self.has_majority(world, leader)).then_some(leader)
     }
 
-    /// Does what is due, and commits at most one command.
+    /// Runs any election and replication that is due, and commits at most one command.
     pub fn advance(&mut self, world: &World) -> Option<Commit> {
         let now = world.now();
         self.elect(world);
@@ -204,18 +205,23 @@ impl Consensus {
         }
         self.leader = None;
         if all.clone().all(|a| all.clone().all(|b| self.hears(world, a, b))) {
-            all.clone().for_each(|replica| self.catch_up(replica));
+            for replica in all.clone() {
+                self.catch_up(replica);
+            }
         }
         let candidates: Vec<_> = all.filter(|replica| self.has_majority(world, *replica)).collect();
         if let Some(&winner) = candidates.choose(&mut self.random) {
             let process = self.replicas[winner].process;
             tracing::info!("{} leads", world.name(process));
-            (self.leader, self.election) = (Some((winner, process)), NEVER);
+            self.leader = Some((winner, process));
+            self.election = NEVER;
             self.catch_up(winner);
             let kept = self.random.random_range(0..=self.open.len());
             let mut position = 0..;
             self.open.retain(|entry| position.next() < Some(kept) || entry.asker.is_none());
-            self.open.iter_mut().for_each(|entry| entry.asker = None);
+            for entry in &mut self.open {
+                entry.asker = None;
+            }
         }
     }
 
@@ -260,7 +266,7 @@ impl Consensus {
         Commit { id, command, outcome, update }
     }
 
-    /// Brings a follower up to date if its time has come, and returns when to look again.
+    /// Brings a follower up to date if its delay has passed. Returns the time at which to call again.
     fn append(&mut self, now: Nanos, follower: usize) -> Nanos {
         if now < self.replicas[follower].next_append {
             return self.replicas[follower].next_append;
@@ -272,10 +278,12 @@ impl Consensus {
     fn catch_up(&mut self, index: usize) {
         let replica = &mut self.replicas[index];
         let missed = replica.applied.replace(self.updates.len()).map(|applied| &self.updates[applied..]);
-        // A replica that is some way behind may get a snapshot.
+        // A replica that is three or more updates behind sometimes gets a snapshot instead.
         match missed.filter(|missed| missed.len() < 3 || self.random.random()) {
             Some(missed) => {
-                missed.iter().for_each(|it| self.world_handle.post(replica.process, Mail::Update(RACK, it.clone())))
+                for update in missed {
+                    self.world_handle.post(replica.process, Mail::Update(RACK, update.clone()));
+                }
             }
             None => self.world_handle.post(replica.process, Mail::Rows(RACK, Box::new(self.rack.view().clone()))),
         }

@@ -1,4 +1,4 @@
-//! The faults that can be put on a rack, and taken off again.
+//! The faults that a test can inject into a simulated rack, and later lift.
 
 use crate::parts::PartIndex;
 use crate::{MILLISECOND, Rig};
@@ -8,17 +8,18 @@ use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
 use rand::Rng;
 
-/// How long after a fault is lifted a processor or the controller may still be finding its links again.
+/// How long after a fault is lifted a processor may still be reconnecting. The controller is allowed three times as
+/// long.
 const AFTERMATH: u64 = 400 * MILLISECOND;
 
-/// Something that is wrong from [`Rig::inject`] until [`Rig::lift`].
+/// A fault, which lasts from [`Rig::inject`] until [`Rig::lift`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// The part's process is killed, and later started again.
     Crash(PartIndex),
     /// These parts go silent and lose unsynced writes, and later start again.
     PowerLoss(Vec<PartIndex>),
-    /// The same, but their links close first.
+    /// Like `PowerLoss`, but the parts' links close first.
     Reboot(Vec<PartIndex>),
     /// These parts lose power, and the storage blades among them come back with empty disks.
     DisksLost(Vec<PartIndex>),
@@ -30,21 +31,21 @@ pub enum Fault {
     DiskFails(PartIndex),
     /// One page on a storage blade fails its checksum.
     Rot(PartIndex),
-    /// The part's process stops.
+    /// The part's process is paused.
     Pause(PartIndex),
-    /// A processor blade stops, and its tasks with it.
+    /// A processor blade and all of its tasks are paused.
     PauseHost(PartIndex),
-    /// A task's own process stops.
+    /// A task's process is paused.
     PauseTask(TaskIndex),
-    /// What the first parts send to the second is held back.
+    /// Frames from the parts in the first list to those in the second are held back.
     Cut(Vec<PartIndex>, Vec<PartIndex>),
-    /// The same in both directions.
+    /// Like `Cut`, but in both directions.
     Split(Vec<PartIndex>, Vec<PartIndex>),
-    /// What the first parts send to the second takes this much longer.
+    /// Frames from the parts in the first list to those in the second are delayed by this much.
     Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// Some links between two parts break, and lose what is in flight.
     Reset(PartIndex, PartIndex),
-    /// The same for all of their links that carry pages, and no other.
+    /// All links between the two parts that carry pages break. Their control links are not affected.
     ResetPageLinks(PartIndex, PartIndex),
     /// The controller's leader stands down.
     Election,
@@ -96,10 +97,16 @@ impl Rig {
             fault.parts().iter().map(|it| &self.parts[*it].name).collect::<Vec<_>>()
         );
         self.account(fault, true);
-        fault.cuts().into_iter().for_each(|(from, to)| self.world.cut(self.parts[from].site, self.parts[to].site));
+        for (from, to) in fault.cuts() {
+            self.world.cut(self.parts[from].site, self.parts[to].site);
+        }
         match *fault {
             Fault::Crash(part) => self.kill(part),
-            Fault::PowerLoss(ref parts) => parts.iter().for_each(|part| self.cut_power(*part)),
+            Fault::PowerLoss(ref parts) => {
+                for part in parts {
+                    self.cut_power(*part);
+                }
+            }
             Fault::Reboot(ref parts) => {
                 for part in parts {
                     self.kill(*part);
@@ -125,12 +132,15 @@ impl Rig {
             }
             Fault::DiskFails(part) => self.parts[part].disk.set_failing(true),
             Fault::Rot(part) => {
-                (self.observer.disk_damaged, self.observer.rotted) = (true, true);
+                self.observer.disk_damaged = true;
+                self.observer.rotted = true;
                 self.parts[part].disk.rot(&mut self.random);
             }
             Fault::Pause(part) => self.world.pause(self.parts[part].process, self.random.random()),
             Fault::PauseHost(part) => {
-                self.world.processes_at(self.parts[part].site).into_iter().for_each(|it| self.world.pause(it, true));
+                for process in self.world.processes_at(self.parts[part].site) {
+                    self.world.pause(process, true);
+                }
             }
             Fault::PauseTask(task) => self.world.pause(self.tasks[task].process, self.random.random()),
             Fault::Reset(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 0.6),
@@ -157,11 +167,15 @@ impl Rig {
     pub fn lift(&mut self, fault: &Fault) {
         tracing::info!("LIFT {fault:?}");
         self.account(fault, false);
-        fault.cuts().into_iter().for_each(|(from, to)| self.world.mend(self.parts[from].site, self.parts[to].site));
+        for (from, to) in fault.cuts() {
+            self.world.mend(self.parts[from].site, self.parts[to].site);
+        }
         match *fault {
             Fault::Crash(part) | Fault::Wipe(part) | Fault::OldDisk(part) => self.revive(part),
             Fault::PowerLoss(ref parts) | Fault::Reboot(ref parts) | Fault::DisksLost(ref parts) => {
-                parts.iter().for_each(|part| self.revive(*part));
+                for part in parts {
+                    self.revive(*part);
+                }
             }
             Fault::DiskFails(part) => {
                 self.parts[part].disk.set_failing(false);
@@ -169,7 +183,9 @@ impl Rig {
             }
             Fault::Pause(part) => self.world.resume(self.parts[part].process),
             Fault::PauseHost(part) => {
-                self.world.processes_at(self.parts[part].site).into_iter().for_each(|it| self.world.resume(it));
+                for process in self.world.processes_at(self.parts[part].site) {
+                    self.world.resume(process);
+                }
             }
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
@@ -204,21 +220,23 @@ impl Rig {
         self.parts[part].disk.lose_power(&mut self.random);
     }
 
-    /// Notes which deaths and which late notices a fault would excuse.
+    /// Records that `fault` begins or ends, so that the checks accept the deaths and the late notices that it can
+    /// explain.
     fn account(&mut self, fault: &Fault, begins: bool) {
         let now = self.now();
         self.consensus.disturb();
-        let mut deaf = match *fault {
+        let mut delayed = match *fault {
             Fault::Election => vec![None],
             Fault::PauseTask(task) => vec![Some(self.task(task).processor)],
             _ => Vec::new(),
         };
         for part in fault.parts() {
             let part = &mut self.parts[part];
-            (part.faults, part.troubled) = (if begins { part.faults + 1 } else { part.faults - 1 }, true);
+            part.faults = if begins { part.faults + 1 } else { part.faults - 1 };
+            part.had_fault = true;
             match part.kind {
-                PartKind::Processor => deaf.push(Some(part.name.clone())),
-                PartKind::Controller => deaf.push(None),
+                PartKind::Processor => delayed.push(Some(part.name.clone())),
+                PartKind::Controller => delayed.push(None),
                 PartKind::Storage => {
                     self.observer.storage_faults = (self.observer.storage_faults.0 + usize::from(begins), now);
                     self.observer.storage_crashed |= matches!(
@@ -236,7 +254,7 @@ impl Rig {
             }
         }
         let outages = &mut self.history.borrow_mut().record.outages;
-        for processor in deaf {
+        for processor in delayed {
             if begins {
                 outages.push(Outage { processor, during: Span::open(now) });
             } else if let Some(open) = outages.iter_mut().find(|it| it.processor == processor && it.during.end == NEVER)

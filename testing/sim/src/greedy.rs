@@ -1,4 +1,5 @@
-//! A tenant that takes all that a processor blade will give it: answers, and admissions that it never waits for.
+//! A simulated greedy tenant. It floods a processor blade with questions, and with requests to admit tasks that it
+//! abandons at once.
 
 use crate::Rig;
 use crate::client::{Order, client_of};
@@ -13,18 +14,19 @@ use std::collections::BTreeMap;
 
 const TENANT: &str = "greedy";
 
-/// The links that ask again at each answer. As many more ask [`BATCH`] questions at once.
+/// The tenant opens this many links that send a new question after each answer, and as many again that send [`BATCH`]
+/// questions at once.
 const LINKS: usize = 32;
 const BATCH: usize = 50;
 
 /// What a greedy tenant has obtained.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GreedyTotals {
-    /// Answers on the links that ask one question at a time.
+    /// The total number of answers on the links that ask one question at a time.
     pub answers: u64,
-    /// The most answers on any link that did not wait for them.
+    /// The largest number of answers on any one link that sent its questions all at once.
     pub longest_batch: u64,
-    /// Admissions that the processor took on.
+    /// The number of requests for admission that the processor did not refuse as `Busy`.
     pub admissions: u32,
 }
 
@@ -35,7 +37,7 @@ struct Process {
     id: ProcessId,
     world_handle: WorldHandle,
     processor: (ProcessId, Endpoint),
-    /// For each link that does not wait, its answers so far.
+    /// For each link that sent its questions all at once, the number of answers so far.
     batches: BTreeMap<LinkId, u64>,
     connections: u32,
     totals: GreedyTotals,
@@ -43,7 +45,8 @@ struct Process {
 }
 
 impl Greedy {
-    /// Asks for so many tasks, each on a connection that it ends at once. They map a region that does not exist.
+    /// Asks the processor to admit `count` tasks, each on a connection that is closed at once. The tasks map a region
+    /// that does not exist.
     pub fn open_and_hang_up(&self, count: u32) {
         let process = &mut *self.0.borrow_mut();
         for _ in 0..count {
@@ -60,7 +63,7 @@ impl Greedy {
         }
     }
 
-    /// Ends its process, and says what it obtained.
+    /// Stops the tenant's questions, and returns what it has obtained.
     pub fn end(self) -> GreedyTotals {
         let process = &mut *self.0.borrow_mut();
         process.ended = true;

@@ -1,4 +1,5 @@
-//! The record as the simulated clients write it, and what they know of the regions that they use.
+//! The history of the simulated clients' operations, which the checker judges at the end of a run. It also tracks how
+//! new each replica's data must be, so that the observer can check replicas while the run goes on.
 
 use fatewire_check::record::{Action, Nanos, Op, Outcome, Region, RegionIndex};
 use fatewire_check::{Record, stamp};
@@ -8,35 +9,37 @@ use std::collections::BTreeMap;
 /// Each page is recorded as two halves, so that writes to part of a page are checked too.
 pub const HALF: usize = PAGE_SIZE / 2;
 
-/// One half of one page: the region, and twice the page plus the half.
+/// Identifies half of a page, by its region and by `2 * page + half`.
 pub type Cell = (RegionIndex, u64);
 
-/// What a copy of a cell may hold.
+/// What is needed to decide whether a replica's value for one cell is new enough.
 #[derive(Default)]
 struct Freshness {
-    /// The latest start of a change that has been acknowledged, or of a write that has been read.
+    /// The latest start time of any write or discard whose effect a client has seen, through an acknowledgement or a
+    /// read. A replica must not hold a value that was acknowledged before this time.
     floor: Nanos,
-    /// Its writes and discards, as indexes of operations.
+    /// The cell's writes and discards, as indexes into the record's operations.
     changes: Vec<usize>,
 }
 
 #[derive(Default)]
 pub struct History {
     pub record: Record,
-    /// For each region, the pages that clients use, the busiest first.
+    /// For each region, the pages that clients use, with the most heavily used first.
     pub pages: Vec<Vec<u64>>,
-    /// Cells whose copies are due for a look.
+    /// The cells on which an operation has just completed, and whose replicas the observer has yet to check.
     pub to_audit: Vec<Cell>,
     last_value: u64,
     freshness: BTreeMap<Cell, Freshness>,
 }
 
-/// Tells a cell's stamps from those of every other.
+/// Returns a number that is unique to the cell. It goes into the cell's stamps, so that misplaced data is detected.
 pub fn place((region, cell): Cell) -> u64 {
     (region as u64) << 48 | cell
 }
 
-/// The value in one half of a page's image, which is empty for a hole.
+/// Returns the value that is stamped in the cell's half of a page `image`. An empty image is a hole, whose value is
+/// zero.
 pub fn value_in(image: &[u8], cell: Cell) -> u64 {
     image.chunks(HALF).nth(usize::from(cell.1 % 2 == 1)).map_or(0, |half| stamp::read(half, place(cell)))
 }
@@ -60,7 +63,7 @@ impl History {
         self.record.ops.push(op);
     }
 
-    /// Ends an operation. `image` is what a read returned.
+    /// Records the outcome of the operation at `index`. For a read, `image` is the page that it returned.
     pub fn finish(&mut self, index: usize, now: Nanos, outcome: Outcome, image: &[u8]) {
         let op = &mut self.record.ops[index];
         let cell = (op.region, op.page);
@@ -87,7 +90,7 @@ impl History {
         changes.iter().rev().map(|index| &self.record.ops[*index]).filter(move |op| op.action == wanted)
     }
 
-    /// Whether a copy that holds `value` is at least as new as all that clients have been told.
+    /// Whether a replica that holds `value` in `cell` is at least as new as everything that clients have seen.
     pub fn is_fresh(&self, cell: Cell, value: u64) -> bool {
         let floor = self.freshness.get(&cell).map_or(0, |it| it.floor);
         let emptied = self.record.regions[cell.0].emptied.last().map_or(0, |reset| reset.end);

@@ -1,6 +1,7 @@
-//! Hosts: which parts share one, and the checks that copies end up on separate ones and outlive the loss of any.
+//! Assigns parts to hosts, and checks that a group's copies end up on separate hosts and survive the loss of any one.
 //!
-//! A host is a named set of parts. A fault on a host, or on the network between two, is the same fault on their parts.
+//! A host is a named set of parts. A fault on a host, or on the network between two hosts, is simulated as the same
+//! fault on their parts.
 
 use crate::consensus::Commit;
 use crate::{Fault, MILLISECOND, PartIndex, Rig, SECOND, log_uniform};
@@ -16,10 +17,10 @@ use std::collections::BTreeSet;
 pub enum Layout {
     /// Each part has a host of its own, with the part's name.
     PartPerHost,
-    /// The parts of each kind are dealt out over this many hosts, `host0…`.
+    /// The parts of each kind are assigned in turn to this many hosts, named `host0` and so on.
     Mixed(usize),
-    /// The blades are dealt out over this many hosts, `blades0…`. Each switch shares a host, `front0…`, with the
-    /// controller replica of the same number, and each processor has its own.
+    /// The blades are assigned in turn to this many hosts, named `blades0` and so on. Each switch shares a host, such
+    /// as `front0`, with the controller replica of the same number. Each processor has its own host.
     Dedicated(usize),
 }
 
@@ -35,30 +36,31 @@ impl Layout {
     }
 }
 
-/// The promise that keeps this group's data.
+/// Returns the promise that covers this group's data, which depends on whether it belongs to a volume.
 fn promise_for(row: &GroupRow) -> Promise {
     if row.floor.is_some() { Promise::FlushesSurvive } else { Promise::WritesSurvive }
 }
 
-/// The group's copies on blades that have not been declared dead, by the blades' names.
+/// Returns the names of the group's members that have not been declared dead.
 fn copies<'v>(view: &'v View, row: &GroupRow) -> Vec<&'v str> {
     row.members.iter().filter_map(|incarnation| Some(&*view.alive(*incarnation)?.name)).collect()
 }
 
 impl Rig {
-    /// The parts of the host of this name.
+    /// Returns the parts on the host called `name`.
     pub fn host(&self, name: &str) -> Vec<PartIndex> {
         let parts: Vec<_> = (0..self.parts.len()).filter(|part| self.parts[*part].host == name).collect();
         assert!(!parts.is_empty(), "the rack has no host {name}");
         parts
     }
 
-    /// The parts of the host that this part is on.
+    /// Returns all the parts that are on the same host as `part`, including `part`.
     pub fn host_of(&self, part: PartIndex) -> Vec<PartIndex> {
         self.host(&self.parts[part].host)
     }
 
-    /// Whether the group's copies lie on fewer hosts than they could. It asks the rack nothing about hosts.
+    /// Whether the group's copies are on fewer hosts than they could be. It uses the simulator's own record of hosts,
+    /// so that it is independent of the controller's.
     fn is_colocated(&self, row: &GroupRow) -> bool {
         let holders: Vec<_> = copies(self.view(), row).into_iter().map(|name| &self.parts[self.part(name)]).collect();
         let peers = self.parts.iter().filter(|part| holders.iter().any(|holder| holder.kind == part.kind));
@@ -67,14 +69,15 @@ impl Rig {
         used.len() < holders.len().min(possible.len())
     }
 
-    /// The mirror groups whose copies lie on fewer hosts than they could.
+    /// Returns the number of mirror groups whose copies are on fewer hosts than they could be.
     pub fn colocated_groups(&self) -> usize {
         self.view().groups.values().filter(|row| self.is_colocated(row)).count()
     }
 
-    /// Checks that no move costs a copy, and that the rack counts every colocated group as degraded.
-    pub(crate) fn observer_hosts(&mut self, commit: &Commit) {
-        // Only a death, or a volume's finding that a disk has fallen behind, may take a copy from a group.
+    /// Checks that a commit which declares no death does not reduce any group's copies, and that the controller counts
+    /// each group whose copies share a host as degraded.
+    pub(crate) fn observe_hosts(&mut self, commit: &Commit) {
+        // A group may lose a copy only through a death, or when a volume drops a disk that has fallen behind.
         if !matches!(commit.command, Command::Declare { .. } | Command::Settle { .. } | Command::Resume { .. }) {
             let (before, view) = (&self.observer.before, self.view());
             for change in &commit.update.changes {
@@ -100,7 +103,7 @@ impl Rig {
         }
     }
 
-    /// Checks that a rack that has come to rest has its copies on separate hosts.
+    /// Checks that every group has its copies on separate hosts. Call it only when the rack has settled.
     pub(crate) fn check_copies_apart(&mut self) {
         for (id, row) in &self.view().groups {
             let complaint = || format!("group {id} rests on {:?}, which share a host", copies(self.view(), row));
@@ -108,15 +111,16 @@ impl Rig {
         }
     }
 
-    /// Takes one host of blades from a rack that is at rest, with its disks, and gives it back empty. No mirrored
-    /// region may be lost. The read-back that follows shows that the data is right, that of volumes included.
+    /// Destroys one blade host of a settled rack, including its disks, and later brings it back empty. No mirrored
+    /// region may be lost. The read-back at the end of the run then checks the data of regions and volumes.
     pub(crate) fn lose_a_host(&mut self) {
         let blades = [self.parts(PartKind::Memory), self.parts(PartKind::Storage)].concat();
         let blade = *blades.choose(&mut self.random).expect("a rack has blades");
         let host = self.host_of(blade);
         let view = self.view();
         let mirrored: BTreeSet<_> = view.groups.values().filter(|row| row.replicas > 1).map(|row| row.region).collect();
-        // Nothing can save a volume that has one copy, or whose other copy has a rotten page.
+        // A volume with one copy, or with a corrupt page on its other copy, cannot survive the loss of a disk. The host
+        // then only loses power.
         let fragile = self.observer.rotted || view.groups.values().any(|row| row.floor.is_some() && row.replicas == 1);
         let fault = if fragile { Fault::PowerLoss(host) } else { Fault::DisksLost(host) };
         self.cover("hosts lost at the end");
@@ -124,8 +128,8 @@ impl Rig {
         let absence = log_uniform(&mut self.random, 10 * MILLISECOND, 3 * SECOND);
         self.run_for(absence);
         self.lift(&fault);
-        // A rack that does not recover is reported by the caller's own wait.
-        self.run_until(crate::rig::PATIENCE, |rig| rig.unwell().is_none());
+        // If the rack does not recover, the caller's own wait reports it.
+        self.run_until(crate::rig::PATIENCE, |rig| rig.first_problem().is_none());
         for id in &mirrored {
             let lost = self.view().regions.get(id).is_some_and(|row| matches!(row.state, RegionState::Lost(_)));
             let complaint = || format!("mirrored region {id} was lost with one host");

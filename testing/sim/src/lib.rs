@@ -1,7 +1,8 @@
 //! A deterministic simulator for one rack.
 //!
-//! The switch, blades, processors, ports, controller front and rack state machine are the ones that ship. The network,
-//! clocks, disks and Raft are simulated. [`storm`] makes a whole run from a seed; a [`Rig`] lets a test script one.
+//! It runs the product's own state machines for the switch, the blades, the processors, the ports and the controller.
+//! The network, the clocks, the disks and Raft are simulated. [`storm`] generates a whole random run from a seed, and a
+//! [`Rig`] lets a test script a run.
 
 mod client;
 mod consensus;
@@ -31,10 +32,10 @@ pub use storm::storm;
 use fatewire_check::record::Nanos;
 use fatewire_wire::RackId;
 
-/// In the simulator's time.
+/// One millisecond of simulated time.
 pub const MILLISECOND: Nanos = 1_000_000;
 
-/// In the simulator's time.
+/// One second of simulated time.
 pub const SECOND: Nanos = 1000 * MILLISECOND;
 
 const RACK: RackId = RackId(0);
@@ -43,7 +44,8 @@ fn nanos(span: std::time::Duration) -> Nanos {
     span.as_nanos().try_into().expect("under 500 years")
 }
 
-/// A number of which each doubling is about as likely as the next, since bugs hide at every scale of time.
+/// Returns a random number from `least` to `most`, with about the same chance of falling in each power of two. Timing
+/// bugs occur at every scale, and a uniform choice would seldom be small.
 fn log_uniform(random: &mut impl rand::Rng, least: u64, most: u64) -> u64 {
     let top = most >> random.random_range(0..=(most / least).max(1).ilog2());
     random.random_range((top / 2).max(least).min(top)..=top)

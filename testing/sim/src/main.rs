@@ -1,4 +1,4 @@
-//! Runs many seeds, or replays one.
+//! The simulator's command line, which runs many seeds in parallel, or replays one with a trace.
 
 use clap::Parser;
 use fatewire_sim::{Report, storm, trace};
@@ -56,12 +56,18 @@ fn main() -> ExitCode {
         }
     };
     let jobs = args.jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    std::thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
+    std::thread::scope(|scope| {
+        for _ in 0..jobs {
+            scope.spawn(work);
+        }
+    });
 
     let (Report { tally, coverage }, failed) =
         (total.into_inner().expect("a panic ends the process"), failed.into_inner());
     println!("{tally}");
-    coverage.iter().for_each(|(what, count)| println!("{count:>14}  {what}"));
+    for (what, count) in &coverage {
+        println!("{count:>14}  {what}");
+    }
     println!("{} seeds in {:.1?}, {failed} failed", next.into_inner(), start.elapsed());
     ExitCode::from(u8::from(failed > 0))
 }

@@ -1,4 +1,5 @@
-//! What only a simulator can see: each commit as it happens, and what every copy holds at every moment.
+//! Checks that need the simulator's complete view of the rack. They see each commit as it happens, and the contents of
+//! every replica at every moment.
 
 use crate::consensus::Commit;
 use crate::history::value_in;
@@ -15,25 +16,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct Observer {
-    /// The rows before the commit that is being looked at.
+    /// The rows as they were before the commit that is being observed.
     pub before: View,
     last_event: u64,
     pub regions: BTreeMap<RegionIndex, RegionId>,
     /// Volumes that have lost unflushed writes.
     rolled_back: BTreeSet<RegionIndex>,
-    /// Groups that have answered while one of their members was dead.
-    short_handed: BTreeSet<GroupId>,
-    /// Volumes that have yet to be flushed at this version, when a task of theirs died with its processor.
+    /// The groups that have answered a request while one of their members was dead.
+    served_degraded: BTreeSet<GroupId>,
+    /// The volumes that have not been flushed since one of their tasks died with its processor, each with the version
+    /// of that death.
     unaccounted: BTreeMap<RegionId, Version>,
-    /// Faults that storage blades have had, and when the last began or ended.
+    /// The number of faults on storage blades so far, and the time at which the last one began or ended.
     pub storage_faults: (usize, Nanos),
-    /// A storage blade has ended with no chance to sync.
+    /// Whether a storage blade has ended without a chance to sync its disk.
     pub storage_crashed: bool,
-    /// A page has rotted.
+    /// Whether a page on some disk has been corrupted.
     pub rotted: bool,
-    /// A disk has been wiped, rolled back or rotted.
+    /// Whether some disk has been wiped, rolled back or corrupted.
     pub disk_damaged: bool,
-    /// How often things that a run should reach have happened.
+    /// Counts the interesting events that have happened, so that tests can check that the runs reach them.
     pub coverage: BTreeMap<&'static str, u64>,
 }
 
@@ -41,7 +43,7 @@ fn maps(task: &record::Task, region: RegionIndex) -> bool {
     task.mappings.iter().any(|mapping| mapping.region == region)
 }
 
-/// The index in a name such as `t3` or `r0`.
+/// Returns the number in a task's or region's name, such as `t3` or `r0`.
 fn index_in(name: &str) -> usize {
     name[1..].parse().expect("the rig made this name")
 }
@@ -51,7 +53,7 @@ impl Rig {
         *self.observer.coverage.entry(what).or_default() += 1;
     }
 
-    pub(crate) fn observer_commit(&mut self, commit: &Commit) {
+    pub(crate) fn observe_commit(&mut self, commit: &Commit) {
         let Commit { command, outcome, update, .. } = commit;
         trace::log_commit(commit);
         if matches!(outcome, Err(Refusal::Full(_))) {
@@ -79,22 +81,25 @@ impl Rig {
             (Command::Untaint(name) | Command::Reset(name), _) => {
                 let region = &mut self.history.borrow_mut().record.regions[index_in(&name.name)];
                 region.healed.push(Span::at(now));
-                region.emptied.extend(matches!(command, Command::Reset(_)).then_some(Span::at(now)));
+                if matches!(command, Command::Reset(_)) {
+                    region.emptied.push(Span::at(now));
+                }
             }
             (Command::Settle { group, floor, lost_writes, .. }, _)
                 if self.observer.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
             {
-                self.observer_restart(*group, !lost_writes.is_empty(), condemns);
+                self.observe_restart(*group, !lost_writes.is_empty(), condemns);
             }
-            // Its answers from just before may still be on their way.
+            // The group has dropped a member. Answers that it gave just before this commit may still be on their way to
+            // clients.
             (Command::Settle { group, .. }, _)
                 if self.observer.before.groups[group].floor != Some(Position::default()) =>
             {
-                self.observer.short_handed.insert(*group);
+                self.observer.served_degraded.insert(*group);
             }
             (Command::Resume { group, .. }, _) => {
                 self.cover(if condemns { "inquests that ended tasks" } else { "inquests that ended none" });
-                let volume = self.observer_restart(*group, condemns, condemns);
+                let volume = self.observe_restart(*group, condemns, condemns);
                 self.history.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
             }
             (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
@@ -111,22 +116,23 @@ impl Rig {
                 }
             }
             (Command::Declare { proposal, .. }, _) => {
-                let derived = proposal.held.broken.values().filter(|how| matches!(how, Break::Derived(_)));
-                derived.for_each(|_| self.cover("regions tainted through a link"));
-                proposal
-                    .seeds
-                    .parts
-                    .iter()
-                    .for_each(|(incarnation, verdict)| self.check_cause_of_death(*incarnation, verdict));
+                for how in proposal.held.broken.values() {
+                    if matches!(how, Break::Derived(_)) {
+                        self.cover("regions tainted through a link");
+                    }
+                }
+                for (incarnation, verdict) in &proposal.seeds.parts {
+                    self.check_cause_of_death(*incarnation, verdict);
+                }
             }
             _ => {}
         }
-        self.observer_hosts(commit);
-        self.observer_deaths(commit);
+        self.observe_hosts(commit);
+        self.observe_deaths(commit);
         self.observer.before.apply(update);
     }
 
-    /// The part, if this incarnation of it is its latest process and is running or paused.
+    /// Returns the part, if `incarnation` is alive in `view`, is the part's latest process, and is running or paused.
     pub(crate) fn holder(&self, view: &View, incarnation: Incarnation) -> Option<&Part> {
         let row = view.alive(incarnation)?;
         Some(&self.parts[self.part(&row.name)])
@@ -136,21 +142,24 @@ impl Rig {
     fn check_cause_of_death(&self, incarnation: Incarnation, verdict: &Verdict) {
         if let Some(part) = self.holder(&self.observer.before, incarnation).filter(|part| part.kind != PartKind::Switch)
         {
-            self.history.borrow_mut().record.expect(Promise::ExactDomain, part.troubled, || {
+            self.history.borrow_mut().record.expect(Promise::ExactDomain, part.had_fault, || {
                 format!("{} was declared dead ({verdict}), and nothing was wrong with it", part.name)
             });
         }
     }
 
-    /// A volume's group has started again from its disks. It may go back in time only if no task that was attached lives
-    /// on. Tasks may fail only if some copy had come further, if a shorter one may have served alone, or if one of them
-    /// can no longer say what it was told.
-    fn observer_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) -> RegionIndex {
+    /// Checks a volume's group that has restarted from its disks, and returns the volume's index.
+    ///
+    /// The volume may roll back only if no task that had used it survives. Tasks may be failed for lost writes only if
+    /// some copy had more writes than the chosen one, if the copies may have diverged, or if what some task had seen
+    /// can no longer be found out. `admitted` says that the switch reported lost writes, and `condemns` that the commit
+    /// failed tasks.
+    fn observe_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) -> RegionIndex {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
         let [old, new] = [self.observer.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
         let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term) > new.seq);
         let differed = self.view().groups[&group].members.len() < self.observer.before.groups[&group].members.len();
-        let forked = differed && self.observer.short_handed.contains(&group);
+        let forked = differed && self.observer.served_degraded.contains(&group);
         self.cover("volumes restarted from their disks");
         let (&volume, _) = self.observer.regions.iter().find(|(_, it)| **it == id).expect("the rig made this volume");
         let view = self.consensus.rack.view();
@@ -177,8 +186,9 @@ impl Rig {
         volume
     }
 
-    /// Records a declaration as the operator reads it in `events`, and checks that the rows agree.
-    fn observer_deaths(&mut self, commit: &Commit) {
+    /// Adds a declaration to the history, as `fatewire events` would show it, and checks that the failed tasks'
+    /// programs were frozen.
+    fn observe_deaths(&mut self, commit: &Commit) {
         let events = self.consensus.rack.events(&Identity::Operator, self.observer.last_event);
         self.observer.last_event = events.last().map_or(self.observer.last_event, |event| event.seq);
         let declared: Vec<_> = events.iter().filter(|event| event.event == EventKind::Declared).collect();
@@ -206,13 +216,15 @@ impl Rig {
         };
         self.cover("declarations");
         for (volume, id) in &self.observer.regions {
-            let bereaves = |task: &record::Task| maps(task, *volume) && death.parts.contains(&task.processor);
-            if self.history.borrow().record.tasks.iter().any(bereaves) {
+            let lost_its_processor = |task: &record::Task| maps(task, *volume) && death.parts.contains(&task.processor);
+            if self.history.borrow().record.tasks.iter().any(lost_its_processor) {
                 self.observer.unaccounted.insert(*id, commit.update.version);
             }
         }
         let tainted = |change: &&Change| matches!(change, Change::Region(_, Some(row)) if matches!(row.state, RegionState::Tainted(_)));
-        commit.update.changes.iter().filter(tainted).for_each(|_| self.cover("regions tainted"));
+        for _ in commit.update.changes.iter().filter(tainted) {
+            self.cover("regions tainted");
+        }
         for task in tasks {
             self.cover("tasks failed");
             let runs =
@@ -223,10 +235,11 @@ impl Rig {
         self.history.borrow_mut().record.deaths.push(death);
     }
 
-    /// Whether, after a failover, every copy of some extent may have been out of the new switch's reach.
+    /// Whether there has been a failover, and every copy of one of the region's extents may have been unreachable for
+    /// the new switch.
     fn unheard(&self, region: RegionId) -> bool {
         let view = &self.observer.before;
-        let silent = |incarnation: &Incarnation| self.holder(view, *incarnation).is_none_or(|part| part.troubled);
+        let silent = |incarnation: &Incarnation| self.holder(view, *incarnation).is_none_or(|part| part.had_fault);
         let mut groups = view.groups.values().filter(|row| row.region == region);
         view.active.is_some_and(|active| active.epoch.0 > 1) && groups.any(|row| row.members.iter().all(silent))
     }
@@ -235,7 +248,8 @@ impl Rig {
         let view = &self.observer.before;
         let groups =
             || view.regions.get(&region).into_iter().flat_map(|row| &row.extents).map(|it| &view.groups[&it.group]);
-        // A storage blade stays listed after its death, and a later incarnation of it has no copy until it has caught up.
+        // A dead storage blade stays in the group's row, and its next incarnation has no valid copy until it has caught
+        // up. So only live incarnations count.
         let name = |incarnation: &Incarnation| Some(view.alive(*incarnation)?.name.clone());
         groups().next().map(|_| Copies {
             whole: groups().map(|group| group.members.iter().filter_map(name).collect()).collect(),
@@ -244,7 +258,7 @@ impl Rig {
         })
     }
 
-    /// Checks that no live copy of memory is behind what a client has just been told.
+    /// Checks that no live replica of a memory region is older than what a client has just seen.
     pub(crate) fn audit_copies(&mut self) {
         let (history, view) = (&mut *self.history.borrow_mut(), self.consensus.rack.view());
         while let Some(cell @ (region, half)) = history.to_audit.pop() {
@@ -252,9 +266,9 @@ impl Rig {
             let Some(extent) = row.and_then(|row| Extent::find(&row.extents, half / 2)) else { continue };
             let page = u32::try_from(half / 2 - extent.first).expect("within an extent");
             let members = &view.groups[&extent.group].members;
-            self.observer
-                .short_handed
-                .extend(members.iter().any(|it| view.alive(*it).is_none()).then_some(extent.group));
+            if members.iter().any(|it| view.alive(*it).is_none()) {
+                self.observer.served_degraded.insert(extent.group);
+            }
             let members = members.iter().filter_map(|incarnation| self.holder(view, *incarnation));
             for part in members.filter(|part| part.kind == PartKind::Memory) {
                 let value = part.disk.peek(extent.group, page).flatten().map_or(0, |image| value_in(&*image, cell));

@@ -1,4 +1,4 @@
-//! The parts of a simulated rack, and how each is put together from the shipped machines.
+//! The parts of a simulated rack, and how each is assembled from the product's state machines.
 
 use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
@@ -21,7 +21,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A part's place among its rig's.
+/// The index of a part in its [`Rig`].
 pub type PartIndex = usize;
 
 /// The size and settings of a simulated rack. Its parts are `ctl0…`, `switch0…`, `proc0…`, `mem0…` and `disk0…`.
@@ -36,14 +36,14 @@ pub struct Shape {
     pub pipelines: u16,
     pub tables: TableSizes,
     pub timing: Timing,
-    /// For every class.
+    /// The timeouts of every fate class.
     pub detect: Detect,
-    /// For every class, in bytes a second.
+    /// The rebuild rate of every fate class, in bytes a second.
     pub rebuild_rate: u64,
-    /// A part that starts again listens where it did before.
+    /// Whether a restarted part listens at the same address as before.
     pub fixed_addresses: bool,
-    /// The switch moves regions away from neighbours that make a few requests a second.
-    pub touchy: bool,
+    /// Whether the balancer's thresholds are so low that it moves regions at a few requests a second.
+    pub eager_balancing: bool,
 }
 
 impl Default for Shape {
@@ -60,7 +60,7 @@ impl Default for Shape {
             detect: Detect::default(),
             rebuild_rate: 1 << 30,
             fixed_addresses: false,
-            touchy: false,
+            eager_balancing: false,
         }
     }
 }
@@ -89,7 +89,7 @@ pub(crate) struct Part {
     pub kind: PartKind,
     pub host: String,
     pub site: SiteId,
-    /// Its latest process, which may have ended.
+    /// The part's latest process, which may have ended.
     pub process: ProcessId,
     pub boot: Boot,
     pub blade: Option<Arc<Blade<Disk>>>,
@@ -98,10 +98,10 @@ pub(crate) struct Part {
     pub disk: Disk,
     pub backup: Option<Contents>,
     pub processor: Option<Shared<Processor<SimulatedHost>>>,
-    /// The faults that are on it now.
+    /// The number of faults that currently affect the part.
     pub faults: usize,
-    /// Its latest process has been through a fault, which would explain its death.
-    pub troubled: bool,
+    /// Whether a fault has affected the part's latest process. If none has, declaring the part dead is an error.
+    pub had_fault: bool,
 }
 
 impl Part {
@@ -121,57 +121,60 @@ impl Part {
             backup,
             processor,
             faults: 0,
-            troubled: false,
+            had_fault: false,
         }
     }
 
-    /// The parts of one host have one IP address, which follows from its name. A dial finds its part by name.
+    /// Returns an address for the part. Parts on the same host share an IP address, which is a hash of the host's name.
+    /// The simulated network routes dials by name.
     fn address(&self, port: u16) -> SocketAddr {
         let number = self.host.bytes().fold(0_u32, |sum, byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
         SocketAddr::from((number.to_be_bytes(), port))
     }
 }
 
-/// The cores of the switches' hosts, and whether one is away.
+/// A simulated [`StallProbe`] for the switches' hosts. A probe does not finish while a core is stalled.
 #[derive(Clone, Default)]
 pub(crate) struct Cores {
-    away: Rc<Cell<bool>>,
-    called: Cell<bool>,
+    stalled: Rc<Cell<bool>>,
+    probing: Cell<bool>,
 }
 
 impl StallProbe for Cores {
     fn begin(&self) {
-        self.called.set(self.away.get());
+        self.probing.set(self.stalled.get());
     }
 
     fn is_under_way(&self) -> bool {
-        self.called.update(|called| called && self.away.get());
-        self.called.get()
+        self.probing.update(|probing| probing && self.stalled.get());
+        self.probing.get()
     }
 }
 
 impl Rig {
-    /// The simulator's time that passes while this part's clock advances by `span`.
+    /// Returns the simulated time that passes while the clock of `part` advances by `span`.
     pub fn timed_by(&self, part: PartIndex, span: Nanos) -> Nanos {
         let clock = self.world.clock(self.parts[part].site);
         clock.reaches(fatewire_wire::Time(clock.read(0).0 + span))
     }
 
-    /// Has the switches' hosts lose a core, or get it back. Whatever slept on it must be paused too.
-    pub fn set_core_away(&mut self, away: bool) {
-        self.cores.away.set(away);
+    /// Stalls a core of the switches' hosts, or ends the stall. The caller must also pause any part that runs on that
+    /// core.
+    pub fn set_core_stalled(&mut self, stalled: bool) {
+        self.cores.stalled.set(stalled);
     }
 
-    /// Has links that a fault held up stay dumb for this long after it, as TCP's do. New ones work at once.
+    /// Makes links stay stalled for `span` after the fault that blocked them is lifted, as TCP's back-off does. New
+    /// links work at once.
     pub fn set_back_off(&mut self, span: Nanos) {
         self.world.set_back_off(span);
     }
 
     /// Starts a new process for a part.
     pub(crate) fn launch(&mut self, index: PartIndex) {
-        let Shape { timing, tables, fixed_addresses, pipelines, touchy, .. } = self.shape;
+        let Shape { timing, tables, fixed_addresses, pipelines, eager_balancing, .. } = self.shape;
         let usual = Balancing::of(pipelines, u64::from(u32::MAX));
-        let balancing = if touchy {
+        let balancing = if eager_balancing {
             Balancing { window: Duration::from_millis(250), busy: 1, patience: 1, ..usual }
         } else {
             usual
@@ -182,8 +185,9 @@ impl Rig {
         let controllers: Vec<_> = controllers.map(endpoint).collect();
 
         let part = &mut self.parts[index];
-        (part.process, part.boot) = (self.world.next_process(), Boot(self.random.random()));
-        part.troubled = part.faults > 0;
+        part.process = self.world.next_process();
+        part.boot = Boot(self.random.random());
+        part.had_fault = part.faults > 0;
         if part.kind == PartKind::Memory {
             part.disk = Disk::new(false);
         }
@@ -204,7 +208,7 @@ impl Rig {
 
         let (control, lanes): (Box<dyn Program>, Lanes) = match kind {
             PartKind::Controller => {
-                (Box::new(share(Front::new(self.consensus.door(site, part.process), timing, []))), None)
+                (Box::new(share(Front::new(self.consensus.register_replica(site, part.process), timing, []))), None)
             }
             PartKind::Processor => {
                 let host = SimulatedHost {
@@ -240,7 +244,8 @@ impl Rig {
         self.consensus.disturb();
     }
 
-    /// Real replicas join the rack. One stands for all here.
+    /// Returns the `Join` of the leading controller replica. Every real replica joins the rack, but in the simulator
+    /// one is enough.
     pub(crate) fn replica_joining(&self) -> Join {
         let part = &self.parts[self.leader()];
         let (name, host) = (part.name.clone(), part.host.clone());

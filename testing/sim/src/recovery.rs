@@ -1,4 +1,5 @@
-//! The end of every run: with all faults lifted, the rack must heal, serve everything, and keep nothing it should not.
+//! The last phase of every run. With all faults lifted, the rack must recover, serve every region, and free everything
+//! that is no longer in use.
 
 use crate::client::{Order, Verb};
 use crate::rig::{PATIENCE, TaskSpec};
@@ -15,27 +16,29 @@ use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, Machine, Time, decode};
 use rand::Rng;
 use std::collections::BTreeMap;
 
-/// How often slow conditions are looked at.
+/// How often [`Rig::wait_out`] evaluates its condition, which is too costly to check at every step.
 const POLL: Nanos = 20 * MILLISECOND;
 
-/// What a run came to.
+/// The result of one or more runs.
 #[derive(Clone, Debug, Default)]
 pub struct Report {
-    /// The checks of each promise.
+    /// The checks that passed and failed, for each promise.
     pub tally: Tally,
     /// How often each thing of interest happened.
     pub coverage: BTreeMap<&'static str, u64>,
 }
 
 impl Report {
-    /// Adds another run.
+    /// Adds the results of `other` to this report.
     pub fn add(&mut self, other: Self) {
         self.tally.add(other.tally);
-        other.coverage.into_iter().for_each(|(what, count)| *self.coverage.entry(what).or_default() += count);
+        for (what, count) in other.coverage {
+            *self.coverage.entry(what).or_default() += count;
+        }
     }
 }
 
-/// The operator, with one question for a switch.
+/// A machine that acts as the operator, and asks a switch one question.
 struct Asker {
     question: Option<(Endpoint, Question)>,
     answer: Option<Answer>,
@@ -59,8 +62,9 @@ impl Machine for Asker {
 }
 
 impl Rig {
-    /// The first thing that keeps the rack from being whole, if anything does.
-    pub fn unwell(&self) -> Option<String> {
+    /// Describes the first problem that keeps the rack from being fully healthy and idle, or returns `None` if there is
+    /// none.
+    pub fn first_problem(&self) -> Option<String> {
         let view = self.view();
         let joined = |name: &str| {
             let (id, row) = view.part_named(name)?;
@@ -86,7 +90,7 @@ impl Rig {
         current && row.rebuild_target.is_none() && row.members.len() == usize::from(row.replicas)
     }
 
-    /// Asks the active switch.
+    /// Sends `question` to the active switch, and waits for the answer.
     pub fn ask(&mut self, question: Question) -> Option<Answer> {
         let switch = self.view().active_switch()?.1.endpoint(Lane::Control);
         let asker = share(Asker { question: Some((switch, question)), answer: None });
@@ -98,15 +102,16 @@ impl Rig {
         asker.borrow_mut().answer.take()
     }
 
-    /// Waits until `trouble` has found nothing for `steady`.
-    fn wait_out(&mut self, steady: Nanos, trouble: impl Fn(&Self) -> Option<String>) -> Result<(), String> {
-        let (deadline, mut last_trouble) = (self.now() + PATIENCE, self.now());
+    /// Runs until `problem` has returned `None` for a period of `steady`. Fails with the last problem if that takes
+    /// longer than [`PATIENCE`].
+    fn wait_out(&mut self, steady: Nanos, problem: impl Fn(&Self) -> Option<String>) -> Result<(), String> {
+        let (deadline, mut last_problem) = (self.now() + PATIENCE, self.now());
         loop {
-            match trouble(self) {
-                None if self.now() - last_trouble >= steady => return Ok(()),
+            match problem(self) {
+                None if self.now() - last_problem >= steady => return Ok(()),
                 None => {}
-                Some(trouble) if self.now() > deadline => return Err(trouble),
-                Some(_) => last_trouble = self.now(),
+                Some(problem) if self.now() > deadline => return Err(problem),
+                Some(_) => last_problem = self.now(),
             }
             self.run_for(POLL);
         }
@@ -117,18 +122,22 @@ impl Rig {
     }
 
     pub(crate) fn order_all(&mut self, order: fn() -> Order) -> Result<(), String> {
-        (0..self.tasks.len()).for_each(|task| self.order(task, order()));
+        for task in 0..self.tasks.len() {
+            self.order(task, order());
+        }
         self.wait_out(0, Self::busy_task)
     }
 
-    /// Requires recovery, reads everything back, and judges the run. Every fault must have been lifted.
+    /// Waits for the rack to recover, reads all data back, and checks the run's history. Every fault must have been
+    /// lifted.
     pub fn finish(mut self) -> Report {
         let slowest = self.world.latency().stall.max(self.world.latency().hop).max(self.consensus.lag);
         let recovery = self.recover();
         self.history.borrow_mut().record.expect(Promise::Resumes, recovery.is_ok(), || recovery.unwrap_err());
 
         let record = &self.history.borrow().record;
-        // A paused client cannot see its deadline pass, so that is left to the wait for recovery.
+        // A paused client cannot notice its deadline, so the time to answer is not limited here. The wait for recovery
+        // catches requests that never end.
         let limits = Limits { notice: 10 * MILLISECOND + 8 * slowest, answer: NEVER };
         let mut coverage = self.observer.coverage;
         let acknowledged = record.ops.iter().filter(|op| op.outcome == Outcome::Done).count();
@@ -142,30 +151,37 @@ impl Rig {
 
     fn recover(&mut self) -> Result<(), String> {
         tracing::info!("RECOVERY");
-        (self.stir, self.consensus.lag) = (0, MILLISECOND);
+        self.burst_after_commit = 0;
+        self.consensus.lag = MILLISECOND;
         self.world.set_latency(Latency::CALM);
-        (0..self.tasks.len()).for_each(|task| self.order(task, Order::Rest));
-        // A verdict that was reached during a fault may still be on its way to the controller.
+        for task in 0..self.tasks.len() {
+            self.order(task, Order::Rest);
+        }
+        // A declaration that was proposed during a fault may still be on its way to the controller.
         self.run_for(SECOND / 5);
-        (0..self.parts.len()).for_each(|part| self.revive(part));
-        self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
+        for part in 0..self.parts.len() {
+            self.revive(part);
+        }
+        self.wait_out(SECOND / 5, |rig| rig.first_problem().or_else(|| rig.busy_task()))?;
         if self.shape.layout != Layout::PartPerHost {
             self.check_copies_apart();
             self.lose_a_host();
-            self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
+            self.wait_out(SECOND / 5, |rig| rig.first_problem().or_else(|| rig.busy_task()))?;
             self.check_copies_apart();
         }
         if self.random.random_ratio(1, 4) {
-            self.ride_out_a_half_fault()?;
-            self.wait_out(SECOND / 5, |rig| rig.unwell().or_else(|| rig.busy_task()))?;
+            self.survive_partial_switch_fault()?;
+            self.wait_out(SECOND / 5, |rig| rig.first_problem().or_else(|| rig.busy_task()))?;
         }
 
         tracing::info!("READ-BACK");
         self.order_all(|| Order::ReadAll)?;
         self.order_all(|| Order::Close(0))?;
         self.wait_out(0, |rig| rig.view().tasks.keys().next().map(|id| format!("task {id} outlives its process")))?;
-        self.named_regions().into_iter().try_for_each(|region| self.read_back(region))?;
-        self.wait_out(0, Self::unwell)?;
+        for region in self.named_regions() {
+            self.read_back(region)?;
+        }
+        self.wait_out(0, Self::first_problem)?;
         self.compare_copies()?;
         self.wait_out(0, Self::leak)
     }
@@ -184,7 +200,7 @@ impl Rig {
         }
     }
 
-    /// Has a new task read all of a region, and then write to it.
+    /// Starts a task that reads all of `region` and then writes to it, and checks that the task is served.
     fn read_back(&mut self, region: RegionIndex) -> Result<(), String> {
         if let Some(remedy) = self.remedy(region) {
             self.command(remedy).map_err(|refusal| format!("r{region} cannot be healed: {refusal}"))?;
@@ -194,20 +210,21 @@ impl Rig {
         let task =
             self.start_task(TaskSpec { class: Class::INDEPENDENT, depth: 1, ..TaskSpec::on(processor, &[region]) });
         self.order(task, Order::ReadAll);
-        [Verb::Write, Verb::Flush].into_iter().for_each(|verb| self.request(task, verb, region, page));
+        self.request(task, Verb::Write, region, page);
+        self.request(task, Verb::Flush, region, page);
         self.run_until(PATIENCE, |rig| rig.task_idle(task));
         self.close_task(task);
         self.run_until(PATIENCE, |rig| !rig.task_lives(task));
 
         let record = &self.history.borrow().record;
-        // A page that rots on one copy is gone if the other is dropped before a repair.
+        // A page that is corrupt on one copy is lost if the other copy is dropped before the page is repaired.
         let excused = record.regions[region].durable && self.observer.rotted && self.observer.storage_faults.0 > 0;
         let ops = &record.ops[first..];
         let served = !ops.is_empty() && ops.iter().all(|op| op.outcome == Outcome::Done || excused);
         if served { Ok(()) } else { Err(format!("t{task} was not served from r{region}")) }
     }
 
-    /// Has the switch scrub, and then looks at the disks too.
+    /// Has the switch scrub every group, and checks its result against the blades' actual contents.
     fn compare_copies(&mut self) -> Result<(), String> {
         let Some(Answer::Scrub(scrubbed)) = self.ask(Question::Scrub) else { return Err("the scrub failed".into()) };
         let view = self.view();
@@ -229,7 +246,7 @@ impl Rig {
         Ok(())
     }
 
-    /// Something that a part keeps although all tasks have gone.
+    /// Describes a task or a group that some part still holds although it should have freed it, if there is one.
     fn leak(&self) -> Option<String> {
         self.parts.iter().find_map(|part| {
             let placed = |row: &GroupRow| {

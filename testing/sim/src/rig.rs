@@ -1,4 +1,4 @@
-//! A simulated rack with its clients: what a storm or a scenario steers.
+//! The [`Rig`]: a simulated rack with its client tasks, which a random storm or a scripted scenario controls.
 
 use crate::client::{Client, Order, Setup, Verb};
 use crate::consensus::{Commit, Consensus};
@@ -22,42 +22,42 @@ use fatewire_wire::{Identity, PAGE_SIZE, PipelineId, class};
 use rand::prelude::*;
 use std::collections::BTreeMap;
 
-/// Beside the built-in classes: a task that depends only on what it has read.
+/// An extra class for tests, whose tasks depend only on the regions that they have read.
 pub(crate) const READER: Class = Class { name: "reader", depends_on: DependsOn::Read, ..Class::PROCESS };
 
-/// Beside the built-in classes: a taintable region with three copies.
+/// An extra class for tests, whose regions are taintable and have three copies.
 pub(crate) const TRIPLE: Class = Class { name: "triple", taintable: true, ..Class::MIRRORED };
 
-/// The same for a volume, which cannot be taintable.
+/// An extra class for volumes with three copies. A volume cannot be taintable.
 pub(crate) const TRIPLE_VOLUME: Class = Class { name: "triple-volume", ..Class::MIRRORED };
 
-/// How long a healthy rack may take over anything. Only a hang reaches it.
+/// The timeout for anything that a healthy rack must do. Only a hang reaches it.
 pub(crate) const PATIENCE: Nanos = 60 * SECOND;
 
-/// No run comes near this many turns unless some machine spins.
+/// The limit on turns in one run. Only a machine that spins reaches it.
 const TURNS_MAX: u64 = 20_000_000;
 
-/// A task to start.
+/// The parameters for starting a simulated task.
 #[derive(Clone, Debug)]
 pub struct TaskSpec {
-    /// Its processor blade.
+    /// The processor blade on which the task runs.
     pub processor: PartIndex,
-    /// Its fate class.
+    /// The task's fate class.
     pub class: Class,
-    /// Its declared group.
+    /// The name of the task's task group, if it has one.
     pub group: Option<String>,
-    /// It is a `run` task, with a private region.
+    /// Whether it is a `run` task, which has a private region. Otherwise it is a library task.
     pub program: bool,
-    /// What it maps at once.
+    /// The regions that the task maps when it starts.
     pub maps: Vec<RegionIndex>,
-    /// Requests that it keeps in flight.
+    /// The most requests that the task keeps in flight.
     pub depth: usize,
-    /// The longest wait between two requests that nobody ordered.
+    /// If set, the task makes random background requests, with at most this time between them.
     pub trickle: Option<Nanos>,
 }
 
 impl TaskSpec {
-    /// A library task of the default class that does only as it is told.
+    /// Describes a library task of the class `mirrored`, which makes only the requests that the test orders.
     pub fn on(processor: PartIndex, maps: &[RegionIndex]) -> Self {
         Self {
             processor,
@@ -71,7 +71,7 @@ impl TaskSpec {
     }
 }
 
-pub(crate) struct Tenant {
+pub(crate) struct TaskProcess {
     pub process: ProcessId,
     pub client: Shared<Client>,
 }
@@ -83,22 +83,23 @@ pub struct Rig {
     pub(crate) consensus: Consensus,
     pub(crate) random: SmallRng,
     pub(crate) parts: Vec<Part>,
-    /// In the order of the record's.
-    pub(crate) tasks: Vec<Tenant>,
+    /// The tasks, in the same order as in the history's record.
+    pub(crate) tasks: Vec<TaskProcess>,
     pub(crate) history: Shared<History>,
     pub(crate) observer: Observer,
     pub(crate) cores: Cores,
-    /// The size of the burst of requests that follows a commit, to race whatever the commit starts.
-    pub(crate) stir: u32,
+    /// The most requests in the burst that follows each commit, to race with whatever the commit starts. Zero disables
+    /// the bursts.
+    pub(crate) burst_after_commit: u32,
     outcomes: BTreeMap<RequestId, Outcome>,
-    /// The start of a frame's description that is being waited for.
+    /// The prefix of the frame description for which [`Rig::run_until_sent`] is waiting.
     awaited: Option<String>,
-    /// Who sent it to whom.
+    /// The names of the sender and the receiver of the awaited frame, once it has been sent.
     sighted: Option<(String, String)>,
 }
 
 impl Rig {
-    /// A rack whose parts have all joined.
+    /// Creates a rack, and runs it until all of its parts have joined.
     pub fn new(shape: Shape, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut world = World::new(SmallRng::from_rng(&mut random));
@@ -114,15 +115,17 @@ impl Rig {
             history: Shared::default(),
             observer: Observer::default(),
             cores: Cores::default(),
-            stir: 0,
+            burst_after_commit: 0,
             outcomes: BTreeMap::new(),
             awaited: None,
             sighted: None,
         };
-        (0..rig.parts.len()).for_each(|part| rig.launch(part));
+        for part in 0..rig.parts.len() {
+            rig.launch(part);
+        }
         rig.command(Command::ApplySpec { spec: rig.spec(), dry_run: false }).expect("the specification is valid");
         rig.command(Command::Join(rig.replica_joining())).expect("a replica has no earlier incarnation");
-        rig.require("the rack to come up", |rig| rig.unwell().is_none());
+        rig.require("the rack to come up", |rig| rig.first_problem().is_none());
         // Processors admit no task until they have heard of their own join.
         rig.run_for(SECOND / 200);
         rig
@@ -134,9 +137,10 @@ impl Rig {
         let triple = class::Class { replicas: 3, taintable: true, ..spec.classes["mirrored"] };
         spec.classes.extend([(READER.name.into(), reader), (TRIPLE.name.into(), triple)]);
         spec.classes.insert(TRIPLE_VOLUME.name.into(), class::Class { taintable: false, ..triple });
-        spec.classes
-            .values_mut()
-            .for_each(|class| (class.detect, class.rebuild_rate) = (self.shape.detect, self.shape.rebuild_rate));
+        for class in spec.classes.values_mut() {
+            class.detect = self.shape.detect;
+            class.rebuild_rate = self.shape.rebuild_rate;
+        }
         class::Spec { floor: self.shape.detect, ..spec }
     }
 
@@ -150,7 +154,7 @@ impl Rig {
         self.consensus.rack.view()
     }
 
-    /// The part of this name.
+    /// Returns the part called `name`.
     pub fn part(&self, name: &str) -> PartIndex {
         self.parts.iter().position(|part| part.name == name).expect("the rack has that part")
     }
@@ -172,18 +176,20 @@ impl Rig {
         self.part(active.map_or("switch0", |row| &row.name))
     }
 
-    /// The controller replica that leads, or else the first.
+    /// The controller replica that is the leader, or the first replica if there is no leader.
     pub fn leader(&self) -> PartIndex {
         self.parts.iter().position(|part| Some(part.process) == self.consensus.leader()).unwrap_or(0)
     }
 
-    /// Runs until `done` holds, for at most `limit`, and says whether it does.
+    /// Runs until `done` is true, for at most `limit`. Returns whether `done` became true.
     pub fn run_until(&mut self, limit: Nanos, mut done: impl FnMut(&Self) -> bool) -> bool {
         let deadline = self.now() + limit;
         while !done(self) {
             assert!(self.world.turns < TURNS_MAX, "a machine spins");
             if self.consensus.due() <= self.now() {
-                self.consensus.advance(&self.world).into_iter().for_each(|commit| self.committed(commit));
+                if let Some(commit) = self.consensus.advance(&self.world) {
+                    self.committed(commit);
+                }
                 continue;
             }
             match self.world.step(deadline.min(self.consensus.due())) {
@@ -197,18 +203,23 @@ impl Rig {
         true
     }
 
-    /// Lets time pass.
+    /// Runs for `span` of simulated time.
     pub fn run_for(&mut self, span: Nanos) {
         self.run_until(span, |_| false);
     }
 
-    /// Runs until `done` holds, which on a healthy rack it must.
+    /// Runs until `done` is true, and panics if that takes longer than a healthy rack could.
     #[track_caller]
     pub fn require(&mut self, what: &str, done: impl FnMut(&Self) -> bool) {
-        assert!(self.run_until(PATIENCE, done), "waited in vain for {what}; {}", self.unwell().unwrap_or_default());
+        assert!(
+            self.run_until(PATIENCE, done),
+            "waited in vain for {what}; {}",
+            self.first_problem().unwrap_or_default()
+        );
     }
 
-    /// Runs until a frame whose description starts with `words` has been sent, and names its sender and receiver.
+    /// Runs for at most `limit`, until a frame is sent whose description in the trace starts with `words`. Returns the
+    /// names of its sender and its receiver.
     pub fn run_until_sent(&mut self, limit: Nanos, words: &str) -> Option<(String, String)> {
         self.world.watch(true);
         self.awaited = Some(words.to_owned());
@@ -234,9 +245,9 @@ impl Rig {
     }
 
     fn committed(&mut self, commit: Commit) {
-        self.observer_commit(&commit);
-        if !commit.update.changes.is_empty() && self.stir > 0 {
-            self.burst(self.stir);
+        self.observe_commit(&commit);
+        if !commit.update.changes.is_empty() && self.burst_after_commit > 0 {
+            self.burst(self.burst_after_commit);
         }
         if commit.id.client == 0 {
             self.outcomes.insert(commit.id, commit.outcome);
@@ -247,7 +258,7 @@ impl Rig {
         let Some(index) = self.parts.iter().position(|part| part.process == process) else { return };
         let part = &self.parts[index];
         tracing::info!("{} exits: {exit:?}", part.name);
-        let expected = exit == Exit::Fenced || part.troubled && part.kind == PartKind::Storage;
+        let expected = exit == Exit::Fenced || part.had_fault && part.kind == PartKind::Storage;
         self.history
             .borrow_mut()
             .record
@@ -261,9 +272,10 @@ impl Rig {
         }
     }
 
-    /// Gives the operator's command, and waits for its outcome.
+    /// Submits a command as the operator, and waits for its outcome.
     ///
-    /// A reset may have to wait for a survey. The operator then asks again, for as long as the real client does.
+    /// A reset is refused as `Busy` while it waits for a survey. It is then repeated, for as long as the real client
+    /// would repeat it.
     pub fn command(&mut self, command: Command) -> Outcome {
         let (id, began) = (self.consensus.order(command.clone()), self.now());
         loop {
@@ -278,7 +290,8 @@ impl Rig {
         }
     }
 
-    /// Creates a region or volume of which clients use `pages`, unless the rack has no room.
+    /// Creates a region or a volume, of which clients will use `pages`. `adjust` may change the request first. Returns
+    /// `None` if the controller refuses.
     pub fn create(
         &mut self,
         class: Class,
@@ -350,11 +363,11 @@ impl Rig {
         ));
         let control = Box::new(client.clone());
         self.world.spawn(Launch { name, site: part.site, identity, address: None, control, lanes: None });
-        self.tasks.push(Tenant { process, client });
+        self.tasks.push(TaskProcess { process, client });
         index
     }
 
-    /// The task as the record has it.
+    /// Returns the task's entry in the history's record.
     pub fn task(&self, task: TaskIndex) -> Task {
         self.history.borrow().record.tasks[task].clone()
     }
@@ -369,12 +382,12 @@ impl Rig {
         self.tasks[task].client.borrow().program_runs()
     }
 
-    /// Whether the task has done all that it was told to, or has gone.
+    /// Whether the task has carried out all of its orders, or has ended.
     pub fn task_idle(&self, task: TaskIndex) -> bool {
         !self.task_lives(task) || self.tasks[task].client.borrow().is_idle()
     }
 
-    /// Has the operator move a region's first extent to the next pipeline.
+    /// Submits the operator's command to move the region's first extent to the next pipeline.
     pub fn move_to_next_pipeline(&mut self, region: RegionIndex) {
         let extent = self.view().regions[&self.observer.regions[&region]].extents[0];
         let to = Destination::Pipeline(PipelineId((extent.pipeline.0 + 1) % self.shape.pipelines));
@@ -396,12 +409,12 @@ impl Rig {
         self.world.world_handle().post(self.tasks[task].process, order);
     }
 
-    /// Has a task make one request, and does not wait for it.
+    /// Orders a task to make one request, and returns without waiting for it.
     pub fn request(&mut self, task: TaskIndex, verb: Verb, region: RegionIndex, page: u64) {
         self.order(task, Order::Request(verb, region, page));
     }
 
-    /// Has some of the tasks make up to `count` random requests each.
+    /// Orders some randomly chosen tasks to make up to `count` random requests each.
     pub fn burst(&mut self, count: u32) {
         for task in 0..self.tasks.len() {
             if self.task_lives(task) && self.random.random_range(0..self.tasks.len()) < 4 {
@@ -411,17 +424,17 @@ impl Rig {
         }
     }
 
-    /// Has a task unmap a region, or map it if it does not.
+    /// Orders a task to unmap `region` if it has it mapped, and otherwise to map it.
     pub fn toggle(&mut self, task: TaskIndex, region: RegionIndex) {
         self.order(task, Order::Toggle(region));
     }
 
-    /// Has a task end cleanly.
+    /// Orders a task to exit with status 0.
     pub fn close_task(&mut self, task: TaskIndex) {
         self.exit_task(task, 0);
     }
 
-    /// Has a task end with this status.
+    /// Orders a task to exit with `status`.
     pub fn exit_task(&mut self, task: TaskIndex, status: i32) {
         self.order(task, Order::Close(status));
     }
@@ -430,7 +443,7 @@ impl Rig {
     pub fn crash_task(&mut self, task: TaskIndex) {
         if self.task_lives(task) {
             tracing::info!("t{task} crashes");
-            let Tenant { process, client } = &self.tasks[task];
+            let TaskProcess { process, client } = &self.tasks[task];
             let Setup { id, processor, .. } = client.borrow().setup;
             self.world.kill(*process);
             self.world.world_handle().post(processor, Local::Gone(id));

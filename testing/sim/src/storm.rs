@@ -1,8 +1,9 @@
-//! A whole run from one seed: a random rack, random clients, random faults, and then recovery.
+//! Generates a whole run, called a storm, from one seed: a random rack, random clients and random faults, followed by
+//! recovery.
 //!
-//! Each seed draws only some kinds of fault, so that rare combinations are not drowned by common ones. About half of
-//! the faults wait for a particular message and hit its sender or receiver, since a step of the protocol lasts
-//! microseconds and a random time would seldom fall inside one.
+//! Each seed uses only some kinds of fault, so that common combinations do not crowd out rare ones. Many faults wait
+//! for a particular message and then hit its sender or receiver. A step of the protocol lasts only microseconds, so a
+//! fault at a random time would seldom fall inside one.
 
 use crate::client::Verb;
 use crate::rig::{READER, TRIPLE, TRIPLE_VOLUME};
@@ -17,14 +18,14 @@ use fatewire_wire::{PipelineId, view::GroupRow};
 use rand::prelude::*;
 use std::time::Duration;
 
-/// Messages at which a fault may strike.
-const MOMENTS: [&str; 27] = [
+/// The names of the messages that can trigger a fault.
+const TRIGGERS: [&str; 27] = [
     "Write", "Write", "Applied", "Data", "Reply", "Sync", "Synced", "Hold", "Held", "Declare", "Update", "Notice",
     "Promote", "Report", "Claim", "Open", "Opened", "Tail", "Adopt", "Done", "Export", "Patch", "Import", "Whole",
     "Settle", "Join", "Survey",
 ];
 
-/// What can happen next.
+/// The kinds of fault or disturbance from which a storm chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Incident {
     Crash,
@@ -36,7 +37,7 @@ enum Incident {
     Isolate,
     Cut,
     Partition,
-    /// What one host sends, or receives, takes longer.
+    /// Frames to or from one host are delayed.
     Slow,
     Reset,
     Election,
@@ -74,13 +75,13 @@ const ALL: [Incident; 18] = {
     ]
 };
 
-/// What a seed is mostly about.
+/// The kind of rack and faults on which a seed concentrates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Theme {
     Anything,
-    /// A few blades of one kind and the switch take every blow, in quick succession.
+    /// Faults hit only the switch and the few blades of this kind, in quick succession.
     Blades(PartKind),
-    /// Many tasks and regions, in tables that are too small for them.
+    /// The rack has more tasks and regions than fit in the switch's tables.
     Crowd,
 }
 
@@ -92,12 +93,12 @@ struct Storm {
     random: SmallRng,
     regions: Vec<RegionIndex>,
     theme: Theme,
-    /// The faults that are on, each with the time to lift it.
+    /// The active faults, each with the time at which to lift it.
     faults: Vec<(Nanos, Fault)>,
 }
 
-/// Runs one seed. Every fourth is a crowded graph of tasks and regions with full tables, and in every third the parts
-/// share hosts.
+/// Runs one seed. Every fourth seed has so many tasks and regions that the tables fill up, and in every third seed the
+/// parts share hosts.
 pub fn storm(seed: u64) -> Report {
     let mut random = SmallRng::seed_from_u64(seed);
     let theme = THEMES[usize::try_from(seed % 4).expect("below four")];
@@ -109,7 +110,7 @@ pub fn storm(seed: u64) -> Report {
     let mut storm =
         Storm { rig: Rig::new(shape, random.random()), random, regions: Vec::new(), theme, faults: Vec::new() };
     storm.populate();
-    storm.blow();
+    storm.run_incidents();
     storm.rig.finish()
 }
 
@@ -135,11 +136,11 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
         detect: if random.random_ratio(1, 5) { usual.detect } else { quick },
         rebuild_rate: if random.random() { usual.rebuild_rate } else { 1 << 20 },
         fixed_addresses: random.random(),
-        touchy: random.random(),
+        eager_balancing: random.random(),
     }
 }
 
-/// Puts the parts on a few hosts, with enough blades that a copy can be rebuilt beside its mirror.
+/// Puts the parts on a few hosts, with enough blades that a copy can be rebuilt on the same host as its mirror.
 fn share_hosts(random: &mut SmallRng, shape: &mut Shape) {
     let hosts = *[2, 2, 3].choose(random).expect("not empty");
     shape.layout = if random.random() { Layout::Mixed(hosts) } else { Layout::Dedicated(hosts) };
@@ -164,14 +165,20 @@ impl Storm {
 
     fn populate(&mut self) {
         let (regions, tasks) = if self.crowded() { (4..10, 10..30) } else { (1..4, 2..6) };
-        (0..self.random.random_range(regions)).for_each(|index| self.add_region(index == 0));
-        (0..self.random.random_range(tasks)).for_each(|_| self.add_task());
+        for index in 0..self.random.random_range(regions) {
+            self.add_region(index == 0);
+        }
+        for _ in 0..self.random.random_range(tasks) {
+            self.add_task();
+        }
         self.rig.require("the first tasks", |rig| (0..rig.tasks.len()).all(|task| rig.task_idle(task)));
         for _ in 0..if self.crowded() { 8 } else { 2 } {
             self.rig.burst(4);
             self.rig.run_for(MILLISECOND);
         }
-        self.rig.parts(PartKind::Storage).into_iter().for_each(|part| self.rig.back_up(part));
+        for part in self.rig.parts(PartKind::Storage) {
+            self.rig.back_up(part);
+        }
     }
 
     fn add_region(&mut self, first: bool) {
@@ -199,7 +206,9 @@ impl Storm {
         self.regions.push(region);
         if large {
             let filler = self.rig.start_task(TaskSpec::on(self.rig.part("proc0"), &[region]));
-            pages.into_iter().for_each(|page| self.rig.request(filler, Verb::Write, region, page));
+            for page in pages {
+                self.rig.request(filler, Verb::Write, region, page);
+            }
         }
     }
 
@@ -247,7 +256,7 @@ impl Storm {
         self.rig.exit_task(job, status);
     }
 
-    fn blow(&mut self) {
+    fn run_incidents(&mut self) {
         let latency = Latency {
             hop: self.span(20_000, 400_000),
             stall_chance: self.pick(&[0.0, 0.001, 0.02]),
@@ -255,17 +264,17 @@ impl Storm {
         };
         self.rig.world.set_latency(latency);
         self.rig.consensus.lag = self.span(MILLISECOND / 4, 40 * MILLISECOND);
-        self.rig.stir = self.pick(&[0, 2, 4, 8]);
+        self.rig.burst_after_commit = self.pick(&[0, 2, 4, 8]);
         tracing::info!("STORM {latency:?}, commits within {} ns", self.rig.consensus.lag);
 
         let count = self.random.random_range(2..8);
         let mut kinds: Vec<_> = ALL.choose_multiple(&mut self.random, count).copied().collect();
-        kinds.extend([Incident::CrashTask, Incident::Crash].iter().filter(|_| self.crowded()));
-        kinds.extend(
-            [Incident::Crash, Incident::CrashSwitch, Incident::PowerLoss]
-                .iter()
-                .filter(|_| matches!(self.theme, Theme::Blades(_))),
-        );
+        if self.crowded() {
+            kinds.extend([Incident::CrashTask, Incident::Crash]);
+        }
+        if matches!(self.theme, Theme::Blades(_)) {
+            kinds.extend([Incident::Crash, Incident::CrashSwitch, Incident::PowerLoss]);
+        }
         if self.rig.shape.layout != Layout::PartPerHost {
             kinds.extend([Incident::HostDown, Incident::HostDown, Incident::HostCut]);
         }
@@ -280,7 +289,9 @@ impl Storm {
                 self.churn();
             }
             if self.crowded() {
-                (0..self.random.random_range(0..3)).for_each(|_| self.add_job());
+                for _ in 0..self.random.random_range(0..3) {
+                    self.add_job();
+                }
             }
         }
         self.pass(self.faults.iter().map(|(until, _)| until.saturating_sub(self.rig.now())).max().unwrap_or(0), None);
@@ -293,7 +304,7 @@ impl Storm {
         self.faults.push((until, fault));
     }
 
-    /// Lets requests pile up on the way from the switch to one part, so that the next fault finds them half done.
+    /// Briefly cuts the path from the switch to one part, so that the next fault happens while requests are half done.
     fn starve(&mut self) {
         let starved = if self.random.random_ratio(1, 3) {
             self.pick(&self.rig.parts(PartKind::Processor))
@@ -306,14 +317,15 @@ impl Storm {
         self.pass(pile_up, None);
     }
 
-    /// Waits for the next incident's moment, and names a part that is in the middle of something.
+    /// Runs until it is time for the next incident. If a message triggered it, returns the sender or the receiver of
+    /// that message.
     fn wait(&mut self) -> Option<PartIndex> {
         if self.random.random_ratio(1, 4) {
             self.starve();
             return None;
         }
         if self.random.random() {
-            let (moment, limit) = (self.pick(&MOMENTS), self.span(100 * MILLISECOND, 800 * MILLISECOND));
+            let (moment, limit) = (self.pick(&TRIGGERS), self.span(100 * MILLISECOND, 800 * MILLISECOND));
             self.rig.burst(4);
             let (sender, receiver) = self.pass(limit, Some(moment))?;
             tracing::info!("saw {moment} from {sender} to {receiver}");
@@ -329,7 +341,8 @@ impl Storm {
         None
     }
 
-    /// Lets time pass and lifts faults as they fall due. It stops early if `moment` comes.
+    /// Runs for `span`, and lifts faults as they fall due. If a message named `moment` is sent, stops early and returns
+    /// its sender and its receiver.
     fn pass(&mut self, span: Nanos, moment: Option<&str>) -> Option<(String, String)> {
         let end = self.rig.now() + span;
         loop {
@@ -340,7 +353,9 @@ impl Storm {
                 Some(_) => {}
             }
             let now = self.rig.now();
-            self.faults.extract_if(.., |(until, _)| *until <= now).for_each(|(_, fault)| self.rig.lift(&fault));
+            for (_, fault) in self.faults.extract_if(.., |(until, _)| *until <= now) {
+                self.rig.lift(&fault);
+            }
             if now >= end {
                 return None;
             }
@@ -425,13 +440,16 @@ impl Storm {
                 return None;
             }
             Incident::Churn => {
-                (0..3).for_each(|_| self.churn());
+                for _ in 0..3 {
+                    self.churn();
+                }
                 return None;
             }
         })
     }
 
-    /// Now and then the host stays away until even its volumes are rebuilt, so that later faults meet the moves back.
+    /// Returns a fault that takes down the host of `victim`. One time in three, it instead keeps the host down until
+    /// even its volumes have been rebuilt elsewhere, so that later faults hit the copies as they move back.
     fn take_host_down(&mut self, victim: PartIndex) -> Option<Fault> {
         let host = self.rig.host_of(victim);
         let fault = self.pick(&[Fault::PowerLoss(host.clone()), Fault::Reboot(host)]);
@@ -445,7 +463,8 @@ impl Storm {
         None
     }
 
-    /// Nothing can save a volume whose only good disk is destroyed, so that happens once, and while all are whole.
+    /// Chooses a fault for a disk. No volume can survive the loss of its only good copy, so data on a disk is destroyed
+    /// at most once in a run, and only while every volume has all its copies.
     fn damage_disk(&mut self) -> Option<Fault> {
         let (rig, blades) = (&self.rig, self.rig.parts(PartKind::Storage));
         let safe = |row: &GroupRow| row.floor.is_none() || (row.replicas > 1 && rig.is_whole(row));
@@ -469,13 +488,18 @@ impl Storm {
         None
     }
 
-    /// What tenants do in the meantime.
+    /// Takes one random action of a tenant: ends a task, maps or unmaps a region, repairs a broken region, or starts a
+    /// task.
     fn churn(&mut self) {
         let (task, region) = (self.random.random_range(0..self.rig.tasks.len()), self.pick(&self.regions.clone()));
         match self.random.random_range(0..8) {
             0 => self.rig.exit_task(task, self.random.random_range(0..2)),
             1..3 => self.rig.toggle(task, region),
-            3..5 => self.rig.remedy(region).into_iter().for_each(|remedy| _ = self.rig.consensus.order(remedy)),
+            3..5 => {
+                if let Some(remedy) = self.rig.remedy(region) {
+                    self.rig.consensus.order(remedy);
+                }
+            }
             _ => self.add_task(),
         }
     }

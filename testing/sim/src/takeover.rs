@@ -1,4 +1,5 @@
-//! The check that a rack at rest rides out a fault which a takeover mends: it serves again, and nobody dies.
+//! Checks that a healthy rack survives a fault that affects only the active switch's links. The standby must take over,
+//! requests must be served, and no other part may be declared dead.
 
 use crate::client::Order;
 use crate::{Fault, Layout, MILLISECOND, Rig, SECOND, log_uniform, nanos};
@@ -8,10 +9,12 @@ use fatewire_wire::view::PartKind;
 use rand::prelude::*;
 
 impl Rig {
-    /// Slows the active switch's host, or cuts it off from one host's blades and processors in one direction or both.
-    fn half_fault(&mut self) -> Fault {
+    /// Chooses a random fault that slows the active switch's links, or cuts them to one host's blades and processors in
+    /// one direction or both.
+    fn partial_switch_fault(&mut self) -> Fault {
         let switch = self.active_switch();
-        // Elsewhere the switch shares its host with blades or with the only replica, which no takeover would replace.
+        // In other layouts the switch shares its host with blades or with the only controller replica, which a takeover
+        // does not replace. The fault then affects the switch alone.
         let is_dedicated = matches!(self.shape.layout, Layout::Dedicated(_)) && self.shape.controllers > 1;
         let host = if is_dedicated { self.host_of(switch) } else { vec![switch] };
         let served = [PartKind::Processor, PartKind::Memory, PartKind::Storage].map(|kind| self.parts(kind)).concat();
@@ -31,9 +34,10 @@ impl Rig {
         }
     }
 
-    /// Plays one such fault, and requires one takeover, service while the fault lasts, and no other death.
-    pub(crate) fn ride_out_a_half_fault(&mut self) -> Result<(), String> {
-        let (before, fault) = (self.view().clone(), self.half_fault());
+    /// Injects one [`Rig::partial_switch_fault`]. Requires exactly one takeover, service while the fault lasts, and no
+    /// other death.
+    pub(crate) fn survive_partial_switch_fault(&mut self) -> Result<(), String> {
+        let (before, fault) = (self.view().clone(), self.partial_switch_fault());
         self.cover("faults that a takeover mends");
         self.inject(&fault);
         self.run_for(SECOND + 2 * nanos(self.shape.detect.silence));

@@ -1,4 +1,5 @@
-//! A run in words: each frame decoded, among the parts' own log lines, on the simulator's clock.
+//! Prints a trace of a run: each frame in decoded form, interleaved with the parts' own log lines, and stamped with the
+//! simulated time.
 
 use crate::consensus::Commit;
 use crate::world::{Sent, World};
@@ -19,10 +20,10 @@ thread_local! {
     static NOW: Cell<Nanos> = const { Cell::new(0) };
 }
 
-/// Frames that only keep things alive, and would drown the rest.
+/// The periodic frames. They are shown only at the `TRACE` level, because they would drown out the others.
 const CHATTER: [&str; 7] = ["Ping", "Pong", "Beat", "Lease", "Grant", "Renew", "Attach"];
 
-/// The most that a trace shows of one frame.
+/// The most bytes of text that a trace shows for one frame.
 const LINE_BYTES_MAX: usize = 900;
 
 /// Prints what this thread's simulation does from now on: at `INFO` faults and commits, at `DEBUG` frames too, and at
@@ -37,7 +38,7 @@ pub(crate) fn set_time(now: Nanos) {
     NOW.set(now);
 }
 
-/// Puts a thread's name on what it logs.
+/// Enters a span that prefixes log lines with the name of the simulated thread.
 pub(crate) fn speaking(name: &str, lane: Lane) -> EnteredSpan {
     tracing::info_span!("in", "{}", Speaker(name, lane)).entered()
 }
@@ -63,7 +64,7 @@ pub(crate) fn log(world: &World, sent: &Sent) {
     }
 }
 
-/// Takes text until it has enough.
+/// A writer that fails once it holds the given number of bytes, so that formatting stops early.
 struct Clipped(String, usize);
 
 impl Write for Clipped {
@@ -73,7 +74,8 @@ impl Write for Clipped {
     }
 }
 
-/// About the first `bytes` of a frame in words. The first word is the message's name, or for a proposal its command's.
+/// Describes a frame in about `bytes` of text. The first word is the name of the message, or of the command if the
+/// message is a proposal.
 pub(crate) fn describe(world: &World, sent: &Sent, bytes: usize) -> String {
     let (dialled, lane, peer) = world.link(sent.link);
     let acceptor = if dialled { peer } else { world.name(sent.from) };
@@ -141,5 +143,7 @@ pub(crate) fn log_commit(Commit { command, outcome, update, .. }: &Commit) {
         Ok(_) => tracing::info!("commit {}: {}", update.version, text.0),
         Err(refusal) => tracing::info!("refused ({refusal:?}): {}", text.0),
     }
-    update.changes.iter().for_each(|change| tracing::debug!("    {change:?}"));
+    for change in &update.changes {
+        tracing::debug!("    {change:?}");
+    }
 }

@@ -1,4 +1,4 @@
-//! What can go wrong in the world.
+//! The faults of the simulated world: crashes, power failures, pauses, and links that are cut, slowed or reset.
 
 use super::net::Latency;
 use super::{ProcessId, SiteId, Thread, World};
@@ -11,11 +11,11 @@ pub(super) const RETRANSMIT: Nanos = 5_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ending {
-    /// What it has sent arrives, and then its links close.
+    /// The process exits. All the frames that it has sent arrive, and then its links close.
     Exit,
-    /// Its links lose their tails, and close.
+    /// The process crashes. Its last frames may be lost, and then its links close.
     Crash,
-    /// Its links lose their tails, and nobody is told.
+    /// The site loses power. The process's last frames may be lost, and its peers see no close.
     PowerLoss,
 }
 
@@ -36,10 +36,13 @@ impl World {
         self.end(process, Ending::Crash);
     }
 
-    /// Ends every process of a site in silence. It answers again once a process starts there.
+    /// Ends every process at `site` without closing its links. The site is unreachable until a process starts there
+    /// again.
     pub fn cut_power(&mut self, site: SiteId) {
         self.sites[site].powered = false;
-        self.processes_at(site).into_iter().for_each(|process| self.end(process, Ending::PowerLoss));
+        for process in self.processes_at(site) {
+            self.end(process, Ending::PowerLoss);
+        }
     }
 
     pub(super) fn end(&mut self, id: ProcessId, ending: Ending) {
@@ -48,7 +51,9 @@ impl World {
             return;
         }
         let site = process.site;
-        (process.lanes, process.paused, process.output_held) = (None, false, false);
+        process.lanes = None;
+        process.paused = false;
+        process.output_held = false;
         for index in 0..self.net.pipes.len() {
             let pipe = &self.net.pipes[index];
             let dial_unanswered = self.net.pipes[index & !1].to.is_none();
@@ -66,15 +71,18 @@ impl World {
         self.net.retry_stuck(RETRANSMIT);
     }
 
-    /// Stops a process. If `mid_turn`, what it has sent and nobody has yet received leaves only when it resumes.
+    /// Pauses a process. If `mid_turn` is true, frames that it has sent but that have not arrived yet are held until it
+    /// resumes.
     pub fn pause(&mut self, process: ProcessId, mid_turn: bool) {
         if self.is_alive(process) {
-            (self.processes[process].paused, self.processes[process].output_held) = (true, mid_turn);
+            self.processes[process].paused = true;
+            self.processes[process].output_held = mid_turn;
         }
     }
 
     pub fn resume(&mut self, process: ProcessId) {
-        (self.processes[process].paused, self.processes[process].output_held) = (false, false);
+        self.processes[process].paused = false;
+        self.processes[process].output_held = false;
         let data = (0..).map(|pipeline| Lane::Data(PipelineId(pipeline)));
         for lane in [Lane::Control].into_iter().chain(data).take(self.processes[process].runners.len()) {
             self.wake(Thread { process, lane }, self.net.now);
@@ -107,7 +115,8 @@ impl World {
         }
     }
 
-    /// Resets links between two sites, each with the given chance. Frames in flight are lost from some point on.
+    /// Resets each link between sites `a` and `b` whose lane passes `lanes`, with probability `chance`. The last frames
+    /// in flight may be lost.
     pub fn reset_links(&mut self, a: SiteId, b: SiteId, lanes: impl Fn(Lane) -> bool, chance: f64) {
         for index in (0..self.net.pipes.len()).step_by(2) {
             let pipe = &self.net.pipes[index];

@@ -1,6 +1,7 @@
-//! A world of sites, processes, threads and links that knows nothing of Fatewire's protocol.
+//! A discrete-event simulation of sites, processes, threads and links. It knows nothing of Fatewire's protocol.
 //!
-//! One seeded generator makes every choice, and one agenda orders every step, so a seed is a whole run.
+//! One seeded generator makes every random choice, and one queue of events orders every step, so a seed determines the
+//! whole run.
 
 mod clock;
 mod faults;
@@ -15,7 +16,7 @@ use fatewire_check::record::{NEVER, Nanos};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Identity, Lane, LinkId, PipelineId};
 use net::{Net, pipe_of};
-use program::Wires;
+use program::SimulatedIo;
 use rand::prelude::*;
 use std::any::Any;
 use std::cell::Cell;
@@ -23,10 +24,11 @@ use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-/// The place of one part and its clients. Partitions and power act on these, and a host is a set of them.
+/// A site, where one part and its client processes run. Partitions and power failures act on sites, and a host is a set
+/// of sites.
 pub type SiteId = usize;
 
-/// One run of one program. A restart makes a new one.
+/// One process. A part that restarts gets a new id.
 pub type ProcessId = usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +52,8 @@ enum Due {
     Turn(Thread),
 }
 
-/// The world's time, and a way to post to any process, for code that runs inside a turn.
+/// Lets code that runs inside a machine's turn, and so cannot borrow the [`World`], read the true time and post mail to
+/// any process.
 #[derive(Clone, Default)]
 pub struct WorldHandle {
     now: Rc<Cell<Nanos>>,
@@ -62,20 +65,20 @@ impl WorldHandle {
         self.now.get()
     }
 
-    /// Posts to a process's control lane. Letters to one process keep their order.
+    /// Posts `mail` to the control lane of process `to`. Mail to one process arrives in order.
     pub fn post(&self, to: ProcessId, mail: impl Any) {
         self.mail.borrow_mut().push((to, Box::new(mail)));
     }
 }
 
-/// For a switch or a blade: makes the machine of a data lane when it is first needed.
+/// Creates the machine for a data lane when the lane is first used. Only switches and blades have one.
 pub type Lanes = Option<Box<dyn Fn(PipelineId) -> Box<dyn Program>>>;
 
-/// What it takes to start a process.
+/// The parameters for starting a process.
 pub struct Launch {
     pub name: String,
     pub site: SiteId,
-    /// Whom its links speak for.
+    /// The identity that the process presents on the links that it dials.
     pub identity: Shared<Identity>,
     pub address: Option<SocketAddr>,
     pub control: Box<dyn Program>,
@@ -85,9 +88,9 @@ pub struct Launch {
 struct Runner {
     program: Box<dyn Program>,
     inbox: Vec<(usize, Arrival)>,
-    /// The next turn on the agenda. Later entries for this thread are void.
+    /// The time of this thread's next turn on the agenda. Its other entries on the agenda are ignored.
     wake: Nanos,
-    /// When the machine wants its next turn.
+    /// The time at which the machine has asked to be ticked next.
     deadline: Nanos,
     started: bool,
 }
@@ -98,10 +101,10 @@ struct Process {
     identity: Shared<Identity>,
     address: Option<SocketAddr>,
     lanes: Lanes,
-    /// The control lane, and then one for each pipeline. Empty once the process has ended.
+    /// The process's threads: the control lane, and then one for each pipeline. It is empty once the process has ended.
     runners: Vec<Option<Runner>>,
     paused: bool,
-    /// It was paused with output that it had yet to write.
+    /// Whether the process was paused in mid-turn, so that the frames which it has sent are held until it resumes.
     output_held: bool,
 }
 
@@ -110,13 +113,13 @@ struct Site {
     powered: bool,
 }
 
-/// What a step of the world came to.
+/// The result of [`World::step`].
 pub enum Step {
-    /// Nothing more is due by the time asked for, which has now come.
+    /// No event was due, and the time has advanced to the limit.
     Idle,
-    /// Something moved.
+    /// An event was processed.
     Busy,
-    /// A process ended by its own spec.
+    /// A process exited of its own accord.
     Exited(ProcessId, Exit),
 }
 
@@ -125,7 +128,7 @@ pub struct World {
     sites: Vec<Site>,
     processes: Vec<Process>,
     world_handle: WorldHandle,
-    /// Turns taken so far.
+    /// The total number of turns that all threads have taken.
     pub turns: u64,
 }
 
@@ -199,7 +202,7 @@ impl World {
         self.is_alive(process) && !self.processes[process].paused
     }
 
-    /// Whether each of two sites hears the other.
+    /// Whether frames can pass between the two sites in both directions.
     pub fn connected(&self, a: SiteId, b: SiteId) -> bool {
         !self.net.cuts.iter().any(|cut| *cut == (a, b) || *cut == (b, a))
     }
@@ -214,7 +217,8 @@ impl World {
         self.net.sent.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
-    /// For one end of a link: whether it dialled, the lane that was dialled, and the name at the other end.
+    /// Describes one end of a link: whether this end dialled, the lane that was dialled, and the name of the process at
+    /// the other end.
     pub fn link(&self, link: LinkId) -> (bool, Lane, &str) {
         let pipe = &self.net.pipes[pipe_of(link)];
         let dialled = || pipe.dialling.as_ref().map_or("", |endpoint| &endpoint.name);
@@ -222,7 +226,7 @@ impl World {
         (link.0 & 1 == 0, self.net.lane_dialled(link), peer)
     }
 
-    /// Does the next thing that is due by `until`.
+    /// Processes the next event, if it is due by `until`.
     pub fn step(&mut self, until: Nanos) -> Step {
         for (process, mail) in self.world_handle.mail.take() {
             let thread = Thread { process, lane: Lane::Control };
@@ -259,12 +263,12 @@ impl World {
         self.wake(thread, self.net.now);
     }
 
-    /// Gives a thread a turn a little after `at`, unless it has an earlier one coming.
+    /// Schedules a turn for `thread` at a random delay after `at`, unless it already has an earlier one.
     fn wake(&mut self, thread: Thread, at: Nanos) {
         if self.runner(thread).is_some_and(|runner| at < runner.wake) {
             let at = at.max(self.net.now) + self.net.delay();
             let runner = self.runner(thread).expect("just seen");
-            // A thread that has work and has not been scheduled is not hurried by more work.
+            // Keep a turn that is already scheduled sooner than the new, delayed time.
             if at < runner.wake {
                 runner.wake = at;
                 self.net.plan(at, Due::Turn(thread));
@@ -307,7 +311,8 @@ impl World {
         }
     }
 
-    /// Finds who takes a dial. If nobody does, it fails or stays stuck.
+    /// Tries to connect the dial on pipe `index`, and returns the thread that accepts it. If none does, the dial is
+    /// refused, or stays stuck while its target is unreachable.
     fn answer_dial(&mut self, index: usize) -> Option<Thread> {
         let pipe = &self.net.pipes[index];
         let (endpoint, dialler) = (pipe.dialling.as_ref()?, &self.processes[pipe.from.process]);
@@ -347,9 +352,10 @@ impl World {
         let _speaker = crate::trace::speaking(name, thread.lane);
         let clock = self.sites[*site].clock;
         let now = clock.read(self.net.now);
-        let mut io = Wires { net: &mut self.net, thread, identity };
+        let mut io = SimulatedIo { net: &mut self.net, thread, identity };
         if std::mem::replace(&mut runner.started, true) {
-            // A real thread reads its links one after another, in no particular order, and may leave some for later.
+            // A real thread reads its links in no particular order, and may leave some for its next turn. So shuffle
+            // the inbox by pipe, and sometimes take only part of it.
             let mut taken = runner.inbox.len();
             if taken > 1 {
                 let salt = io.net.random.random::<u64>() | 1;

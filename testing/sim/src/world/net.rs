@@ -1,4 +1,5 @@
-//! Links and mailboxes: ordered pipes that delay, stall and lose their tails, but never reorder.
+//! The simulated network. Links and mailboxes are made of pipes, which can delay frames, stall, and drop their last
+//! frames, but never reorder them.
 
 use super::{Arrival, Due, ProcessId, SiteId, Thread};
 use fatewire_check::record::Nanos;
@@ -12,32 +13,32 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 /// How long the real driver waits for a handshake.
 const DIAL_TIMEOUT: Nanos = 5_000_000_000;
 
-/// How long things take.
+/// The distribution of delays in the network and the scheduler.
 #[derive(Clone, Copy, Debug)]
 pub struct Latency {
-    /// The usual time from one thread to another.
+    /// The longest normal delay for a frame to reach another thread, or for a thread to wake.
     pub hop: Nanos,
-    /// The chance that a hop, or a thread's waking, takes far longer.
+    /// The probability that a delay is drawn up to `stall` instead.
     pub stall_chance: f64,
-    /// The longest such stall.
+    /// The longest delay in a stall.
     pub stall: Nanos,
 }
 
 impl Latency {
-    /// A quiet loopback.
+    /// The delays of loopback on an idle host.
     pub const CALM: Self = Self { hop: 40_000, stall_chance: 0.0, stall: 1 };
 }
 
-/// One direction of a link, or one lane's mail to another. A link's two pipes differ in the last bit of their index,
-/// and the [`LinkId`] of an end is the index of the pipe that it sends into.
+/// One direction of a link, or the mail from one lane to another. The two pipes of a link have indexes that differ only
+/// in the lowest bit. The [`LinkId`] of each end is the index of the pipe that it sends into.
 pub(super) struct Pipe {
     pub from: Thread,
-    /// For a dial, none until it has been answered.
+    /// The receiver, or `None` while a dial has not been accepted.
     pub to: Option<Thread>,
     pub queue: VecDeque<(Nanos, Arrival)>,
-    /// The sender has closed its end, or been told that the link is over.
+    /// Whether the sender has closed its end, or has been told that the link closed.
     pub ended: bool,
-    /// Nothing more gets in.
+    /// Whether the pipe drops everything that is pushed into it from now on.
     pub severed: bool,
     pub local: bool,
     pub dialling: Option<Box<Endpoint>>,
@@ -56,17 +57,18 @@ pub(super) struct Net {
     pub latency: Latency,
     pub agenda: BinaryHeap<Reverse<(Nanos, Due)>>,
     pub pipes: Vec<Pipe>,
-    /// Pipes whose first packet could not get through.
+    /// The pipes whose next frame could not be delivered, because of a fault.
     pub stuck: Vec<usize>,
-    /// Directed pairs of sites, once for each fault that cuts them.
+    /// The directed pairs of sites that are cut. A pair appears once for each fault that cuts it.
     pub cuts: Vec<(SiteId, SiteId)>,
     /// Directed pairs of sites, each with the time that a fault adds to every frame between them.
     pub delays: Vec<(SiteId, SiteId, Nanos)>,
     /// The site of each process.
     pub sites: Vec<SiteId>,
-    /// How much longer a link that was stuck waits than a dial does.
+    /// The extra time for which an established link stays stuck after a fault is lifted. It models TCP's back-off, and
+    /// does not apply to dials.
     pub back_off: Nanos,
-    /// Filled only while somebody watches.
+    /// Copies of the frames sent, kept only while [`World::watch`](super::World::watch) is on.
     pub sent: Option<Vec<Sent>>,
     mailboxes: BTreeMap<(Thread, Thread), usize>,
 }
@@ -93,7 +95,7 @@ impl Net {
         self.agenda.push(Reverse((at, due)));
     }
 
-    /// The time for one hop or one waking.
+    /// Draws a random delay for one frame or one wake-up.
     pub fn delay(&mut self) -> Nanos {
         let Latency { hop, stall_chance, stall } = self.latency;
         let longest = if self.random.random_bool(stall_chance) { stall } else { hop };
@@ -108,7 +110,8 @@ impl Net {
         self.pipes.len() - 2
     }
 
-    /// What slow links add to a frame in this pipe. A dial that has yet to be answered is not slowed.
+    /// The delay that slow-link faults add to a frame in pipe `index`. A dial that has not been accepted yet is not
+    /// delayed.
     fn added_delay(&self, index: usize) -> Nanos {
         let pipe = &self.pipes[index];
         let Some(to) = pipe.to.filter(|_| !pipe.local && !self.delays.is_empty()) else { return 0 };
@@ -157,13 +160,14 @@ impl Net {
         self.hang_up(index, false);
     }
 
-    /// Tells the receiver of a pipe, after what is in it, that the link is over.
+    /// Tells the pipe's receiver that the link has closed, after the frames that are already in the pipe.
     pub fn hang_up(&mut self, index: usize, refused: bool) {
         self.push(index, Arrival::Closed { link: link_of(index ^ 1), refused });
         self.pipes[index].severed = true;
     }
 
-    /// Drops some of the last frames in a pipe, and makes it ready for a hang-up.
+    /// Drops a random number of the last frames in a pipe, or all of them if `all` is true. The dropped frames may
+    /// include a close, so the pipe then accepts a new [`Net::hang_up`].
     pub fn lose_tail(&mut self, index: usize, all: bool) {
         let pipe = &mut self.pipes[index];
         let keep = if all { 0 } else { self.random.random_range(0..=pipe.queue.len()) };
@@ -179,7 +183,7 @@ impl Net {
         self.push(index, Arrival::Mail(mail));
     }
 
-    /// Lets stuck pipes try again, as a retransmission would.
+    /// Schedules another delivery for each stuck pipe within the given time, as a retransmission would.
     pub fn retry_stuck(&mut self, within: Nanos) {
         for index in std::mem::take(&mut self.stuck) {
             let back_off = if self.pipes[index].to.is_some() { self.back_off } else { 0 };
@@ -188,7 +192,7 @@ impl Net {
         }
     }
 
-    /// The lane that was dialled.
+    /// Returns the lane to which `link` was dialled.
     pub fn lane_dialled(&self, link: LinkId) -> Lane {
         let dialler = &self.pipes[pipe_of(link) & !1];
         dialler.dialling.as_ref().map_or(Lane::Control, |endpoint| endpoint.lane)

@@ -1,4 +1,4 @@
-//! How a [`Machine`] of any type becomes a thread of a simulated process.
+//! Adapts a [`Machine`] of any type to run as a thread of a simulated process.
 
 use super::net::Net;
 use super::{Arrival, Thread};
@@ -10,15 +10,15 @@ use std::rc::Rc;
 
 /// A machine with its type erased.
 pub trait Program {
-    /// Takes one thing that has arrived.
-    fn handle(&mut self, now: Time, arrival: Arrival, io: &mut Wires<'_>);
+    /// See [`Machine::handle`].
+    fn handle(&mut self, now: Time, arrival: Arrival, io: &mut SimulatedIo<'_>);
     /// See [`Machine::tick`].
-    fn tick(&mut self, now: Time, io: &mut Wires<'_>) -> Time;
+    fn tick(&mut self, now: Time, io: &mut SimulatedIo<'_>) -> Time;
     /// See [`Machine::exit`].
     fn exit(&self) -> Option<Exit>;
 }
 
-/// A machine that the simulator's checks and scenarios can reach between turns.
+/// A shared pointer, through which the simulator's checks and scenarios can inspect a machine between its turns.
 pub type Shared<M> = Rc<RefCell<M>>;
 
 pub fn share<M>(machine: M) -> Shared<M> {
@@ -26,7 +26,7 @@ pub fn share<M>(machine: M) -> Shared<M> {
 }
 
 impl<M: Machine<Mail: 'static>> Program for Shared<M> {
-    fn handle(&mut self, now: Time, arrival: Arrival, io: &mut Wires<'_>) {
+    fn handle(&mut self, now: Time, arrival: Arrival, io: &mut SimulatedIo<'_>) {
         let mut take = |event: Event<'_, M::Mail>| self.borrow_mut().handle(now, event, io);
         match arrival {
             Arrival::Accepted(link, identity) => take(Event::Accepted(link, identity)),
@@ -36,7 +36,7 @@ impl<M: Machine<Mail: 'static>> Program for Shared<M> {
         }
     }
 
-    fn tick(&mut self, now: Time, io: &mut Wires<'_>) -> Time {
+    fn tick(&mut self, now: Time, io: &mut SimulatedIo<'_>) -> Time {
         self.borrow_mut().tick(now, io)
     }
 
@@ -45,14 +45,14 @@ impl<M: Machine<Mail: 'static>> Program for Shared<M> {
     }
 }
 
-/// One thread's [`Io`].
-pub struct Wires<'a> {
+/// The [`Io`] of one simulated thread.
+pub struct SimulatedIo<'a> {
     pub(super) net: &'a mut Net,
     pub(super) thread: Thread,
     pub(super) identity: &'a Shared<Identity>,
 }
 
-impl<Mail: Any> Io<Mail> for Wires<'_> {
+impl<Mail: Any> Io<Mail> for SimulatedIo<'_> {
     fn dial(&mut self, to: &Endpoint) -> LinkId {
         self.net.dial(self.thread, to, self.identity.borrow().clone())
     }
@@ -61,7 +61,8 @@ impl<Mail: Any> Io<Mail> for Wires<'_> {
         self.net.send(self.thread, link, [head, body].concat());
     }
 
-    /// Simulated traffic is too light to fill a link, so one link in seven always seems full.
+    /// Simulated traffic is too light to fill a link. To exercise the code for full links, one link in seven always
+    /// reports that it is full.
     fn queued(&self, link: LinkId) -> usize {
         if link.0.is_multiple_of(7) { usize::MAX } else { 0 }
     }

@@ -1,12 +1,13 @@
-//! Two regions that are in use share a pipeline and its blades, and the rack parts them.
+//! Scenarios in which two busy regions share a pipeline and its blades, and the balancer separates them.
 
 use fatewire_check::oracle::Class;
 use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND, Shape, TaskSpec};
 use fatewire_wire::view::GroupRow;
 
-/// Regions take the two pipelines in turn, so the first and the third meet.
+/// Builds a rack with three regions. Regions are assigned to the two pipelines in turn, so the first and the third
+/// share one.
 fn crowded(seed: u64) -> Rig {
-    let mut rig = Rig::new(Shape { memory: 4, touchy: true, ..Shape::default() }, seed);
+    let mut rig = Rig::new(Shape { memory: 4, eager_balancing: true, ..Shape::default() }, seed);
     let regions = [(); 3].map(|()| rig.create(Class::MIRRORED, (0..8).collect(), |_| {}).unwrap());
     for (processor, region) in [("proc0", regions[0]), ("proc1", regions[2])] {
         rig.start_task(TaskSpec { trickle: Some(5 * MILLISECOND), ..TaskSpec::on(rig.part(processor), &[region]) });

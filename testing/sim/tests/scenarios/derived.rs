@@ -1,4 +1,5 @@
-//! Output that a finished job built on unfinished work. `t0` is the writer that still runs.
+//! Scenarios of derived output, which a finished job computed from a region whose writer is still running. That writer
+//! is `t0`.
 
 use crate::scene::{Scene, play_on};
 use fatewire_check::oracle::Class;
@@ -30,14 +31,14 @@ fn finish(it: &mut Scene, task: TaskIndex) {
     it.rig.require("a clean end", |rig| rig.task(task).closed.end != NEVER);
 }
 
-/// A new region that is derived from `source`.
+/// Runs a job to completion, and returns its output: a new region that is derived from `source`.
 fn derive(it: &mut Scene, source: RegionIndex) -> RegionIndex {
     let (job, output) = copy(it, source);
     finish(it, job);
     output
 }
 
-/// Crashes a task, and says which of these regions are broken afterwards.
+/// Crashes `task`, and returns whether each of `regions` is broken afterwards.
 fn crash<const N: usize>(it: &mut Scene, task: TaskIndex, regions: [RegionIndex; N]) -> [bool; N] {
     it.rig.crash_task(task);
     it.rig.run_for(3 * SECOND);
@@ -88,7 +89,9 @@ fn a_job_s_outputs_are_not_derived_from_each_other() {
         let [binary, log] = [(); 2].map(|()| it.rig.create(Class::TAINTED, vec![0], |_| {}).unwrap());
         let [job, logger] = [(); 2].map(|()| it.rig.start_task(TaskSpec::on(it.p1, &[it.region, binary, log])));
         it.complete(job, Read, 0);
-        [binary, log].into_iter().for_each(|output| it.rig.request(job, Write, output, 0));
+        for output in [binary, log] {
+            it.rig.request(job, Write, output, 0);
+        }
         it.answered(job);
         finish(it, job);
         it.rig.request(logger, Write, log, 0);
@@ -161,7 +164,7 @@ fn a_new_switch_surveys_only_once_the_job_s_processor_has_said_what_it_read() {
 fn an_error_taints_only_where_the_class_says_so() {
     for (class, status, taints) in [(Class::TAINTED, 2, true), (Class::TAINTED, 0, false), (Class::PROCESS, 2, false)] {
         play(|it| {
-            let job = it.visitor(TaskSpec { class, ..TaskSpec::on(it.p1, &[it.region]) }, Write, 1);
+            let job = it.run_extra_task(TaskSpec { class, ..TaskSpec::on(it.p1, &[it.region]) }, Write, 1);
             it.rig.exit_task(job, status);
             it.rig.run_for(SECOND);
             assert_eq!(it.rig.remedy(it.region).is_some(), taints);
@@ -178,7 +181,7 @@ fn output_that_was_untainted_is_no_longer_derived() {
             it.rig.command(Command::Untaint(it.rig.region_name(region))).unwrap();
         }
         it.rig.run_for(20 * MILLISECOND);
-        let writer = it.visitor(TaskSpec::on(it.p0, &[it.region]), Write, 0);
+        let writer = it.run_extra_task(TaskSpec::on(it.p0, &[it.region]), Write, 0);
         assert_eq!(crash(it, writer, [it.region, output]), [true, false]);
     });
 }

@@ -1,4 +1,5 @@
-//! The switch changes: retries, levelling, leases and the old switch epoch.
+//! Scenarios in which the standby switch takes over. They cover resent requests, replicas that must catch up, leases,
+//! and the fencing of the old switch.
 
 use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
@@ -113,7 +114,8 @@ fn the_old_switch_s_late_proposal_is_refused() {
     play(|it| {
         let late = it.fault(Fault::Cut(vec![it.s0], it.controllers()));
         it.delay(it.s0, it.b);
-        // A reset spares some links, so it may take a few to hit the one that carries heartbeats.
+        // A reset breaks each link only with some probability, so several may be needed to hit the one that carries
+        // heartbeats.
         let proposed = (0..20).any(|_| {
             it.fault(Fault::Reset(it.s0, it.b));
             it.rig.run_until_sent(5 * MILLISECOND, "Declare").is_some()
@@ -152,7 +154,9 @@ fn a_replica_passes_on_a_tail_that_it_was_itself_given() {
         it.until("Adopt");
         it.delay(it.s1, it.c);
         it.until("Done");
-        [slow, crash].iter().for_each(|fault| it.lift(fault));
+        for fault in &[slow, crash] {
+            it.lift(fault);
+        }
         it.fault(Fault::Crash(it.a));
         it.fail_over();
     });

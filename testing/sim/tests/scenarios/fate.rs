@@ -1,4 +1,5 @@
-//! Domains across takeovers and controller faults, and the incidents that random storms first found.
+//! Scenarios of failure domains during takeovers and controller faults, and regression tests for bugs that random
+//! storms found.
 
 use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
@@ -12,7 +13,7 @@ fn process(it: &Scene) -> TaskSpec {
 #[test]
 fn a_read_is_still_an_edge_after_a_failover() {
     play(|it| {
-        let (reader, idler) = (it.visitor(process(it), Read, 0), it.rig.start_task(process(it)));
+        let (reader, idler) = (it.run_extra_task(process(it), Read, 0), it.rig.start_task(process(it)));
         it.fail_over();
         it.fault(Fault::Crash(it.a));
         it.rig.run_for(SECOND);
@@ -34,7 +35,9 @@ fn a_write_still_taints_when_its_processor_dies_with_the_switch() {
 #[test]
 fn a_reader_taints_nothing_when_its_processor_the_switch_and_one_mirror_die_together() {
     play_on(Class::TAINTED, false, |it| {
-        [it.p0, it.a, it.s0].into_iter().for_each(|part| _ = it.fault(Fault::Crash(part)));
+        for part in [it.p0, it.a, it.s0] {
+            it.fault(Fault::Crash(part));
+        }
         it.await_death(it.p0);
         it.rig.run_for(SECOND);
         assert!(!it.has_failed(it.t1));
@@ -48,7 +51,7 @@ fn the_switch_or_the_leader_may_die_or_pause_at_each_step_from_hold_to_notice() 
             [Fault::Crash, Fault::Pause].into_iter().flat_map(|fault| [(fault, true), (fault, false)])
         {
             play(|it| {
-                let victim = it.visitor(process(it), Write, 0);
+                let victim = it.run_extra_task(process(it), Write, 0);
                 it.rig.burst(50);
                 it.fault(Fault::Crash(it.a));
                 it.until(step);
@@ -63,7 +66,7 @@ fn the_switch_or_the_leader_may_die_or_pause_at_each_step_from_hold_to_notice() 
 #[test]
 fn a_program_on_a_cut_off_processor_is_frozen_before_it_is_declared_dead() {
     play(|it| {
-        let program = it.visitor(TaskSpec { program: true, ..process(it) }, Read, 0);
+        let program = it.run_extra_task(TaskSpec { program: true, ..process(it) }, Read, 0);
         it.rig.run_for(200 * MILLISECOND);
         it.fault(Fault::Split(vec![it.p1], [it.controllers(), vec![it.s0]].concat()));
         it.fault(Fault::Crash(it.a));
@@ -84,7 +87,7 @@ fn processors_hear_of_a_takeover_after_the_controller_lost_power() {
     });
 }
 
-/// Runs until a declaration has been proposed, and keeps it from the controller.
+/// Runs until the switch has proposed a declaration, and keeps the proposal from reaching the controller.
 fn hold_up_the_proposal(it: &mut Scene) {
     it.until("Declare");
     it.fault(Fault::Cut(vec![it.s0], it.controllers()));
@@ -111,7 +114,7 @@ fn a_first_touch_waits_while_the_region_s_fate_is_open() {
 #[test]
 fn a_proposed_hold_stays_although_the_suspect_comes_back() {
     play(|it| {
-        let victim = it.visitor(process(it), Read, 0);
+        let victim = it.run_extra_task(process(it), Read, 0);
         let pause = it.fault(Fault::Pause(it.a));
         hold_up_the_proposal(it);
         it.lift(&pause);
@@ -124,7 +127,7 @@ fn a_proposed_hold_stays_although_the_suspect_comes_back() {
 fn a_task_that_has_been_declared_dead_cannot_write_while_the_news_is_on_its_way() {
     play(|it| {
         let mate = |it: &Scene| TaskSpec { group: Some("pair".into()), ..TaskSpec::on(it.p1, &[it.region]) };
-        let [first, second] = [(); 2].map(|()| it.visitor(mate(it), Read, 0));
+        let [first, second] = [(); 2].map(|()| it.run_extra_task(mate(it), Read, 0));
         it.rig.crash_task(first);
         it.until("Declare");
         it.fault(Fault::Cut(it.controllers(), vec![it.s0, it.p1]));
@@ -137,7 +140,7 @@ fn a_task_that_has_been_declared_dead_cannot_write_while_the_news_is_on_its_way(
 #[test]
 fn an_edge_that_untaint_dropped_does_not_come_back_with_a_failover() {
     play_on(Class::TAINTED, false, |it| {
-        let writer = it.visitor(TaskSpec { class: Class::INDEPENDENT, ..process(it) }, Write, 0);
+        let writer = it.run_extra_task(TaskSpec { class: Class::INDEPENDENT, ..process(it) }, Write, 0);
         it.complete(it.t0, Write, 0);
         it.rig.crash_task(it.t0);
         it.rig.run_for(100 * MILLISECOND);
@@ -152,7 +155,7 @@ fn an_edge_that_untaint_dropped_does_not_come_back_with_a_failover() {
 #[test]
 fn a_new_switch_waits_out_the_lease_that_the_old_one_gave_a_program() {
     play(|it| {
-        it.visitor(TaskSpec { program: true, ..process(it) }, Read, 0);
+        it.run_extra_task(TaskSpec { program: true, ..process(it) }, Read, 0);
         it.rig.run_for(200 * MILLISECOND);
         it.fault(Fault::Pause(it.p1));
         it.fault(Fault::DeclareDead(it.p1));
@@ -182,7 +185,7 @@ fn an_answer_from_the_old_switch_is_not_handed_over_once_the_touches_have_been_r
 #[test]
 fn an_answer_that_was_on_its_way_when_the_hold_came_is_not_handed_over() {
     play(|it| {
-        let victim = it.visitor(process(it), Read, 0);
+        let victim = it.run_extra_task(process(it), Read, 0);
         it.rig.request(victim, Write, it.region, 0);
         it.until("Reply");
         let pause = it.fault(Fault::PauseTask(victim));
@@ -197,13 +200,15 @@ fn an_answer_that_was_on_its_way_when_the_hold_came_is_not_handed_over() {
 #[test]
 fn a_program_that_never_confirms_its_hold_freezes_no_neighbour() {
     play(|it| {
-        let laggard = it.visitor(TaskSpec { program: true, ..process(it) }, Read, 0);
+        let laggard = it.run_extra_task(TaskSpec { program: true, ..process(it) }, Read, 0);
         let neighbour = it.rig.start_task(TaskSpec { program: true, ..TaskSpec::on(it.p1, &[]) });
         it.rig.run_for(200 * MILLISECOND);
         it.fault(Fault::PauseTask(laggard));
         it.fault(Fault::Crash(it.a));
-        // With no controller to declare anything, the hold lasts.
-        it.controllers().into_iter().for_each(|replica| _ = it.fault(Fault::Pause(replica)));
+        // Pause the controller, so that no declaration commits and the hold stays in place.
+        for replica in it.controllers() {
+            it.fault(Fault::Pause(replica));
+        }
         it.rig.run_for(2 * SECOND);
         assert!(it.rig.run_until(20 * MILLISECOND, |rig| rig.program_runs(neighbour)), "the neighbour is frozen");
         assert!(!it.rig.program_runs(laggard));
@@ -218,10 +223,14 @@ fn a_stream_of_programs_that_never_confirm_does_not_put_off_a_declaration() {
             [false, true].map(spec).map(|spec| it.rig.start_task(spec))
         });
         it.rig.run_for(200 * MILLISECOND);
-        pairs.iter().for_each(|[_, laggard]| _ = it.fault(Fault::PauseTask(*laggard)));
+        for [_, laggard] in &pairs {
+            it.fault(Fault::PauseTask(*laggard));
+        }
         for (nth, [mate, _]) in pairs.into_iter().enumerate() {
             it.rig.crash_task(mate);
-            (nth == 1).then(|| it.fault(Fault::Crash(it.c)));
+            if nth == 1 {
+                it.fault(Fault::Crash(it.c));
+            }
             it.rig.run_for(200 * MILLISECOND);
         }
         assert!(it.is_dead(it.c));
@@ -231,7 +240,9 @@ fn a_stream_of_programs_that_never_confirm_does_not_put_off_a_declaration() {
 #[test]
 fn survivors_do_not_go_on_when_the_declaration_is_refused() {
     play(|it| {
-        it.controllers().into_iter().for_each(|replica| _ = it.fault(Fault::Pause(replica)));
+        for replica in it.controllers() {
+            it.fault(Fault::Pause(replica));
+        }
         it.fault(Fault::Crash(it.a));
         it.stuck(it.t0, Write, 0);
         it.rig.run_for(5 * SECOND);
@@ -243,11 +254,12 @@ fn survivors_do_not_go_on_when_the_declaration_is_refused() {
 fn a_part_that_sleeps_on_a_core_that_is_away_is_not_dead() {
     for sleeper in [|it: &Scene| it.p0, |it: &Scene| it.a, |it: &Scene| it.s0] {
         play(|it| {
-            it.rig.set_core_away(true);
+            it.rig.set_core_stalled(true);
             let pause = it.fault(Fault::Pause(sleeper(it)));
-            // A pipeline that still runs gives a blade's lane five seconds. On one host it would share the lost core.
+            // Stay below five seconds, after which a running pipeline reports the blade's lane as dead. On a real host
+            // that pipeline would be stalled on the same core.
             it.rig.run_for(4 * SECOND);
-            it.rig.set_core_away(false);
+            it.rig.set_core_stalled(false);
             it.lift(&pause);
             it.rig.run_for(2 * SECOND);
             assert!(!it.is_dead(sleeper(it)));
@@ -259,7 +271,7 @@ fn a_part_that_sleeps_on_a_core_that_is_away_is_not_dead() {
 #[test]
 fn a_core_that_never_comes_back_hides_no_death_for_good() {
     play(|it| {
-        it.rig.set_core_away(true);
+        it.rig.set_core_stalled(true);
         for part in [it.p0, it.a] {
             it.fault(Fault::Pause(part));
             assert!(it.rig.run_until(12 * SECOND, |rig| rig.has_died(part)));

@@ -1,4 +1,4 @@
-//! A greedy tenant gets a bounded share of a processor blade, and its neighbours are served.
+//! Checks that a greedy tenant gets only a bounded share of a processor blade, and that other tenants are still served.
 
 use crate::scene::play;
 use fatewire_sim::{Fault, MILLISECOND, TaskSpec, Verb};

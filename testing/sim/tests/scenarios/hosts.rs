@@ -1,4 +1,5 @@
-//! Whole hosts go away and come back. Each of two blade hosts has two memory blades and two storage blades.
+//! Scenarios in which whole hosts fail and return. Each of the two blade hosts has two memory blades and two storage
+//! blades.
 
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
@@ -6,14 +7,14 @@ use fatewire_sim::{Fault, Layout, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb}
 
 const PAGES: u64 = 80;
 
-/// A mirrored program that uses a region and a volume.
-struct Story {
+/// A rack with one `run` task of the class `mirrored`, which uses a region and a volume.
+struct Fixture {
     rig: Rig,
     task: TaskIndex,
     stores: [RegionIndex; 2],
 }
 
-impl Story {
+impl Fixture {
     fn new(seed: u64) -> Self {
         let shape = Shape { memory: 4, storage: 4, layout: Layout::Dedicated(2), ..Shape::default() };
         let mut rig = Rig::new(shape, seed);
@@ -31,7 +32,9 @@ impl Story {
     fn use_everything(&mut self) {
         for store in self.stores {
             for verb in [Verb::Read, Verb::Write] {
-                (0..PAGES).for_each(|page| self.rig.request(self.task, verb, store, page));
+                for page in 0..PAGES {
+                    self.rig.request(self.task, verb, store, page);
+                }
             }
             self.rig.request(self.task, Verb::Flush, store, 0);
         }
@@ -39,7 +42,7 @@ impl Story {
         assert!(self.rig.task_was_served(self.task) && self.rig.task(self.task).noticed == NEVER);
     }
 
-    /// Keeps the second host away until all three groups have been rebuilt inside the first.
+    /// Keeps the second host down until all three groups have been rebuilt on the first.
     fn rebuild_on_one_host(&mut self, fault: fn(Vec<PartIndex>) -> Fault) {
         let away = fault(self.rig.host("blades1"));
         self.rig.inject(&away);
@@ -58,7 +61,7 @@ impl Story {
 #[test]
 fn one_host_s_absence_and_then_the_other_s_destruction_lose_nothing() {
     for (seed, fault) in (0..).zip([Fault::PowerLoss, Fault::Reboot, Fault::DisksLost]) {
-        let mut story = Story::new(seed);
+        let mut story = Fixture::new(seed);
         story.rebuild_on_one_host(fault);
         story.rig.run_for(60 * SECOND);
         let destroyed = Fault::DisksLost(story.rig.host("blades0"));
@@ -72,7 +75,7 @@ fn one_host_s_absence_and_then_the_other_s_destruction_lose_nothing() {
 #[test]
 fn a_move_to_another_host_outlives_a_second_fault_on_any_part_that_it_needs() {
     for (seed, victim) in (0..).zip(["mem0", "mem1", "mem2", "mem3", "disk0", "disk1", "disk2", "disk3", "switch0"]) {
-        let mut story = Story::new(seed);
+        let mut story = Fixture::new(seed);
         story.rebuild_on_one_host(Fault::PowerLoss);
         story.rig.run_until_sent(30 * SECOND, "Export").expect("a copy starts to move");
         let second = Fault::PowerLoss(vec![story.rig.part(victim)]);

@@ -1,4 +1,4 @@
-//! A replica that is silent or slow, and has not been declared dead.
+//! Scenarios in which a replica is silent or slow, but has not been declared dead.
 
 use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
@@ -22,7 +22,7 @@ fn reads_go_on_at_the_other_copy_while_writes_wait_for_the_declaration() {
             it.delay(it.s0, it.b);
             it.delay(it.s1, it.b);
             read_within(it, 60, it.t1, 1);
-            // Only the first read finds out that a copy is silent.
+            // Only the first read has to discover that a copy is silent. Later reads avoid that copy at once.
             read_within(it, 5, it.t1, 2);
             it.stuck(it.t0, Write, 0);
             it.rig.run_for(600 * MILLISECOND);
@@ -35,7 +35,7 @@ fn reads_go_on_at_the_other_copy_while_writes_wait_for_the_declaration() {
 #[test]
 fn a_write_that_comes_during_a_silence_holds_up_no_reader_of_its_page() {
     play(|it| {
-        let late = it.visitor(TaskSpec::on(it.p1, &[it.region]), Write, 1);
+        let late = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Write, 1);
         it.delay(it.s0, it.b);
         it.stuck(it.t0, Write, 0);
         it.rig.run_for(60 * MILLISECOND);
@@ -44,7 +44,7 @@ fn a_write_that_comes_during_a_silence_holds_up_no_reader_of_its_page() {
     });
 }
 
-/// The first fetch is sent before the write, and the second after it.
+/// The read's first fetch is sent before the write, and its second fetch after the write.
 #[test]
 fn a_read_that_is_sent_again_shows_no_write_that_one_copy_lacks() {
     play(|it| {

@@ -1,7 +1,7 @@
-//! Named incidents, and a sample of random storms.
+//! Scripted scenarios for the simulator, and a sample of its random storms.
 //!
-//! A scenario named in backquotes replays the shortest trace with which an exhaustive model of the page path broke
-//! when that rule was left out. Each ends with recovery and a check of every promise.
+//! Some scenarios replay the shortest counterexample that an exhaustive model of the page path found when one rule was
+//! left out. Every scenario ends with recovery and a check of every promise.
 
 mod balance;
 mod derived;

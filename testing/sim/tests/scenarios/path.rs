@@ -1,4 +1,4 @@
-//! One switch: mirroring, the read control page, broken links and fences.
+//! Scenarios of the page path under one switch: mirroring, reads that wait for earlier writes, broken links and fences.
 
 use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
@@ -36,13 +36,16 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
 #[test]
 fn a_dead_task_s_write_absorbs_no_later_one() {
     play(|it| {
-        // With only one copy silent, the later write would not be sequenced.
+        // Pause both copies. If only one were silent, the switch would hold back the later write instead of sequencing
+        // it.
         let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
         it.stuck(it.t0, Write, 0);
         it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
         it.stuck(it.t1, Write, 0);
-        slow.iter().for_each(|pause| it.lift(pause));
+        for pause in &slow {
+            it.lift(pause);
+        }
         it.answered(it.t1);
         it.complete(it.t1, Read, 0);
     });
@@ -51,15 +54,18 @@ fn a_dead_task_s_write_absorbs_no_later_one() {
 #[test]
 fn a_dead_task_s_discard_undoes_no_later_write() {
     play(|it| {
-        let late = it.visitor(TaskSpec::on(it.p1, &[it.region]), Read, 0);
-        // With only one copy silent, the later write would not be sequenced.
+        let late = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Read, 0);
+        // Pause both copies. If only one were silent, the switch would hold back the later write instead of sequencing
+        // it.
         let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
         it.stuck(it.t1, Write, 0);
         it.stuck(it.t0, Discard(1), 0);
         it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
         it.stuck(late, Write, 0);
-        slow.iter().for_each(|pause| it.lift(pause));
+        for pause in &slow {
+            it.lift(pause);
+        }
         it.answered(late);
         it.complete(late, Read, 0);
     });
@@ -152,16 +158,16 @@ fn a_dead_processor_s_queued_write_never_takes_effect() {
     }
 }
 
-/// The model leaves trimming out.
+/// The exhaustive model of the page path does not cover the sweeping of retry tables, so this test does.
 #[test]
 fn a_live_task_s_retry_record_outlasts_a_sweep_of_the_retry_table() {
     play(|it| {
         it.write_and_lose_the_answer();
-        // The pipeline goes idle, so that its next round of housekeeping comes after all of these.
+        // Let the pipeline go idle, so that its next round of housekeeping comes only after all the writes below.
         it.rig.run_for(SECOND);
         for _ in 0..40 {
-            let visitor = it.visitor(TaskSpec::on(it.p1, &[it.region]), Write, 1);
-            it.rig.close_task(visitor);
+            let extra_task = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Write, 1);
+            it.rig.close_task(extra_task);
         }
         it.until("Forget");
         it.overwrite_and_let_the_retry_in();
@@ -173,7 +179,8 @@ fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_lin
     for seconds in [4, 11, 15, 19] {
         play(|it| {
             it.complete(it.t0, Write, 0);
-            // A standby would take over when it hears the blades first, and all its links would be new.
+            // Remove the standby. It would hear the blades first and take over with new links, so no stale link would
+            // be tested.
             it.fault(Fault::Crash(it.s1));
             let split = it.fault(Fault::Split(vec![it.s0], vec![it.a, it.b]));
             it.stuck(it.t0, Write, 0);
@@ -183,7 +190,7 @@ fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_lin
             it.rig.set_back_off(0);
             it.rig.run_for(SECOND / 2);
             assert!(it.rig.task_idle(it.t0), "the write still waits, after a partition of {seconds} s");
-            // What the old links held arrives among later writes.
+            // The frames that were stuck in the old links arrive in between these later writes.
             for _ in 0..=2 * seconds {
                 it.complete(it.t1, Write, 0);
                 it.rig.run_for(SECOND / 2);
@@ -198,16 +205,18 @@ fn a_last_copy_outlives_a_partition_that_heals_within_its_grace_although_old_lin
 fn a_retry_is_refused_after_a_reset_and_a_survivor_s_new_write_is_not() {
     play_on(Class::INDEPENDENT, false, |it| {
         let survivor = TaskSpec { class: Class::INDEPENDENT, ..TaskSpec::on(it.p0, &[it.region]) };
-        it.t0 = it.visitor(survivor.clone(), Read, 0);
-        let idle = it.visitor(survivor.clone(), Read, 0);
+        it.t0 = it.run_extra_task(survivor.clone(), Read, 0);
+        let idle = it.run_extra_task(survivor.clone(), Read, 0);
         it.write_and_lose_the_answer();
         it.complete(it.t1, Read, 0);
         let crashes = [it.a, it.b].map(|blade| it.fault(Fault::Crash(blade)));
         it.rig.run_for(SECOND);
-        crashes.iter().for_each(|crash| it.lift(crash));
+        for crash in &crashes {
+            it.lift(crash);
+        }
         it.rig.run_for(SECOND);
         it.rig.command(it.rig.remedy(it.region).unwrap()).unwrap();
-        let reader = it.visitor(survivor, Read, 0);
+        let reader = it.run_extra_task(survivor, Read, 0);
         it.heal();
         it.answered(it.t0);
         it.complete(reader, Read, 0);

@@ -1,4 +1,4 @@
-//! C is built as a new copy while tasks write, and things go wrong at each step.
+//! Scenarios in which blade C is rebuilt as a new copy while tasks write, with a fault at each step of the rebuild.
 
 use crate::scene::{PAGES, Scene, play};
 use fatewire_check::oracle::Class;
@@ -6,16 +6,22 @@ use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex, TaskSpec};
 use fatewire_wire::command::NewRegion;
 
-/// The messages of a rebuild, after the one at which its rebuild target joins. Some come once for each chunk.
+/// The messages of a rebuild, in order, after the rebuild target has joined the group. `Patch` and `Import` occur once
+/// for each chunk.
 const STEPS: [&str; 8] = ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "Whole"];
 
-/// Fills the region, crashes B, and runs until C has been told to join and `steps` more have been taken.
+/// Fills the region and crashes B. Then runs until C has been told to join, and the first `steps` of [`STEPS`] have
+/// been sent.
 fn rebuild(it: &mut Scene, steps: usize) {
-    (0..PAGES).for_each(|page| it.rig.request(it.t1, Write, it.region, page));
+    for page in 0..PAGES {
+        it.rig.request(it.t1, Write, it.region, page);
+    }
     it.answered(it.t1);
     it.fault(Fault::Crash(it.b));
     it.until("Adopt");
-    STEPS[..steps].iter().for_each(|step| it.until(step));
+    for step in &STEPS[..steps] {
+        it.until(step);
+    }
 }
 
 fn at_each_step(script: impl Fn(&mut Scene)) {
@@ -27,7 +33,7 @@ fn at_each_step(script: impl Fn(&mut Scene)) {
     }
 }
 
-/// One of the two members is the source of a rebuild.
+/// Runs `script` twice, with A and B in each order, because either of them may be the source of the rebuild.
 fn with_either_lagging(script: impl Fn(&mut Scene, PartIndex, PartIndex)) {
     play(|it| script(it, it.a, it.b));
     play(|it| script(it, it.b, it.a));
@@ -79,7 +85,7 @@ fn a_write_from_before_the_mark_reaches_the_rebuild_target() {
     });
 }
 
-/// C becomes the only copy, and a new switch takes its retry records.
+/// Makes C the only copy and then fails over, so that the new switch depends on C's retry records.
 fn rely_on_the_rebuild_target(it: &mut Scene) {
     await_whole(it);
     it.fault(Fault::Crash(it.a));

@@ -1,14 +1,14 @@
-//! The cast of every scenario: a region on blades A and B, a spare C, and two tasks on two processors.
+//! The fixture for scripted scenarios: a region on blades A and B, an unused blade C, and two tasks on two processors.
 
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
 use fatewire_wire::view::PartKind;
 
-/// Each scenario runs once for each way to cast three blades as A, B and C.
-const CASTS: [[usize; 3]; 6] = [[0, 1, 2], [1, 0, 2], [0, 2, 1], [2, 0, 1], [1, 2, 0], [2, 1, 0]];
+/// Each scenario runs once for each assignment of the three blades to the roles A, B and C.
+const ROLE_ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [1, 0, 2], [0, 2, 1], [2, 0, 1], [1, 2, 0], [2, 1, 0]];
 
-/// Pages in the region, which are more than a rebuild copies at once.
+/// The number of pages in the region, which is more than a rebuild copies in one chunk.
 pub const PAGES: u64 = 80;
 
 pub struct Scene {
@@ -27,30 +27,32 @@ pub struct Scene {
     faults: Vec<Fault>,
 }
 
-/// Plays a script on a mirrored region.
+/// Runs `script` on a mirrored region. See [`play_on`].
 pub fn play(script: impl Fn(&mut Scene)) {
     play_on(Class::MIRRORED, false, script);
 }
 
-/// Plays a script on a region of any class, or on a volume.
+/// Runs `script` on a region of `class`, or on a volume if `durable` is true. Afterwards it lifts all faults, waits for
+/// recovery, and checks every promise.
 pub fn play_on(class: Class, durable: bool, script: impl Fn(&mut Scene)) {
     let _printing =
         std::env::var("FATEWIRE_TRACE").ok().map(|level| fatewire_sim::trace::print(level.parse().unwrap()));
-    for (seed, cast) in (0..).zip(CASTS) {
-        let mut scene = Scene::new(seed, cast, class, durable);
+    for (seed, roles) in (0..).zip(ROLE_ORDERS) {
+        let mut scene = Scene::new(seed, roles, class, durable);
         script(&mut scene);
         scene.heal();
         let tally = scene.rig.finish().tally;
-        assert_eq!(tally.broken(), [], "with cast {cast:?}:\n{tally}");
+        assert_eq!(tally.broken(), [], "with roles {roles:?}:\n{tally}");
     }
 }
 
 impl Scene {
-    fn new(seed: u64, cast: [usize; 3], class: Class, durable: bool) -> Self {
+    fn new(seed: u64, roles: [usize; 3], class: Class, durable: bool) -> Self {
         let mut rig = Rig::new(Shape { storage: if durable { 3 } else { 0 }, ..Shape::default() }, seed);
-        let [a, b, c] = cast.map(|index| format!("{}{index}", if durable { "disk" } else { "mem" }));
+        let [a, b, c] = roles.map(|index| format!("{}{index}", if durable { "disk" } else { "mem" }));
         let place = |spec: &mut fatewire_wire::command::NewRegion| {
-            (spec.durable, spec.on) = (durable, vec![a.clone(), b.clone()])
+            spec.durable = durable;
+            spec.on = vec![a.clone(), b.clone()];
         };
         let region = rig.create(class, (0..PAGES).collect(), place).unwrap();
         let [a, b, c, p0, p1] = [&a, &b, &c, "proc0", "proc1"].map(|name| rig.part(name));
@@ -58,8 +60,10 @@ impl Scene {
         let s1 = rig.parts(PartKind::Switch).into_iter().find(|switch| *switch != s0).unwrap();
         let [t0, t1] = [p0, p1].map(|processor| rig.start_task(TaskSpec::on(processor, &[region])));
         let mut scene = Self { rig, region, a, b, c, s0, s1, p0, p1, t0, t1, faults: Vec::new() };
-        // Both ports dial, so that a later cut holds frames and not a handshake.
-        [t0, t1].into_iter().for_each(|task| scene.complete(task, Verb::Read, 0));
+        // Make both ports connect now, so that a later cut holds back their requests and not a handshake.
+        for task in [t0, t1] {
+            scene.complete(task, Verb::Read, 0);
+        }
         scene.rig.run_for(200 * MILLISECOND);
         scene
     }
@@ -68,13 +72,13 @@ impl Scene {
         self.rig.parts(PartKind::Controller)
     }
 
-    /// Makes a request, and lets it get as far as it can.
+    /// Makes a request, and runs for long enough that it completes unless a fault blocks it.
     pub fn begin(&mut self, task: TaskIndex, verb: Verb, page: u64) {
         self.rig.request(task, verb, self.region, page);
         self.rig.run_for(2 * MILLISECOND);
     }
 
-    /// Makes a request that must not be answered yet.
+    /// Makes a request, and checks that it is not answered at once.
     #[track_caller]
     pub fn stuck(&mut self, task: TaskIndex, verb: Verb, page: u64) {
         self.begin(task, verb, page);
@@ -94,8 +98,8 @@ impl Scene {
         assert!(self.rig.task_lives(task), "t{task} has gone");
     }
 
-    /// Starts another task, and has it make one request.
-    pub fn visitor(&mut self, spec: TaskSpec, verb: Verb, page: u64) -> TaskIndex {
+    /// Starts another task, and waits while it makes one request.
+    pub fn run_extra_task(&mut self, spec: TaskSpec, verb: Verb, page: u64) -> TaskIndex {
         let task = self.rig.start_task(spec);
         self.complete(task, verb, page);
         task
@@ -112,7 +116,7 @@ impl Scene {
         self.faults.push_mut(fault).clone()
     }
 
-    /// Holds back what `from` sends to `to`. If `from` crashes meanwhile, that is lost.
+    /// Holds back the frames that `from` sends to `to`. They are lost if `from` crashes in the meantime.
     pub fn delay(&mut self, from: PartIndex, to: PartIndex) -> Fault {
         self.fault(Fault::Cut(vec![from], vec![to]))
     }
@@ -122,7 +126,9 @@ impl Scene {
     }
 
     pub fn heal(&mut self) {
-        std::mem::take(&mut self.faults).iter().for_each(|fault| self.rig.lift(fault));
+        for fault in std::mem::take(&mut self.faults) {
+            self.rig.lift(&fault);
+        }
     }
 
     /// Waits until the other switch has taken over from `old`, and the old lease is over.
@@ -155,7 +161,8 @@ impl Scene {
         self.rig.task(task).noticed != NEVER
     }
 
-    /// `t0` writes page 0 and will never get that answer. It sends nothing more until the scene heals.
+    /// Has `t0` write page 0, and loses the acknowledgement. `t0` stays paused, and so does not resend the write, until
+    /// [`Scene::heal`].
     pub fn write_and_lose_the_answer(&mut self) {
         let switch = self.rig.active_switch();
         let slow = self.delay(switch, self.p0);
@@ -165,9 +172,11 @@ impl Scene {
         self.lift(&slow);
     }
 
-    /// `t1` reads page 0 and overwrites it. Then `t0`'s write comes again, and must not show.
+    /// Has `t1` read and overwrite page 0, and then lets `t0` resend its write. The final read checks that the resent
+    /// write was not applied again.
     pub fn overwrite_and_let_the_retry_in(&mut self) {
-        [Verb::Read, Verb::Write].into_iter().for_each(|verb| self.complete(self.t1, verb, 0));
+        self.complete(self.t1, Verb::Read, 0);
+        self.complete(self.t1, Verb::Write, 0);
         self.heal();
         self.answered(self.t0);
         self.complete(self.t1, Verb::Read, 0);

@@ -1,4 +1,5 @@
-//! A switch's host is slow, silent, or cut off from only some others. Each switch shares its host with a replica.
+//! Scenarios in which a switch's host is slow, silent, or cut off from only some other hosts. Each switch shares its
+//! host with a controller replica.
 
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, Nanos, RegionIndex, TaskIndex};
@@ -6,22 +7,22 @@ use fatewire_sim::{Fault, Layout, MILLISECOND, PartIndex, Rig, SECOND, Shape, Ta
 use fatewire_wire::switch::{Answer, Question};
 use fatewire_wire::view::PartKind;
 
-/// A program on each of two processors, and one more on the first.
-struct Story {
+/// A rack with three `run` tasks: two on the first processor, and one on the second.
+struct Fixture {
     rig: Rig,
     region: RegionIndex,
     tasks: [TaskIndex; 3],
-    /// The hosts of the switch that is active at first, and of the standby.
+    /// The parts on the host of the initially active switch, and those on the standby's host.
     active: Vec<PartIndex>,
     standby: Vec<PartIndex>,
     faults: Vec<Fault>,
 }
 
-fn play(script: impl Fn(&mut Story)) {
+fn play(script: impl Fn(&mut Fixture)) {
     let _printing =
         std::env::var("FATEWIRE_TRACE").ok().map(|level| fatewire_sim::trace::print(level.parse().unwrap()));
     for seed in 0..6 {
-        let mut story = Story::new(seed);
+        let mut story = Fixture::new(seed);
         script(&mut story);
         story.heal();
         let tally = story.rig.finish().tally;
@@ -29,7 +30,7 @@ fn play(script: impl Fn(&mut Story)) {
     }
 }
 
-impl Story {
+impl Fixture {
     fn new(seed: u64) -> Self {
         let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), ..Shape::default() }, seed);
         let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
@@ -49,7 +50,9 @@ impl Story {
     }
 
     fn heal(&mut self) {
-        std::mem::take(&mut self.faults).iter().for_each(|fault| self.rig.lift(fault));
+        for fault in &std::mem::take(&mut self.faults) {
+            self.rig.lift(fault);
+        }
     }
 
     fn all_but(&self, host: &[PartIndex]) -> Vec<PartIndex> {
@@ -71,7 +74,9 @@ impl Story {
 
     #[track_caller]
     fn write_within(&mut self, tasks: &[TaskIndex], limit: Nanos) {
-        tasks.iter().for_each(|task| self.rig.request(*task, Verb::Write, self.region, 0));
+        for task in tasks {
+            self.rig.request(*task, Verb::Write, self.region, 0);
+        }
         assert!(self.rig.run_until(limit, |rig| tasks.iter().all(|task| rig.task_idle(*task))), "a write still waits");
         for task in tasks {
             assert!(self.rig.task_was_served(*task) && self.rig.task(*task).noticed == NEVER, "t{task} has failed");
@@ -83,7 +88,8 @@ impl Story {
         self.write_within(&self.tasks.clone(), limit);
     }
 
-    /// Lets the faults last, and checks that nobody has died and how often the switch has changed.
+    /// Runs with the faults in place. Then checks that no task or blade has died, and that there were exactly
+    /// `takeovers` takeovers.
     #[track_caller]
     fn settles_after(&mut self, takeovers: u32) {
         self.rig.run_for(12 * SECOND);
@@ -199,7 +205,7 @@ fn a_switch_that_still_hears_a_host_gives_way_only_to_save_a_part_of_it() {
 #[test]
 fn no_death_is_proposed_while_a_better_standby_waits_for_its_promotion() {
     play(|it| {
-        // The replicas still grant leases, and can commit nothing.
+        // Split the controller's replicas from each other. They still grant leases, but cannot commit anything.
         let replicas = it.rig.parts(PartKind::Controller);
         let no_commits = Fault::Split(replicas.clone(), replicas);
         it.rig.inject(&no_commits);
