@@ -56,7 +56,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     if args.check {
         return list(global, &steps);
     }
-    session.client.status(&[names.rack], false)?;
+    // This host knows only its own address and the controller replicas'. The other hosts gave theirs when they joined.
+    let joined = session.client.status(&session.config.racks(), false)?.parts;
+    for part in session.config.parts.iter_mut().filter(|part| part.advertise.is_unspecified()) {
+        if let Some(neighbour) = joined.iter().find(|it| it.host == part.host && it.epoch.0 > 0) {
+            part.advertise = neighbour.address.ip();
+        }
+    }
 
     fatewire_sys::inherit::withhold_descriptors()?;
     let start = |host: &String| Agent::start(&session.config, &session.credentials, host);

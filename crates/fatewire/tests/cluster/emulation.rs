@@ -159,7 +159,7 @@ fn a_cut_ends_with_its_agent_and_inject_says_so() {
 
 #[test]
 fn a_plan_reaches_the_parts_of_other_hosts_while_a_program_checks_its_memory() {
-    let hosts = [(); 3].map(|()| Cluster::unstarted("cluster"));
+    let hosts = [(); 4].map(|()| Cluster::unstarted("cluster"));
     let network = format!("127.{}.{}", rand::random_range(1..=254), rand::random::<u8>());
     let mut topology = "pipelines = 2\n".to_owned();
     let shares = ["processors = 1", "switches = 1, memory = 1", "switches = 1, memory = 1"];
@@ -168,6 +168,8 @@ fn a_plan_reaches_the_parts_of_other_hosts_while_a_program_checks_its_memory() {
             "[hosts.h{number}]\naddress = '{network}.{number}'\ncontrollers = ['ctl{number}']\nracks.0 = {{ {share} }}\n"
         );
     }
+    // The others cannot look up the address of a host that has no controller replica.
+    topology += &format!("[hosts.h4]\naddress = '{network}.4'\nracks.0 = {{ processors = 1 }}\n");
     let (a, file) = (&hosts[0], hosts[0].scratch("topology.toml"));
     std::fs::write(&file, topology).unwrap();
     let file = file.to_str().unwrap();
@@ -187,6 +189,7 @@ fn a_plan_reaches_the_parts_of_other_hosts_while_a_program_checks_its_memory() {
     cut.finish().refused("interrupted");
     assert!(declared(a).iter().all(|part| part.contains("switch")), "{:?}", declared(a));
 
+    inject(a, "0s pause h4-r0-proc0 for 10ms").finish().ok();
     let before = hosts[1].pid("h2-r0-mem0");
     let said = inject(a, "0s pause h3-r0-mem0 for 10ms\n20ms kill h2-r0-mem0 for 100ms").finish().ok();
     assert_eq!(said.lines().count(), 4, "{said}");

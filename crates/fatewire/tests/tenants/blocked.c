@@ -296,10 +296,13 @@ static const struct call { const char *name; void (*play)(int, int); int a, b; }
 };
 enum { CALLS = sizeof calls / sizeof *calls };
 
+static _Atomic int has_returned[CALLS];
+
 static void *play(void *number) {
     const struct call *call = &calls[(size_t)number];
     name = call->name;
     call->play(call->a, call->b);
+    has_returned[(size_t)number] = 1;
     ended++;
     return NULL;
 }
@@ -327,6 +330,9 @@ int main(int count, char **arguments) {
             int number = is_handled && round > 5 ? SIGUSR1 : (int[]){SIGUSR2, SIGCHLD, SIGWINCH}[round % 3];
             for (size_t i = 0; i < CALLS; i++) pthread_kill(threads[i], number);
             MUST(!kill(getpid(), SIGURG));
+            for (size_t i = 0; !is_handled && micros() > half_time + 90e6 && i < CALLS; i++) {
+                if (!has_returned[i]) WRONG("%s never returned", calls[i].name);
+            }
         }
     }
     for (size_t i = 0; i < CALLS; i++) MUST(!pthread_join(threads[i], NULL));
