@@ -4,7 +4,7 @@
 //! whatever has arrived to the inbox before it looks for what it wants.
 
 use crate::Error;
-use fatewire_port::Marks;
+use fatewire_port::Watermarks;
 use fatewire_port::control_page::{ControlPage, Doorbell, State};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
@@ -189,10 +189,10 @@ impl Session {
                         (Ok(Answer::Welcome(welcome)), None, Some(file)) => {
                             drop(self.control_page.set(ControlPage::open(file, &welcome.admission.maps)?));
                         }
-                        // If the marks cannot be mapped, the caller finds none and gives the volume back.
+                        // If the watermarks cannot be mapped, the caller finds none and gives the volume back.
                         (Ok(Answer::Attached(volume)), Some(control_page), Some(file)) => {
-                            if let Ok(marks) = Marks::open(file, volume.extents.len()) {
-                                control_page.keep_marks(volume.mapping, marks);
+                            if let Ok(watermarks) = Watermarks::open(file, volume.extents.len()) {
+                                control_page.keep_watermarks(volume.mapping, watermarks);
                             }
                         }
                         _ => {}

@@ -106,7 +106,7 @@ impl Task {
     /// Ends a mapping. The task no longer depends on that region, and can no longer taint it.
     pub fn unmap(&self, attachment: &Attachment) -> Result<(), Error> {
         self.session().call(Call::Unmap(attachment.mapping))?;
-        self.control_page().drop_marks(attachment.mapping);
+        self.control_page().drop_watermarks(attachment.mapping);
         Ok(())
     }
 
@@ -237,7 +237,7 @@ impl Task {
 
     fn attach(&self, call: Call) -> Result<Attachment, Error> {
         let Answer::Attached(attachment) = self.session().call(call)? else { return Err(garbled(self.session())) };
-        if attachment.durable && self.control_page().marks(attachment.mapping).is_none() {
+        if attachment.durable && self.control_page().watermarks(attachment.mapping).is_none() {
             self.unmap(&attachment)?;
             let text = format!(
                 "there is no room to map another volume: the tenant has its share on {}, or that blade or this \

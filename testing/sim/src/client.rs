@@ -7,7 +7,7 @@ use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{self, Action, Mapping, NEVER, Nanos, Outcome, RegionIndex, Span, TaskIndex};
 use fatewire_check::{Promise, stamp};
 use fatewire_port::control_page::{ControlPage, State};
-use fatewire_port::{Completion, Core, Error, Marks, Op, Options};
+use fatewire_port::{Completion, Core, Error, Op, Options, Watermarks};
 use fatewire_processor::{ClientId, Host, Local, Signal};
 use fatewire_wire::command::{Attachment, NewTask, Refusal, TaskKind};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
@@ -42,7 +42,7 @@ pub enum Verb {
 pub enum Order {
     Processor(FromProcessor, Option<ControlPage>),
     /// The answer to a call that mapped a volume.
-    Volume(Attachment, Marks),
+    Volume(Attachment, Watermarks),
     ProcessorGone,
     /// Makes this many random requests.
     Burst(u32),
@@ -61,7 +61,7 @@ pub enum Order {
 pub struct SimulatedHost {
     pub world_handle: WorldHandle,
     pub control_pages: BTreeMap<ClientId, ControlPage>,
-    pub marks: Option<Marks>,
+    pub watermarks: Option<Watermarks>,
 }
 
 /// Returns the id of one of a process's connections to its processor. Connection 0 has the same id as the process.
@@ -82,8 +82,8 @@ impl Host for SimulatedHost {
         Ok(self.control_pages.entry(client).insert_entry(ControlPage::on_heap(maps)).get().clone())
     }
 
-    fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
-        Ok(self.marks.insert(Marks::on_heap(extents)).clone())
+    fn new_watermarks(&mut self, _: ClientId, extents: usize) -> Result<Watermarks, String> {
+        Ok(self.watermarks.insert(Watermarks::on_heap(extents)).clone())
     }
 
     fn ticket(&self, _: TaskId) -> Vec<u8> {
@@ -95,8 +95,10 @@ impl Host for SimulatedHost {
     }
 
     fn send(&mut self, client: ClientId, message: FromProcessor) {
-        let order = match (message, self.marks.take()) {
-            (FromProcessor::Answer(Ok(Answer::Attached(volume))), Some(marks)) => Order::Volume(volume, marks),
+        let order = match (message, self.watermarks.take()) {
+            (FromProcessor::Answer(Ok(Answer::Attached(volume))), Some(watermarks)) => {
+                Order::Volume(volume, watermarks)
+            }
             (message, _) => Order::Processor(message, self.control_pages.remove(&client)),
         };
         self.world_handle.post(process_of(client), order);
@@ -150,9 +152,9 @@ pub struct Client {
     runs_until: Time,
     over: bool,
     /// When the client last asked for a mapping, and whether any such call has failed or been slow, so that a mapping
-    /// may have existed without its marks.
+    /// may have existed without its watermarks.
     mapping_since: Nanos,
-    unmarked: bool,
+    lacked_watermarks: bool,
 }
 
 impl Client {
@@ -174,7 +176,7 @@ impl Client {
             runs_until: Time(0),
             over: false,
             mapping_since: 0,
-            unmarked: false,
+            lacked_watermarks: false,
         };
         let task = client.setup.spec.clone();
         client.call(Asked::Open, Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task });
@@ -198,9 +200,9 @@ impl Client {
             && ops.any(|op| op.start >= since && op.outcome == Outcome::Done && within(op.page / 2))
     }
 
-    /// Whether one of the task's mappings may have been without marks for as long as a takeover lasts.
-    pub fn lacks_marks(&self) -> bool {
-        self.unmarked || self.is_mapping() && self.world_handle.now() > self.mapping_since + MAPPING_TIME
+    /// Whether one of the task's mappings may have been without watermarks for as long as a takeover lasts.
+    pub fn lacks_watermarks(&self) -> bool {
+        self.lacked_watermarks || self.is_mapping() && self.world_handle.now() > self.mapping_since + MAPPING_TIME
     }
 
     fn is_mapping(&self) -> bool {
@@ -238,7 +240,7 @@ impl Client {
     }
 
     fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, control_page: Option<ControlPage>) {
-        self.unmarked = self.lacks_marks() || self.is_mapping() && answer.is_err();
+        self.lacked_watermarks = self.lacks_watermarks() || self.is_mapping() && answer.is_err();
         match (self.asked.take().expect("one answer to each call"), answer) {
             (Asked::Open, Ok(Answer::Welcome(welcome))) => {
                 self.welcomed(now, *welcome, control_page.expect("with a control page"))
@@ -445,9 +447,9 @@ impl Machine for Client {
             Event::Mail(Order::Processor(FromProcessor::Answer(answer), control_page)) => {
                 self.answered(now, answer, control_page)
             }
-            Event::Mail(Order::Volume(volume, marks)) => {
+            Event::Mail(Order::Volume(volume, watermarks)) => {
                 if let Some((_, control_page)) = &self.port {
-                    control_page.keep_marks(volume.mapping, marks);
+                    control_page.keep_watermarks(volume.mapping, watermarks);
                 }
                 self.answered(now, Ok(Answer::Attached(volume)), None);
             }

@@ -98,7 +98,11 @@ impl Rig {
                 self.observer.served_degraded.insert(*group);
             }
             (Command::Resume { group, .. }, _) => {
-                self.cover(if condemns { "inquests that ended tasks" } else { "inquests that ended none" });
+                self.cover(if condemns {
+                    "watermark queries that ended tasks"
+                } else {
+                    "watermark queries that ended none"
+                });
                 let volume = self.observe_restart(*group, condemns, condemns);
                 self.history.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
             }
@@ -169,8 +173,8 @@ impl Rig {
         let may_go_back = !survivors.any(|(mapping, _)| used(mapping));
         let record = &mut self.history.borrow_mut().record;
         let mut users = record.tasks.iter().zip(&self.tasks).filter(|(it, _)| maps(it, volume));
-        let unknowable =
-            self.observer.unaccounted.contains_key(&id) || users.any(|(_, task)| task.client.borrow().lacks_marks());
+        let unknowable = self.observer.unaccounted.contains_key(&id)
+            || users.any(|(_, task)| task.client.borrow().lacks_watermarks());
         if may_go_back {
             record.regions[volume].rollbacks.push(Span::at(self.now()));
         }

@@ -4,7 +4,7 @@ use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{Layout, RACK, Rig};
-use fatewire_blade::{Blade, Keeper, Server, Will};
+use fatewire_blade::{Blade, ControlLane, Server, Will};
 use fatewire_check::record::Nanos;
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
@@ -214,7 +214,7 @@ impl Rig {
                 let host = SimulatedHost {
                     world_handle: self.world.world_handle(),
                     control_pages: Default::default(),
-                    marks: None,
+                    watermarks: None,
                 };
                 let processor = part.processor.insert(share(Processor::new(RACK, controllers, timing, join, host)));
                 (Box::new(processor.clone()), None)
@@ -234,9 +234,9 @@ impl Rig {
             PartKind::Memory | PartKind::Storage => {
                 let blade = Blade::new(part.disk.clone(), boot, std::mem::take(&mut part.will));
                 part.blade = Some(blade.clone());
-                let keeper = Keeper::new(blade.clone(), Uplink::new(RACK, controllers, timing, join));
+                let control_lane = ControlLane::new(blade.clone(), Uplink::new(RACK, controllers, timing, join));
                 let server = move |id| Box::new(share(Server::new(blade.clone(), id))) as Box<dyn Program>;
-                (Box::new(share(keeper)), Some(Box::new(server)))
+                (Box::new(share(control_lane)), Some(Box::new(server)))
             }
         };
         let identity = share(Identity::Part(name.clone()));

@@ -4,7 +4,7 @@
 use crate::consensus::Commit;
 use crate::world::{Sent, World};
 use fatewire_check::record::{Clock, Nanos};
-use fatewire_wire::blade::{Apply, Fetch, Fetched, Inbound, Mark, Outbound};
+use fatewire_wire::blade::{Apply, Fetch, Fetched, Inbound, Outbound, SeqPoint};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::{FromController, ToController};
 use fatewire_wire::page::{Greeting, Reply, Request};
@@ -119,14 +119,14 @@ fn write_frame(out: &mut Clipped, acceptor: &str, lane: Lane, dialled: bool, fra
             Inbound::Fetch(Fetch { tag, group, ticket, page, .. }) => {
                 write!(out, "{tag:?} group {group} page {page} ticket {ticket}")
             }
-            Inbound::Sync(Mark { tag, group, seq }) => write!(out, "{tag:?} group {group} #{seq}"),
+            Inbound::Sync(SeqPoint { tag, group, seq }) => write!(out, "{tag:?} group {group} #{seq}"),
             Inbound::Control(message) => write!(out, "{message:?}"),
         },
         (.., false) => match Outbound::parse(frame)? {
             Outbound::Fetched(Fetched { tag, group, ticket }, body) => {
                 write!(out, "{tag:?} group {group} ticket {ticket} value {}", value(body))
             }
-            Outbound::Mark(Mark { tag, group, seq }) => write!(out, "{tag:?} group {group} #{seq}"),
+            Outbound::SeqPoint(SeqPoint { tag, group, seq }) => write!(out, "{tag:?} group {group} #{seq}"),
             Outbound::Control(message) => write!(out, "{message:?}"),
         },
     };

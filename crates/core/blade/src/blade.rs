@@ -3,7 +3,7 @@
 use crate::replica::{Fault, Replica};
 use crate::store::{Store, StoreError};
 use crate::will::{Bequest, Will};
-use fatewire_wire::blade::{Forebear, ToBlade};
+use fatewire_wire::blade::{CleanShutdown, ToBlade};
 use fatewire_wire::{Boot, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
@@ -16,7 +16,7 @@ const FREED_MAX: usize = 16_384;
 pub(crate) type Owner = (PipelineId, LinkId);
 
 /// A group's place on the blade.
-pub(crate) struct Shelf<P> {
+pub(crate) struct ReplicaSlot<P> {
     /// Absent until the first `Open`, and again once dropped.
     pub replica: Option<Replica<P>>,
     pub owner: Option<Owner>,
@@ -26,7 +26,7 @@ pub(crate) struct Shelf<P> {
     opened: (SwitchEpoch, Version),
 }
 
-pub(crate) type SharedShelf<S> = Arc<Mutex<Shelf<<S as Store>::Pages>>>;
+pub(crate) type SharedSlot<S> = Arc<Mutex<ReplicaSlot<<S as Store>::Pages>>>;
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
@@ -39,7 +39,7 @@ pub struct Blade<S: Store> {
     epoch: OnceLock<Epoch>,
     switch_epoch: AtomicU32,
     last_flushed: AtomicU64,
-    shelves: Mutex<BTreeMap<GroupId, SharedShelf<S>>>,
+    slots: Mutex<BTreeMap<GroupId, SharedSlot<S>>>,
     /// Held to open or remove a copy, so that the store never sees the two at once. Pages never wait for it.
     /// It guards the copies that were freed last, each with the rows in which it had no place.
     housekeeping: Mutex<VecDeque<(GroupId, Version)>>,
@@ -48,21 +48,21 @@ pub struct Blade<S: Store> {
 impl<S: Store> Blade<S> {
     /// A blade over `store`, in the process that joins as `boot`, with the will of its last incarnation.
     pub fn new(store: S, boot: Boot, Will(mut will): Will) -> Arc<Self> {
-        let shelves = store.groups().into_iter().map(|group| (group, Self::new_shelf(will.remove(&group))));
-        let shelves = Mutex::new(shelves.collect());
+        let slots = store.groups().into_iter().map(|group| (group, Self::new_slot(will.remove(&group))));
+        let slots = Mutex::new(slots.collect());
         Arc::new(Self {
             store,
             boot,
             epoch: OnceLock::new(),
             switch_epoch: AtomicU32::new(0),
             last_flushed: AtomicU64::new(0),
-            shelves,
+            slots,
             housekeeping: Mutex::default(),
         })
     }
 
-    fn new_shelf(bequest: Option<Bequest>) -> SharedShelf<S> {
-        Arc::new(Mutex::new(Shelf { replica: None, owner: None, bequest, opened: Default::default() }))
+    fn new_slot(bequest: Option<Bequest>) -> SharedSlot<S> {
+        Arc::new(Mutex::new(ReplicaSlot { replica: None, owner: None, bequest, opened: Default::default() }))
     }
 
     pub(crate) fn joined(&self, epoch: Epoch) {
@@ -71,15 +71,15 @@ impl<S: Store> Blade<S> {
 
     /// Closes every copy for good and makes it durable, so that this incarnation acknowledges nothing that its will lacks.
     pub fn bequeath(&self) -> Result<Will, StoreError> {
-        let (shelves, mut will) = (lock(&self.shelves).clone(), Will::default());
-        for (group, shelf) in shelves {
-            let mut shelf = lock(&shelf);
-            let (_, opened) = std::mem::replace(&mut shelf.opened, (SwitchEpoch(u32::MAX), Version(u64::MAX)));
-            if let Some(mut copy) = shelf.replica.take() {
+        let (slots, mut will) = (lock(&self.slots).clone(), Will::default());
+        for (group, slot) in slots {
+            let mut slot = lock(&slot);
+            let (_, opened) = std::mem::replace(&mut slot.opened, (SwitchEpoch(u32::MAX), Version(u64::MAX)));
+            if let Some(mut copy) = slot.replica.take() {
                 copy.sync()?;
-                shelf.bequest = Some(Bequest::of(copy, self.epoch.get().map(|&epoch| Forebear { epoch, opened })));
+                slot.bequest = Some(Bequest::of(copy, self.epoch.get().map(|&epoch| CleanShutdown { epoch, opened })));
             }
-            will.0.extend(shelf.bequest.take().map(|bequest| (group, bequest)));
+            will.0.extend(slot.bequest.take().map(|bequest| (group, bequest)));
         }
         Ok(will)
     }
@@ -114,12 +114,12 @@ impl<S: Store> Blade<S> {
         self.store.is_ready_to_grow()
     }
 
-    pub(crate) fn shelf(&self, group: GroupId) -> Option<SharedShelf<S>> {
-        lock(&self.shelves).get(&group).cloned()
+    pub(crate) fn slot(&self, group: GroupId) -> Option<SharedSlot<S>> {
+        lock(&self.slots).get(&group).cloned()
     }
 
     pub(crate) fn groups(&self) -> Vec<GroupId> {
-        lock(&self.shelves).keys().copied().collect()
+        lock(&self.slots).keys().copied().collect()
     }
 
     /// Hands a copy to `owner`. No frame from its earlier owner takes effect once this has returned.
@@ -134,22 +134,22 @@ impl<S: Store> Blade<S> {
         at: (SwitchEpoch, Version),
     ) -> Result<(), Fault> {
         let housekeeping = lock(&self.housekeeping);
-        if self.shelf(group).is_none() && housekeeping.iter().any(|freed| freed.0 == group && at.1 < freed.1) {
+        if self.slot(group).is_none() && housekeeping.iter().any(|freed| freed.0 == group && at.1 < freed.1) {
             return Ok(());
         }
-        let shelf = lock(&self.shelves).entry(group).or_insert_with(|| Self::new_shelf(None)).clone();
-        let mut shelf = lock(&shelf);
+        let slot = lock(&self.slots).entry(group).or_insert_with(|| Self::new_slot(None)).clone();
+        let mut slot = lock(&slot);
         drop(housekeeping);
-        if at < shelf.opened {
+        if at < slot.opened {
             return Err(Malformed.into());
         }
-        (shelf.opened, shelf.owner) = (at, Some(owner));
-        if shelf.replica.is_none() {
+        (slot.opened, slot.owner) = (at, Some(owner));
+        if slot.replica.is_none() {
             let mut copy = Replica::new(self.store.open(group, pages)?, pages);
-            if let Some(bequest) = shelf.bequest.take() {
+            if let Some(bequest) = slot.bequest.take() {
                 bequest.pass_to(&mut copy);
             }
-            shelf.replica = Some(copy);
+            slot.replica = Some(copy);
         }
         Ok(())
     }
@@ -157,17 +157,17 @@ impl<S: Store> Blade<S> {
     /// Frees a copy that had no place on this blade at `version`, unless it has been given one since.
     pub(crate) fn drop_copy(&self, group: GroupId, version: Version) -> Result<(), StoreError> {
         let mut freed = lock(&self.housekeeping);
-        let Some(shelf) = self.shelf(group) else { return Ok(()) };
-        let mut shelf = lock(&shelf);
-        if shelf.opened.1 > version {
+        let Some(slot) = self.slot(group) else { return Ok(()) };
+        let mut slot = lock(&slot);
+        if slot.opened.1 > version {
             return Ok(());
         }
         if freed.len() == FREED_MAX {
             freed.pop_front();
         }
         freed.push_back((group, version));
-        shelf.replica = None;
-        lock(&self.shelves).remove(&group);
+        slot.replica = None;
+        lock(&self.slots).remove(&group);
         self.store.remove(group)
     }
 }
@@ -175,11 +175,11 @@ impl<S: Store> Blade<S> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MemoryStore;
+    use crate::fake::FakeStore;
 
     #[test]
     fn only_later_rows_bring_back_a_copy_that_has_been_freed() {
-        let (blade, group) = (Blade::new(MemoryStore, Boot(1), Will::default()), GroupId(7));
+        let (blade, group) = (Blade::new(FakeStore, Boot(1), Will::default()), GroupId(7));
         let open = |version| {
             blade.open(group, 1, (PipelineId(0), LinkId(0)), (SwitchEpoch(1), Version(version))).unwrap();
             blade.groups() == [group]

@@ -3,20 +3,20 @@
 //! A blade decides nothing. It applies each group's writes in the order that the switch gave them, remembers enough
 //! for a new switch to take over, and stops listening to a switch once a later one has spoken.
 //!
-//! A process is one [`Keeper`] on the control lane and one [`Server`] for each pipeline, around one [`Blade`].
+//! A process is one [`ControlLane`] on the control lane and one [`Server`] for each pipeline, around one [`Blade`].
 
 mod blade;
-mod habit;
-mod keeper;
-mod memory;
+mod control_lane;
+#[cfg(test)]
+mod fake;
+mod flush_predictor;
 mod replica;
 mod server;
 pub mod store;
 mod will;
 
 pub use blade::Blade;
-pub use keeper::Keeper;
-pub use memory::MemoryStore;
+pub use control_lane::ControlLane;
 pub use server::Server;
 pub use store::{Content, Edit, Pages, Store, StoreError};
 pub use will::Will;

@@ -1,8 +1,8 @@
 //! One copy of one mirror group: a prefix of the group's sequence, with its tail and retry table.
 
-use crate::habit::Habit;
+use crate::flush_predictor::FlushPredictor;
 use crate::store::{Content, Edit, Pages, StoreError};
-use fatewire_wire::blade::{Apply, CHUNK_PAGES, DIGEST_PAGES, Digest, Forebear, Patch, Tag};
+use fatewire_wire::blade::{Apply, CHUNK_PAGES, CleanShutdown, DIGEST_PAGES, Digest, Patch, Tag};
 use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Malformed, PAGE_SIZE, Page, Position};
@@ -65,15 +65,15 @@ pub struct Replica<P> {
     /// What the writes past the last confirmed one changed, by sequence number.
     tail: VecDeque<(u64, Recent)>,
     pub retry_table: RetryTable,
-    pub habit: Habit,
+    pub flush_predictor: FlushPredictor,
     /// The earlier lives whose writes and retry table it has, latest first. A row that still names one has sent it no more.
-    pub forebears: Vec<Forebear>,
+    pub clean_shutdowns: Vec<CleanShutdown>,
 }
 
 impl<P: Pages> Replica<P> {
     pub fn new(pages: P, length: u32) -> Self {
-        let (tail, retry_table, habit, forebears) = Default::default();
-        Self { pages, length, tail, retry_table, habit, forebears }
+        let (tail, retry_table, flush_predictor, clean_shutdowns) = Default::default();
+        Self { pages, length, tail, retry_table, flush_predictor, clean_shutdowns }
     }
 
     pub fn position(&self) -> Position {
@@ -217,7 +217,7 @@ impl<P: Pages> Replica<P> {
             self.tail.clear();
         }
         if position.seq != self.position().seq || retry_table != self.retry_table {
-            self.forebears.clear();
+            self.clean_shutdowns.clear();
         }
         self.import(patch, position)?;
         let discarded = patch.holes.iter().cloned().map(Recent::Discarded);
@@ -231,15 +231,15 @@ impl<P: Pages> Replica<P> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::memory::MemoryPages;
-    use crate::{MemoryStore, Store};
+    use crate::Store;
+    use crate::fake::{FakePages, FakeStore};
     use fatewire_wire::GroupId;
     use zerocopy::TryFromBytes;
 
     const LENGTH: u32 = 300;
 
-    fn empty() -> Replica<MemoryPages> {
-        Replica::new(MemoryStore.open(GroupId(1), LENGTH).unwrap(), LENGTH)
+    fn empty() -> Replica<FakePages> {
+        Replica::new(FakeStore.open(GroupId(1), LENGTH).unwrap(), LENGTH)
     }
 
     /// Write `seq` of the history that `seed` names: a whole page, part of one, or a discard.
@@ -258,17 +258,17 @@ mod tests {
         (apply, vec![fill; bytes])
     }
 
-    fn after(seed: u64, writes: u64) -> Replica<MemoryPages> {
+    fn after(seed: u64, writes: u64) -> Replica<FakePages> {
         let mut replica = empty();
         (1..=writes).map(|seq| step(seed, seq)).for_each(|(apply, body)| replica.apply(&apply, &body).unwrap());
         replica
     }
 
-    fn contents(replica: &mut Replica<MemoryPages>) -> Vec<Option<u64>> {
+    fn contents(replica: &mut Replica<FakePages>) -> Vec<Option<u64>> {
         (0..LENGTH).map(|page| digest(replica.read(page).unwrap())).collect()
     }
 
-    fn catch_up(laggard: &mut Replica<MemoryPages>, source: &mut Replica<MemoryPages>) {
+    fn catch_up(laggard: &mut Replica<FakePages>, source: &mut Replica<FakePages>) {
         let tail = source.tail(laggard.position().seq).unwrap();
         laggard.adopt(&tail.patch(), source.position(), source.retry_table.clone()).unwrap();
     }

@@ -1,10 +1,10 @@
 //! A blade's data lane: it serves one pipeline's frames.
 
 use crate::Mail;
-use crate::blade::{Blade, SharedShelf, lock};
+use crate::blade::{Blade, SharedSlot, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
-use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Mark, Patch, Tag, ToBlade};
+use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
 use fatewire_wire::{Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -18,7 +18,7 @@ const SHORTAGE_MAX: Duration = Duration::from_millis(50);
 
 /// A group that this turn has used, and what its pipeline is owed at the end.
 struct Visit<S: Store> {
-    shelf: SharedShelf<S>,
+    slot: SharedSlot<S>,
     applied: bool,
     sync: bool,
 }
@@ -31,7 +31,7 @@ pub struct Server<S: Store> {
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
     /// Copies to sync unasked, once the acknowledgements of the last turn have left.
-    ahead: Vec<SharedShelf<S>>,
+    ahead: Vec<SharedSlot<S>>,
     /// Imports that have yet to be confirmed, and since when the store has held that up.
     imported: Vec<(LinkId, Call)>,
     short_since: Option<Time>,
@@ -54,17 +54,17 @@ impl<S: Store> Server<S> {
     ) -> Result<Option<&mut Visit<S>>, Fault> {
         let visit = match self.visits.entry((link, group)) {
             Entry::Occupied(visit) => visit.into_mut(),
-            Entry::Vacant(vacant) => match self.blade.shelf(group) {
-                Some(shelf) => vacant.insert(Visit { shelf, applied: false, sync: false }),
+            Entry::Vacant(vacant) => match self.blade.slot(group) {
+                Some(slot) => vacant.insert(Visit { slot, applied: false, sync: false }),
                 None => return Ok(None),
             },
         };
-        let mut shelf = lock(&visit.shelf);
-        if shelf.owner != Some((self.pipeline, link)) {
+        let mut slot = lock(&visit.slot);
+        if slot.owner != Some((self.pipeline, link)) {
             return Err(Malformed.into());
         }
-        shelf.replica.as_mut().map(work).transpose()?;
-        drop(shelf);
+        slot.replica.as_mut().map(work).transpose()?;
+        drop(slot);
         Ok(Some(visit))
     }
 
@@ -96,8 +96,8 @@ impl<S: Store> Server<S> {
             Inbound::Fetch(fetch) => {
                 self.with(link, GroupId(fetch.group.get()), |copy| answer(copy, link, &fetch, io))?;
             }
-            Inbound::Sync(mark) => {
-                if let Some(visit) = self.with(link, GroupId(mark.group.get()), |_| Ok(()))? {
+            Inbound::Sync(point) => {
+                if let Some(visit) = self.with(link, GroupId(point.group.get()), |_| Ok(()))? {
                     visit.sync = true;
                 }
             }
@@ -125,8 +125,8 @@ impl<S: Store> Server<S> {
                 self.visits.remove(&(link, call.group));
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
-                    let (retry_table, forebears) = (copy.retry_table.clone(), copy.forebears.clone());
-                    say(FromBlade::Opened { call, position: copy.position(), retry_table, forebears })
+                    let (retry_table, clean_shutdowns) = (copy.retry_table.clone(), copy.clean_shutdowns.clone());
+                    say(FromBlade::Opened { call, position: copy.position(), retry_table, clean_shutdowns })
                 })
             }
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
@@ -170,23 +170,23 @@ impl<S: Store> Server<S> {
 
     /// One acknowledgement, and at most one sync, for all that a turn did to a group.
     fn acknowledge(&mut self, io: &mut impl Io<Mail>) -> Result<(), StoreError> {
-        for shelf in self.ahead.drain(..) {
-            lock(&shelf).replica.as_mut().map(Replica::sync).transpose()?;
+        for slot in self.ahead.drain(..) {
+            lock(&slot).replica.as_mut().map(Replica::sync).transpose()?;
         }
         while let Some(((link, group), visit)) = self.visits.pop_first() {
-            let mut shelf = lock(&visit.shelf);
-            let owned = shelf.owner == Some((self.pipeline, link));
-            let Some(copy) = shelf.replica.as_mut().filter(|_| owned && (visit.applied || visit.sync)) else {
+            let mut slot = lock(&visit.slot);
+            let owned = slot.owner == Some((self.pipeline, link));
+            let Some(copy) = slot.replica.as_mut().filter(|_| owned && (visit.applied || visit.sync)) else {
                 continue;
             };
             if visit.sync {
-                copy.habit.flushed(self.blade.flushed_again(group));
+                copy.flush_predictor.flushed(self.blade.flushed_again(group));
                 copy.sync()?;
-            } else if copy.habit.wrote() {
-                self.ahead.push(visit.shelf.clone());
+            } else if copy.flush_predictor.wrote() {
+                self.ahead.push(visit.slot.clone());
             }
             let tag = if visit.sync { Tag::Synced } else { Tag::Applied };
-            io.send(link, Mark { tag, group: group.0.into(), seq: copy.position().seq.into() }.as_bytes(), &[]);
+            io.send(link, SeqPoint { tag, group: group.0.into(), seq: copy.position().seq.into() }.as_bytes(), &[]);
         }
         Ok(())
     }
@@ -270,8 +270,8 @@ impl<S: Store> Machine for Server<S> {
         });
         let wanted: Vec<_> = wanted.collect();
         for run in wanted.chunk_by(|one, next| one.0 == next.0).filter(|run| run.len() > 1) {
-            if let Some(shelf) = self.blade.shelf(GroupId(run[0].0))
-                && let Some(copy) = &lock(&shelf).replica
+            if let Some(slot) = self.blade.slot(GroupId(run[0].0))
+                && let Some(copy) = &lock(&slot).replica
             {
                 for (_, page) in run {
                     copy.prefetch(*page);

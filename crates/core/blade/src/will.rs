@@ -5,7 +5,7 @@
 
 use crate::replica::Replica;
 use crate::store::Pages;
-use fatewire_wire::blade::Forebear;
+use fatewire_wire::blade::CleanShutdown;
 use fatewire_wire::retry_table::{RetryTable, RetryTableV1};
 use fatewire_wire::{GroupId, Position, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const FORMAT_VERSION: u64 = 2;
 
 /// The layout of version 1, which differs only in its retry tables.
-type WillV1 = BTreeMap<GroupId, (Position, RetryTableV1, Vec<Forebear>)>;
+type WillV1 = BTreeMap<GroupId, (Position, RetryTableV1, Vec<CleanShutdown>)>;
 
 /// How many lives a copy remembers. The one that matters is the last to have been made a member.
 const FOREBEARS_MAX: usize = 16;
@@ -26,21 +26,21 @@ const FOREBEARS_MAX: usize = 16;
 pub(crate) struct Bequest {
     position: Position,
     retry_table: RetryTable,
-    forebears: Vec<Forebear>,
+    clean_shutdowns: Vec<CleanShutdown>,
 }
 
 impl Bequest {
     /// What `copy` leaves, at the end of `incarnation`.
-    pub fn of<P: Pages>(copy: Replica<P>, incarnation: Option<Forebear>) -> Self {
+    pub fn of<P: Pages>(copy: Replica<P>, incarnation: Option<CleanShutdown>) -> Self {
         let position = copy.position();
-        let forebears = incarnation.into_iter().chain(copy.forebears).take(FOREBEARS_MAX).collect();
-        Self { position, retry_table: copy.retry_table, forebears }
+        let clean_shutdowns = incarnation.into_iter().chain(copy.clean_shutdowns).take(FOREBEARS_MAX).collect();
+        Self { position, retry_table: copy.retry_table, clean_shutdowns }
     }
 
     /// Gives it to a copy that has just been opened, unless the disk no longer holds what was left.
     pub fn pass_to<P: Pages>(self, copy: &mut Replica<P>) {
         if copy.position() == self.position {
-            (copy.retry_table, copy.forebears) = (self.retry_table, self.forebears);
+            (copy.retry_table, copy.clean_shutdowns) = (self.retry_table, self.clean_shutdowns);
         }
     }
 }
@@ -63,8 +63,8 @@ impl Will {
         let has_format = |version| xxh3_64_with_seed(body, version).to_le_bytes() == *sum;
         if has_format(1) {
             let bequests =
-                decode::<WillV1>(body).ok()?.into_iter().map(|(group, (position, retry_table, forebears))| {
-                    (group, Bequest { position, retry_table: retry_table.into(), forebears })
+                decode::<WillV1>(body).ok()?.into_iter().map(|(group, (position, retry_table, clean_shutdowns))| {
+                    (group, Bequest { position, retry_table: retry_table.into(), clean_shutdowns })
                 });
             return Some(Self(bequests.collect()));
         }
@@ -75,16 +75,16 @@ impl Will {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::memory::MemoryPages;
-    use crate::{MemoryStore, Store};
+    use crate::Store;
+    use crate::fake::{FakePages, FakeStore};
     use fatewire_wire::blade::Patch;
     use fatewire_wire::retry_table::Gap;
     use fatewire_wire::{Epoch, Generation, MapId, PortId, TaskId, Version};
 
-    const INCARNATION: Forebear = Forebear { epoch: Epoch(4), opened: Version(9) };
+    const INCARNATION: CleanShutdown = CleanShutdown { epoch: Epoch(4), opened: Version(9) };
 
-    fn copy_at(seq: u64) -> Replica<MemoryPages> {
-        let mut copy = Replica::new(MemoryStore.open(GroupId(1), 8).unwrap(), 8);
+    fn copy_at(seq: u64) -> Replica<FakePages> {
+        let mut copy = Replica::new(FakeStore.open(GroupId(1), 8).unwrap(), 8);
         copy.import(&Patch::default(), Position { term: 2, seq }).unwrap();
         copy
     }
@@ -94,7 +94,7 @@ mod tests {
         let (bequest, mut same, mut older) = (Bequest::of(copy_at(5), Some(INCARNATION)), copy_at(5), copy_at(4));
         bequest.clone().pass_to(&mut same);
         bequest.pass_to(&mut older);
-        assert_eq!((same.forebears, older.forebears), (vec![INCARNATION], vec![]));
+        assert_eq!((same.clean_shutdowns, older.clean_shutdowns), (vec![INCARNATION], vec![]));
     }
 
     /// Two copies as the code of format 1 stored them. Each has one write, and the second also has a gap.
@@ -108,9 +108,9 @@ mod tests {
         let will = Will::from_bytes(&FORMAT_1).unwrap();
         let gap = Gap { seq: 20, last_mapping: MapId(8), generation: Generation(3) };
         for (group, gap) in [(1, None), (2, Some(gap))] {
-            let Bequest { position, retry_table, forebears } = &will.0[&GroupId(group)];
+            let Bequest { position, retry_table, clean_shutdowns } = &will.0[&GroupId(group)];
             assert_eq!(
-                (*position, &forebears[..], retry_table.gap()),
+                (*position, &clean_shutdowns[..], retry_table.gap()),
                 (Position { term: 2, seq: 25 }, &[INCARNATION][..], gap)
             );
             let port = PortId { task: TaskId(7), index: 1 };

@@ -18,7 +18,7 @@ const DEPARTURES_MAX: usize = 256;
 const NAMELESS: MapId = MapId(0);
 
 /// A group's last start from its disks. It settled the mappings that had ended by its version, and those that it
-/// condemned, whose marks may be of a history that it gave up.
+/// condemned, whose watermarks may be of a history that it gave up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Restart {
     version: Version,
@@ -98,14 +98,14 @@ impl Rack {
     }
 
     /// The tasks that map a group's volume through `last` or an earlier mapping. None, if all that may have been told
-    /// anything through one of those are `vouched` for.
-    pub(crate) fn exposed(&self, group: GroupId, last: MapId, vouched: Vec<MapId>) -> Vec<TaskId> {
+    /// anything through one of those are `unaffected` for.
+    pub(crate) fn exposed(&self, group: GroupId, last: MapId, unaffected: Vec<MapId>) -> Vec<TaskId> {
         let Some(volume) = self.view().groups.get(&group).map(|row| row.region) else { return Vec::new() };
         let Departures { ended, mut restarts } = self.state.departures.get(&volume).cloned().unwrap_or_default();
-        let (restart, vouched) = (restarts.remove(&group).unwrap_or_default(), BTreeSet::from_iter(vouched));
+        let (restart, unaffected) = (restarts.remove(&group).unwrap_or_default(), BTreeSet::from_iter(unaffected));
         let present = || self.index.maps_of_region.of(volume).filter(|id| *id <= last);
         let ended = ended.range(..=last).filter(|(_, version)| **version > restart.version).map(|(id, _)| *id);
-        let lost = present().chain(ended).any(|id| !vouched.contains(&id) && !restart.condemned(id));
+        let lost = present().chain(ended).any(|id| !unaffected.contains(&id) && !restart.condemned(id));
         present().filter(|_| lost).map(|id| self.view().mappings[&id].task).collect()
     }
 }

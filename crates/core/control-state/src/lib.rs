@@ -189,8 +189,8 @@ impl Rack {
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.settle(group, epoch, members, floor, lost_writes)?;
             }
-            Command::Resume { group, epoch, members, floor, last_mapping, vouched, .. } => {
-                self.resume(group, epoch, members, floor, self.exposed(group, last_mapping, vouched))?;
+            Command::Resume { group, epoch, members, floor, last_mapping, unaffected, .. } => {
+                self.resume(group, epoch, members, floor, self.exposed(group, last_mapping, unaffected))?;
             }
             Command::Flushed { volumes, .. } => {
                 volumes.into_iter().for_each(|(volume, version)| self.flushed(volume, version));

@@ -8,7 +8,7 @@
 //! So each answer from an old switch is either in the report to the new one, or is never handed over.
 //! The task can write anything here, so the processor keeps its own copy of all that it decides by.
 
-use crate::marks::{self, Marks};
+use crate::watermarks::{self, Watermarks};
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::cap::{Cap, Share};
 use fatewire_wire::command::Attachment;
@@ -123,23 +123,23 @@ pub(crate) fn on_heap(words: usize) -> Words {
 #[derive(Clone)]
 pub struct ControlPage {
     words: Words,
-    /// The marks of the task's volumes, as far as this process has mapped them.
-    marks: Arc<Mutex<BTreeMap<MapId, Marks>>>,
+    /// The watermarks of the task's volumes, as far as this process has mapped them.
+    watermarks: Arc<Mutex<BTreeMap<MapId, Watermarks>>>,
 }
 
-/// The words of a control page that is followed by the marks of the volumes among `maps`.
+/// The words of a control page that is followed by the watermarks of the volumes among `maps`.
 fn words_with(maps: &[Attachment]) -> usize {
-    WORDS + maps.iter().filter(|it| it.durable).map(|volume| marks::words(volume.extents.len())).sum::<usize>()
+    WORDS + maps.iter().filter(|it| it.durable).map(|volume| watermarks::words(volume.extents.len())).sum::<usize>()
 }
 
 impl ControlPage {
     fn of(words: Words, maps: &[Attachment]) -> Self {
         let (mut all, mut first) = (BTreeMap::new(), WORDS);
         for volume in maps.iter().filter(|it| it.durable) {
-            all.insert(volume.mapping, Marks::within(words.clone(), first));
-            first += marks::words(volume.extents.len());
+            all.insert(volume.mapping, Watermarks::within(words.clone(), first));
+            first += watermarks::words(volume.extents.len());
         }
-        Self { words, marks: Arc::new(Mutex::new(all)) }
+        Self { words, watermarks: Arc::new(Mutex::new(all)) }
     }
 
     /// An open control page for one process, as in the simulator.
@@ -291,23 +291,23 @@ impl ControlPage {
         (Generation(halves(word >> GENERATION_SHIFT).1), Edge(word.to_le_bytes()[0] & Edge::TOUCHED.0))
     }
 
-    /// Adds the marks of a volume that was mapped after the admission. No port can attach it before that.
-    pub fn keep_marks(&self, mapping: MapId, marks: Marks) {
-        self.kept_marks().insert(mapping, marks);
+    /// Adds the watermarks of a volume that was mapped after the admission. No port can attach it before that.
+    pub fn keep_watermarks(&self, mapping: MapId, watermarks: Watermarks) {
+        self.kept_watermarks().insert(mapping, watermarks);
     }
 
-    /// Lets go of the marks of a mapping that has ended.
-    pub fn drop_marks(&self, mapping: MapId) {
-        self.kept_marks().remove(&mapping);
+    /// Lets go of the watermarks of a mapping that has ended.
+    pub fn drop_watermarks(&self, mapping: MapId) {
+        self.kept_watermarks().remove(&mapping);
     }
 
-    /// The marks of a volume's mapping.
-    pub fn marks(&self, mapping: MapId) -> Option<Marks> {
-        self.kept_marks().get(&mapping).cloned()
+    /// The watermarks of a volume's mapping.
+    pub fn watermarks(&self, mapping: MapId) -> Option<Watermarks> {
+        self.kept_watermarks().get(&mapping).cloned()
     }
 
-    fn kept_marks(&self) -> MutexGuard<'_, BTreeMap<MapId, Marks>> {
-        self.marks.lock().unwrap_or_else(PoisonError::into_inner)
+    fn kept_watermarks(&self) -> MutexGuard<'_, BTreeMap<MapId, Watermarks>> {
+        self.watermarks.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// One of the task's numbers, to set or to read.
@@ -410,8 +410,8 @@ mod tests {
     }
 
     #[test]
-    fn each_volume_of_an_admission_has_marks_of_its_own_that_both_ends_see() {
-        use fatewire_wire::{GroupId, PipelineId, RegionId, page::Mark, view::Extent};
+    fn each_volume_of_an_admission_has_watermarks_of_its_own_that_both_ends_see() {
+        use fatewire_wire::{GroupId, PipelineId, RegionId, page::Watermark, view::Extent};
         let maps = [(1, true, 2), (2, false, 5), (3, true, 1)].map(|(id, durable, extents)| {
             let extents = vec![Extent { first: 0, pages: 1, group: GroupId(1), pipeline: PipelineId(0) }; extents];
             Attachment { mapping: MapId(id), region: RegionId(id), bytes: 4096, durable, extents }
@@ -419,11 +419,11 @@ mod tests {
         let (processor, file) = ControlPage::create(&maps).unwrap();
         let (task, places) = (ControlPage::open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);
         for (seq, (id, extent)) in (1..).zip(places) {
-            task.marks(MapId(id)).unwrap().raise(extent, Mark::at(seq), Mark(0));
+            task.watermarks(MapId(id)).unwrap().raise(extent, Watermark::at(seq), Watermark(0));
         }
-        let seen = places.map(|(id, extent)| processor.marks(MapId(id)).unwrap().get(extent));
-        assert_eq!(seen, [1, 2, 3].map(|seq| (Mark::at(seq), Generation(0))));
-        assert!(task.marks(MapId(2)).is_none());
+        let seen = places.map(|(id, extent)| processor.watermarks(MapId(id)).unwrap().get(extent));
+        assert_eq!(seen, [1, 2, 3].map(|seq| (Watermark::at(seq), Generation(0))));
+        assert!(task.watermarks(MapId(2)).is_none());
     }
 
     #[test]

@@ -2,11 +2,11 @@
 
 use crate::control_page::{Cell, ControlPage, Pass, State};
 use crate::links::Links;
-use crate::marks::Marks;
 use crate::op::{Completion, Error, Op};
+use crate::watermarks::Watermarks;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{self, Greeting, Mark, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status, Watermark};
 use fatewire_wire::view::Extent;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
@@ -45,15 +45,15 @@ struct Mapping {
     /// The same, with the moves that the switch has told of since.
     extents: Vec<Extent>,
     /// A volume's. Each request shares this handle, whose count no other port touches.
-    marks: Option<Arc<Marks>>,
+    watermarks: Option<Arc<Watermarks>>,
 }
 
-/// Where a request to a volume leaves its mark.
-struct Marking {
-    marks: Arc<Marks>,
+/// Where a request to a volume leaves its watermark.
+struct WatermarkTarget {
+    watermarks: Arc<Watermarks>,
     extent: usize,
-    /// The extent's mark when the request began. A write can only lie past it.
-    before: Mark,
+    /// The extent's watermark when the request began. A write can only lie past it.
+    before: Watermark,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +73,7 @@ struct Slot {
     /// Kept for sending again.
     body: Vec<u8>,
     cell: Cell,
-    marking: Option<Marking>,
+    watermark_target: Option<WatermarkTarget>,
     owner: PipelineId,
     since: Time,
     /// The switch's word on why it waits.
@@ -94,12 +94,12 @@ impl Serials {
 
 impl Slot {
     /// Begins its write again in `generation`, unless an earlier sending may have been applied, and seen, at or before
-    /// the `mark` up to which the switch has no records.
-    fn outdated(&mut self, generation: Generation, mark: Mark, serials: &mut Serials) -> Result<(), Error> {
-        self.marking.iter().for_each(|it| it.marks.date(it.extent, generation));
-        let cause = match &self.marking {
+    /// the `watermark` up to which the switch has no records.
+    fn outdated(&mut self, generation: Generation, watermark: Watermark, serials: &mut Serials) -> Result<(), Error> {
+        self.watermark_target.iter().for_each(|it| it.watermarks.date(it.extent, generation));
+        let cause = match &self.watermark_target {
             None if self.sendings > 1 => "the region was reset",
-            Some(marking) if self.sendings > 1 && marking.before < mark => {
+            Some(watermark_target) if self.sendings > 1 && watermark_target.before < watermark => {
                 "the switch and every copy of the volume were lost"
             }
             _ => {
@@ -164,12 +164,12 @@ impl Core {
             self.check_open()?;
             let cell = self.control_page.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
             let (attached, extents) = (attachment.extents.clone(), attachment.extents.clone());
-            let marks = self.control_page.marks(attachment.mapping).map(Arc::new);
-            // The processor blade speaks for a volume by its marks, so no request may pass them by.
-            if attachment.durable && marks.is_none() {
+            let watermarks = self.control_page.watermarks(attachment.mapping).map(Arc::new);
+            // The processor blade speaks for a volume by its watermarks, so no request may pass them by.
+            if attachment.durable && watermarks.is_none() {
                 return Err(unmapped(attachment.mapping));
             }
-            self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents, marks });
+            self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents, watermarks });
         }
         Ok(())
     }
@@ -238,13 +238,13 @@ impl Core {
         }
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
-        let Mapping { cell, extents, marks, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
+        let Mapping { cell, extents, watermarks, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
         // Whether a page beyond the known extents exists is for the switch to say.
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
         let (before, generation) =
-            marks.as_ref().map_or_else(|| (Mark(0), self.control_page.touch(*cell).0), |it| it.get(extent));
-        let marking = marks.clone().map(|marks| Marking { marks, extent, before });
+            watermarks.as_ref().map_or_else(|| (Watermark(0), self.control_page.touch(*cell).0), |it| it.get(extent));
+        let watermark_target = watermarks.clone().map(|watermarks| WatermarkTarget { watermarks, extent, before });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
         let (serial, generation, mapping) = (self.serials.next().into(), generation.0.into(), mapping.0.into());
@@ -254,7 +254,8 @@ impl Core {
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
         let (stage, cell) = (Stage::Unsent, *cell);
-        let slot = Slot { stage, token, request, sendings: 0, body, cell, marking, owner, since, reason: None };
+        let slot =
+            Slot { stage, token, request, sendings: 0, body, cell, watermark_target, owner, since, reason: None };
         match self.slots.get_mut(index) {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
@@ -387,7 +388,7 @@ impl Core {
         let asked = |slot: &&mut Slot| slot.stage == Stage::Sent(link) && slot.request.serial == reply.serial;
         let Some(slot) = self.slots.get_mut(index).filter(asked) else { return Ok(None) };
         self.links.answered();
-        let mark = Mark(reply.mark.get());
+        let watermark = Watermark(reply.watermark.get());
         let text = || String::from_utf8_lossy(body).into_owned();
         let result = match reply.status {
             Status::Ok if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) => {
@@ -398,7 +399,7 @@ impl Core {
                 self.send(now, index, io);
                 return Ok(None);
             }
-            Status::Outdated => match slot.outdated(Generation(reply.generation.get()), mark, &mut self.serials) {
+            Status::Outdated => match slot.outdated(Generation(reply.generation.get()), watermark, &mut self.serials) {
                 Ok(()) => {
                     self.send(now, index, io);
                     return Ok(None);
@@ -428,12 +429,12 @@ impl Core {
             (Ok(_), page::Op::Write | page::Op::Discard) => Edge::WROTE,
             (Ok(_), page::Op::Flush) | (Err(_), _) => Edge::NONE,
         };
-        // An answer that is known to come too late will be dropped, and its mark may be of a history that was lost.
-        if let Some(Marking { marks, extent, before }) = &slot.marking
+        // An answer that is known to come too late will be dropped, and its watermark may be of a history that was lost.
+        if let Some(WatermarkTarget { watermarks, extent, before }) = &slot.watermark_target
             && edge != Edge::NONE
             && self.control_page.switch_epoch() == switch_epoch
         {
-            marks.raise(*extent, mark, *before);
+            watermarks.raise(*extent, watermark, *before);
         }
         if self.control_page.pass(slot.cell, Generation(reply.generation.get()), edge, switch_epoch) == Pass::Deliver {
             return Ok(Some(self.complete(now, index, result)));
@@ -459,7 +460,7 @@ impl Core {
     #[inline]
     fn complete<'a>(&mut self, now: Time, index: usize, result: Result<&'a [u8], Error>) -> Completion<'a> {
         let slot = &mut self.slots[index];
-        (slot.stage, slot.marking) = (Stage::Free, None);
+        (slot.stage, slot.watermark_target) = (Stage::Free, None);
         self.free.push(slot.request.slot.get());
         Completion { token: slot.token, at: now, result }
     }

@@ -6,12 +6,12 @@
 pub mod control_page;
 mod core;
 mod links;
-mod marks;
 mod op;
 mod shell;
 pub mod split;
+mod watermarks;
 
 pub use self::core::{Core, Options};
-pub use marks::Marks;
 pub use op::{Completion, Error, Op};
 pub use shell::Port;
+pub use watermarks::Watermarks;

@@ -1,10 +1,10 @@
 //! The port's state machine against a scripted switch.
 
 use fatewire_port::control_page::{Cell, ControlPage, State, Switch};
-use fatewire_port::{Core, Error, Marks, Op, Options, split};
+use fatewire_port::{Core, Error, Op, Options, Watermarks, split};
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Greeting, Mark, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::page::{Greeting, Reply, Request, SLOTS_PER_PORT, Status, Watermark};
 use fatewire_wire::view::Extent;
 use fatewire_wire::*;
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
@@ -101,13 +101,13 @@ impl Scene {
 
     /// Answers the frame that was sent `nth`.
     fn answer(&mut self, nth: usize, status: Status, body: &[u8]) {
-        self.answer_at(nth, status, Mark::default(), body);
+        self.answer_at(nth, status, Watermark::default(), body);
     }
 
-    fn answer_at(&mut self, nth: usize, status: Status, mark: Mark, body: &[u8]) {
+    fn answer_at(&mut self, nth: usize, status: Status, watermark: Watermark, body: &[u8]) {
         let (link, frame) = &self.io.sent[nth];
         let Request { slot, serial, .. } = Request::parse(frame).unwrap().0;
-        let reply = Reply { status, slot, serial, generation: 0.into(), mark: mark.0.into() };
+        let reply = Reply { status, slot, serial, generation: 0.into(), watermark: watermark.0.into() };
         self.event(Event::Frame(*link, &[reply.as_bytes(), body].concat()));
     }
 
@@ -121,24 +121,24 @@ impl Scene {
 
 #[test]
 fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_from_the_gap_s_end() {
-    let (mut scene, marks) = (Scene::new(Options::default()), Marks::on_heap(3));
+    let (mut scene, watermarks) = (Scene::new(Options::default()), Watermarks::on_heap(3));
     scene.port.detach(CELL.mapping);
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
     let volume = Attachment { mapping, region, bytes: 30 << 12, durable: true, extents };
-    assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its marks");
-    scene.control_page.keep_marks(CELL.mapping, marks.clone());
+    assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its watermarks");
+    scene.control_page.keep_watermarks(CELL.mapping, watermarks.clone());
     scene.port.attach(&volume).unwrap();
-    let (all, mark) = (|| (0..3).map(|extent| marks.get(extent).0).max().unwrap(), Mark::at(7));
+    let (all, watermark) = (|| (0..3).map(|extent| watermarks.get(extent).0).max().unwrap(), Watermark::at(7));
 
     [1, 2].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());
     scene.greet(1);
-    scene.answer_at(0, Status::Ok, mark, b"");
-    assert_eq!(all(), mark);
+    scene.answer_at(0, Status::Ok, watermark, b"");
+    assert_eq!(all(), watermark);
     scene.submit(3, WRITE).unwrap();
 
     [1, 2].into_iter().for_each(|nth| scene.answer(nth, Status::Retry, b""));
-    [3, 4].into_iter().for_each(|nth| scene.answer_at(nth, Status::Outdated, mark, b""));
-    scene.answer_at(5, Status::Ok, Mark::at(8), b"");
+    [3, 4].into_iter().for_each(|nth| scene.answer_at(nth, Status::Outdated, watermark, b""));
+    scene.answer_at(5, Status::Ok, Watermark::at(8), b"");
     assert!(matches!(scene.done[..], [(1, Ok(_)), (2, Err(Error::Broken(_))), (3, Ok(_))]), "{:?}", scene.done);
 }
 
@@ -252,7 +252,7 @@ fn a_wait_for_room_counts_only_if_another_request_passed_its_deadline_meanwhile(
 fn a_reason_to_wait_is_no_word_of_a_move_whatever_the_regions_generation() {
     let mut scene = Scene::writing(Options::default());
     let Request { slot, serial, .. } = Request::parse(&scene.io.sent[0].1).unwrap().0;
-    let reply = Reply { status: Status::Waiting, slot, serial, generation: 9.into(), mark: 0.into() };
+    let reply = Reply { status: Status::Waiting, slot, serial, generation: 9.into(), watermark: 0.into() };
     scene.event(Event::Frame(LinkId(1), &[reply.as_bytes(), b"m0 is silent"].concat()));
     scene.pass(1000);
     assert_eq!((scene.port.waiting(), scene.io.dialled.len()), (Some("m0 is silent"), 1));

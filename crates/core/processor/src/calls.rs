@@ -218,8 +218,8 @@ impl<H: Host> Processor<H> {
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
         for attachment in &admission.maps {
-            if let Some(marks) = task.control_page.marks(attachment.mapping) {
-                self.volumes.attach(&task.tenant, attachment, marks);
+            if let Some(watermarks) = task.control_page.watermarks(attachment.mapping) {
+                self.volumes.attach(&task.tenant, attachment, watermarks);
             }
         }
         self.link.switch().into_iter().for_each(|switch| task.control_page.set_switch(switch));
@@ -247,9 +247,9 @@ impl<H: Host> Processor<H> {
                 if attachment.durable
                     && self.volumes.has_room(&task.tenant)
                     && let Some(client) = task.client
-                    && let Ok(marks) = self.host.new_marks(client, attachment.extents.len())
+                    && let Ok(watermarks) = self.host.new_watermarks(client, attachment.extents.len())
                 {
-                    self.volumes.attach(&task.tenant, &attachment, marks);
+                    self.volumes.attach(&task.tenant, &attachment, watermarks);
                 }
                 Ok(Answer::Attached(attachment))
             }

@@ -1,6 +1,6 @@
 //! What a processor blade needs from the machine that its tasks run on.
 
-use fatewire_port::Marks;
+use fatewire_port::Watermarks;
 use fatewire_port::control_page::ControlPage;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
@@ -65,8 +65,8 @@ pub trait Host {
     /// Makes the control page of a task that was admitted with `maps`. It goes to the client with its welcome.
     fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String>;
 
-    /// Makes marks for so many extents, which go to the client with its next answer.
-    fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String>;
+    /// Makes watermarks for so many extents, which go to the client with its next answer.
+    fn new_watermarks(&mut self, client: ClientId, extents: usize) -> Result<Watermarks, String>;
 
     /// What the task's ports show to the switch.
     fn ticket(&self, task: TaskId) -> Vec<u8>;

@@ -1,10 +1,10 @@
 //! The messages that the threads (lanes) of one switch process send to each other.
 
-use crate::group::Memory;
+use crate::group::Handover;
 use crate::pipeline::batch::Batch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::page::{Reply, Request};
-use fatewire_wire::processor::Told;
+use fatewire_wire::processor::MappingWatermark;
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{
@@ -34,13 +34,13 @@ pub(crate) enum Message {
     Redial(Incarnation),
     /// A volume's group is to make all that it has sequenced durable. Answered by `Flushed`, with the same version.
     Flush(GroupId, Version),
-    Testimony(GroupId, Testimony),
+    WatermarkReport(GroupId, WatermarkReport),
 
     // From a pipeline to the supervisor.
-    Released(GroupId, Option<Box<Memory>>),
+    Released(GroupId, Option<Box<Handover>>),
     Flushed(GroupId, Version),
-    /// The group's copies have crashed, and this switch epoch has never served it. Answered by `Testimony`.
-    Inquire(GroupId),
+    /// The group's copies have crashed, and this switch epoch has never served it. Answered by `WatermarkReport`.
+    QueryWatermarks(GroupId),
     Scrubbed(Scrubbed),
     /// The mappings that have written to the group, according to a replica's retry table.
     Writers(GroupId, Vec<Touch>),
@@ -87,14 +87,14 @@ pub(crate) struct Assignment {
     /// tasks wrote to the group.
     pub wants_writers: bool,
     /// For a volume's group that is moving between pipelines, the state that its previous pipeline handed over.
-    pub memory: Option<Box<Memory>>,
+    pub handover: Option<Box<Handover>>,
 }
 
 /// What the processor blades say was told of a group before this switch epoch, through mappings that last and that have ended.
 #[derive(Debug)]
-pub(crate) struct Testimony {
-    pub present: Vec<Told>,
-    pub ended: Vec<Told>,
+pub(crate) struct WatermarkReport {
+    pub present: Vec<MappingWatermark>,
+    pub ended: Vec<MappingWatermark>,
 }
 
 /// A change to a group's membership, which the group asks the controller to commit.
@@ -104,11 +104,11 @@ pub(crate) enum Commit {
     Settle { members: Vec<Incarnation>, floor: Position, exposed: Option<Exposed> },
 }
 
-/// Who may have been told of writes that no copy has: any mapping up to the last that is not vouched for.
+/// Who may have been told of writes that no copy has: any mapping up to the last that is not unaffected for.
 #[derive(Clone, Debug)]
 pub(crate) struct Exposed {
     pub last_mapping: MapId,
-    pub vouched: Vec<MapId>,
+    pub unaffected: Vec<MapId>,
 }
 
 /// How slowly one replica answered. `owing` is the time for which it had any request outstanding, and `late` is the

@@ -2,9 +2,10 @@
 
 use super::roaming::Roaming;
 use anyhow::Context;
-use fatewire_blade::{Blade, Keeper, MemoryStore, Server, Will};
+use fatewire_blade::{Blade, ControlLane, Server, Will};
 use fatewire_config::{Config, Links, Part};
 use fatewire_disk::{DiskStore, leave_will, take_will};
+use fatewire_memory::MemoryStore;
 use fatewire_net::emulation::{Emulated, Emulator};
 use fatewire_net::{Listener, Options};
 use fatewire_switch::{Balancing, Pipeline, Supervisor, Tables};
@@ -75,9 +76,9 @@ pub fn switch(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::
 pub fn memory_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let (listener, uplink, boot, options) = prepare(config, part)?;
     let blade = Blade::new(MemoryStore, boot, Will::default());
-    let keeper = Emulated::control(Keeper::new(blade.clone(), uplink), &emulator);
+    let control_lane = Emulated::control(ControlLane::new(blade.clone(), uplink), &emulator);
     let server = move |id| Emulated::data(Server::new(blade.clone(), id), &emulator);
-    Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), keeper, server, options))
+    Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), control_lane, server, options))
 }
 
 /// A blade syncs and leaves a will before it stops or starts afresh, so that neither `down` nor a pause loses writes
@@ -99,10 +100,10 @@ pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> a
         }
         synced
     });
-    let keeper = Emulated::control(Keeper::new(blade.clone(), uplink), &emulator);
+    let control_lane = Emulated::control(ControlLane::new(blade.clone(), uplink), &emulator);
     let allowed = rustix::thread::sched_getaffinity(None).unwrap_or_default();
     let server = move |id| Emulated::data(Roaming::new(Server::new(blade.clone(), id), allowed), &emulator);
-    let exit = fatewire_net::serve(listener, &credentials, keeper, server, options);
+    let exit = fatewire_net::serve(listener, &credentials, control_lane, server, options);
     waiting.close();
     last_sync.join().expect("a panic ends the process")?;
     Ok(exit)

@@ -31,11 +31,11 @@ pub enum Tag {
     Read,
     /// A [`Fetch`] of the bitmap of `arg` pages.
     Probe,
-    /// A [`Mark`] that asks for everything up to it to be made durable.
+    /// A [`SeqPoint`] that asks for everything up to it to be made durable.
     Sync,
-    /// A [`Mark`] up to which every write has been applied.
+    /// A [`SeqPoint`] up to which every write has been applied.
     Applied,
-    /// A [`Mark`] up to which every write has been applied and is durable.
+    /// A [`SeqPoint`] up to which every write has been applied and is durable.
     Synced,
     /// A [`Fetched`] with the answer as its body.
     Data,
@@ -90,14 +90,14 @@ pub struct Fetched {
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 #[allow(missing_docs, reason = "see Tag")]
-pub struct Mark {
+pub struct SeqPoint {
     pub tag: Tag,
     pub group: U64,
     pub seq: U64,
 }
 
 const _: () = assert!(size_of::<Apply>() == 65 && size_of::<Fetch>() == 25);
-const _: () = assert!(size_of::<Fetched>() == 17 && size_of::<Mark>() == 17);
+const _: () = assert!(size_of::<Fetched>() == 17 && size_of::<SeqPoint>() == 17);
 
 /// Changes that make part of one copy equal to another. They apply in the order of the fields, in one step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +136,7 @@ pub struct Call {
 
 /// An earlier incarnation of a storage blade, which left a copy with nothing lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Forebear {
+pub struct CleanShutdown {
     /// Which incarnation.
     pub epoch: Epoch,
     /// The rows of the last `Open` that it got for the copy.
@@ -194,8 +194,8 @@ pub enum FromBlade<'a> {
     Groups(Vec<GroupId>),
     /// Its store has failed, and it is about to exit.
     Failed(String),
-    /// Where the copy stands. All of that is durable. It has the writes and the retry table that its `forebears` left.
-    Opened { call: Call, position: Position, retry_table: RetryTable, forebears: Vec<Forebear> },
+    /// Where the copy stands. All of that is durable. It has the writes and the retry table that its `clean_shutdowns` left.
+    Opened { call: Call, position: Position, retry_table: RetryTable, clean_shutdowns: Vec<CleanShutdown> },
     /// The patch covers pages up to `end`; a next chunk from there to `next_end` would be about full.
     Patch {
         call: Call,
@@ -228,7 +228,7 @@ impl FromBlade<'_> {
 pub enum Inbound<'a> {
     Apply(Apply, &'a [u8]),
     Fetch(Fetch),
-    Sync(Mark),
+    Sync(SeqPoint),
     Control(ToBlade<'a>),
 }
 
@@ -237,7 +237,7 @@ pub enum Inbound<'a> {
 #[allow(missing_docs, reason = "see the types")]
 pub enum Outbound<'a> {
     Fetched(Fetched, &'a [u8]),
-    Mark(Mark),
+    SeqPoint(SeqPoint),
     Control(FromBlade<'a>),
 }
 
@@ -254,7 +254,7 @@ impl<'a> Inbound<'a> {
         match head(frame)?.0 {
             Tag::Write | Tag::Discard => head(frame).map(|(apply, body)| Self::Apply(apply, body)),
             Tag::Read | Tag::Probe => head(frame).map(|(fetch, _)| Self::Fetch(fetch)),
-            Tag::Sync => head(frame).map(|(mark, _)| Self::Sync(mark)),
+            Tag::Sync => head(frame).map(|(point, _)| Self::Sync(point)),
             _ => Err(Malformed),
         }
     }
@@ -268,7 +268,7 @@ impl<'a> Outbound<'a> {
         }
         match head(frame)?.0 {
             Tag::Data | Tag::Corrupt => head(frame).map(|(fetched, body)| Self::Fetched(fetched, body)),
-            Tag::Applied | Tag::Synced => head(frame).map(|(mark, _)| Self::Mark(mark)),
+            Tag::Applied | Tag::Synced => head(frame).map(|(point, _)| Self::SeqPoint(point)),
             _ => Err(Malformed),
         }
     }

@@ -353,7 +353,7 @@ pub enum Command {
     Move { group: GroupId, to: Destination },
     /// Moves a region away from busy neighbours. Refused as invalid if it was placed on purpose.
     Balance { switch: SwitchEpoch, shift: Shift },
-    /// A `Settle` by a switch that does not remember how far the group had come. The `vouched` mappings were told of
+    /// A `Settle` by a switch that does not remember how far the group had come. The `unaffected` mappings were told of
     /// nothing past `floor`. If any other up to `last_mapping` may have been, the tasks of all of those are condemned.
     Resume {
         switch: SwitchEpoch,
@@ -362,7 +362,7 @@ pub enum Command {
         members: Vec<Incarnation>,
         floor: Position,
         last_mapping: MapId,
-        vouched: Vec<MapId>,
+        unaffected: Vec<MapId>,
     },
     /// Each volume has on disk all that was told through the mappings that had ended by its version.
     Flushed { switch: SwitchEpoch, volumes: Vec<(RegionId, Version)> },

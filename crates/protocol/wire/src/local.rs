@@ -119,10 +119,10 @@ pub enum FromProcessor {
 /// What a call yields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The task has been admitted. The packet carries the descriptor of its control page, with its volumes' marks.
+    /// The task has been admitted. The packet carries the descriptor of its control page, with its volumes' watermarks.
     Welcome(Box<Welcome>),
     /// The mapping as it is now. It has a cell in the control page. For a volume, the packet carries the descriptor of its
-    /// marks. If the processor blade had no room for those, the task must not use the mapping.
+    /// watermarks. If the processor blade had no room for those, the task must not use the mapping.
     Attached(Attachment),
     /// Where the service went.
     Placed(Placed),

@@ -116,7 +116,7 @@ pub enum Status {
     Corrupt,
     /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
     /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
-    /// From a volume it tells of a [gap](crate::retry_table::Gap), and the reply's mark is the end of that gap.
+    /// From a volume it tells of a [gap](crate::retry_table::Gap), and the reply's watermark is the end of that gap.
     Outdated,
     /// Not final: the request is crossing to the pipeline that owns its extent, in case the port has not heard of a
     /// move. The body is that pipeline's number, in two bytes with the lower first.
@@ -142,14 +142,20 @@ pub struct Reply {
     pub serial: U64,
     /// The region's [`crate::Generation`] in which the switch counted the touch.
     pub generation: U32,
-    /// A volume's [`Mark`], if it has done anything but a flush or is [`Status::Outdated`]. Otherwise zero.
-    pub mark: U64,
+    /// A volume's [`Watermark`], if it has done anything but a flush or is [`Status::Outdated`]. Otherwise zero.
+    pub watermark: U64,
 }
 
 impl Reply {
     /// A reply to `request`.
     pub fn to(request: &Request, status: Status, generation: Generation) -> Self {
-        Self { status, slot: request.slot, serial: request.serial, generation: generation.0.into(), mark: 0.into() }
+        Self {
+            status,
+            slot: request.slot,
+            serial: request.serial,
+            generation: generation.0.into(),
+            watermark: 0.into(),
+        }
     }
 
     /// Splits a frame into head and body.
@@ -162,16 +168,16 @@ impl Reply {
 ///
 /// The low bits are zero if none was. Otherwise they are a digest of the members, who change once it has been dropped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark(pub u64);
+pub struct Watermark(pub u64);
 
-impl Mark {
-    /// The greatest sequence number that a mark can hold.
+impl Watermark {
+    /// The greatest sequence number that a watermark can hold.
     pub const SEQ_MAX: u64 = u64::MAX >> Self::MEMBER_BITS;
 
     const MEMBER_BITS: u32 = 16;
     const ANY_MEMBERS: u64 = (1 << Self::MEMBER_BITS) - 1;
 
-    /// The mark of a group that has confirmed `seq` on all its members.
+    /// The watermark of a group that has confirmed `seq` on all its members.
     pub fn at(seq: u64) -> Self {
         Self(seq << Self::MEMBER_BITS)
     }
@@ -193,7 +199,7 @@ impl Mark {
         self.0 & Self::ANY_MEMBERS == Self::ANY_MEMBERS || self == Self::short_handed(self.seq(), members)
     }
 
-    /// What stands for both this mark and that of an `answer`, whose request began when the mark was `before`.
+    /// What stands for both this watermark and that of an `answer`, whose request began when the watermark was `before`.
     #[inline]
     pub fn and(self, answer: Self, before: Self) -> Self {
         let (least, most) = (self.min(answer), self.max(answer));

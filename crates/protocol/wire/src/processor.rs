@@ -4,7 +4,7 @@
 //! read each answer before it asks again on that link.
 
 use crate::cap::Cap;
-use crate::page::Mark;
+use crate::page::Watermark;
 use crate::service::{Output, Progress};
 use crate::usage::Paging;
 use crate::{Boot, GroupId, MapId, ServiceId, SwitchEpoch, TaskId, Time};
@@ -34,9 +34,9 @@ pub enum Question {
         /// Where it listens.
         address: SocketAddr,
     },
-    /// From the switch of this switch epoch: how far did earlier ones say that these groups had come? Answered by `Told`, or
+    /// From the switch of this switch epoch: how far did earlier ones say that these groups had come? Answered by `Watermarks`, or
     /// refused until no task can get another answer from them. Later writes to them carry the switch epoch as their generation.
-    Told(SwitchEpoch, Vec<GroupId>),
+    Watermarks(SwitchEpoch, Vec<GroupId>),
     /// From the standby, which wants to know whether it hears this processor. Answered by `Pong`.
     Ping,
     /// Gives a `run` task another cap. Answered by `Resized` once the controller has admitted that.
@@ -45,13 +45,13 @@ pub enum Question {
 
 /// What a task has been told of one extent of a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Told {
+pub struct MappingWatermark {
     /// The extent.
     pub group: GroupId,
     /// Through which mapping.
     pub mapping: MapId,
     /// The greatest of any answer that it has had.
-    pub mark: Mark,
+    pub watermark: Watermark,
 }
 
 /// Some of a detached task's output.
@@ -87,7 +87,7 @@ pub enum Answer {
     /// This process lives, and waits to hear from the controller that it has joined.
     Joining(Boot),
     /// For each mapping, present or lately ended, that it can speak for.
-    Told(Vec<Told>),
+    Watermarks(Vec<MappingWatermark>),
     /// This process lives.
     Pong(Boot),
     /// The task has its new cap.

@@ -64,7 +64,7 @@ fn a_rebuild_target_answers_no_read_until_it_is_whole() {
 }
 
 #[test]
-fn from_the_mark_on_a_write_waits_for_the_rebuild_target() {
+fn from_the_watermark_on_a_write_waits_for_the_rebuild_target() {
     at_each_step(|it| {
         it.delay(it.s0, it.c);
         it.stuck(it.t0, Write, 0);
@@ -74,7 +74,7 @@ fn from_the_mark_on_a_write_waits_for_the_rebuild_target() {
 }
 
 #[test]
-fn a_write_from_before_the_mark_reaches_the_rebuild_target() {
+fn a_write_from_before_the_watermark_reaches_the_rebuild_target() {
     with_either_lagging(|it, lagging, other| {
         let slow = it.delay(it.s0, lagging);
         it.stuck(it.t0, Write, 0);
@@ -94,7 +94,7 @@ fn rely_on_the_rebuild_target(it: &mut Scene) {
 }
 
 #[test]
-fn a_rebuild_target_gets_the_retry_records_from_before_its_mark() {
+fn a_rebuild_target_gets_the_retry_records_from_before_its_start() {
     play(|it| {
         it.write_and_lose_the_answer();
         it.fault(Fault::Crash(it.b));
@@ -151,7 +151,7 @@ fn a_write_that_a_later_one_has_passed_is_still_applied() {
 }
 
 #[test]
-fn a_rebuild_target_is_not_whole_while_a_member_is_short_of_its_mark() {
+fn a_rebuild_target_is_not_whole_while_a_member_is_short_of_its_start() {
     with_either_lagging(|it, lagging, other| {
         it.delay(it.s0, lagging);
         it.write_and_lose_the_answer();

@@ -28,7 +28,7 @@ fn two_thousand_storms_break_no_promise_and_reach_the_hard_cases() {
         "commits with copies on one host",
         "refusals for want of room",
         "volumes restarted from their disks",
-        "inquests that ended none",
+        "watermark queries that ended none",
     ] {
         assert!(total.coverage[hard] > 100, "too few {hard}: {:?}", total.coverage);
     }

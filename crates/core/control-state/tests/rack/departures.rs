@@ -24,14 +24,14 @@ pub fn visited() -> (Rig, [MapId; 2]) {
     (rig, mappings)
 }
 
-/// Whether every task would live, if these mappings were vouched for.
-pub fn spares(rig: &Rig, vouched: &[MapId]) -> bool {
+/// Whether every task would live, if these mappings were unaffected for.
+pub fn spares(rig: &Rig, unaffected: &[MapId]) -> bool {
     let mut rig = Rig::around(rig.rack.clone());
     let (switch, view) = (rig.switch_epoch(), rig.rack.view());
     let (&group, row) = view.groups.first_key_value().unwrap();
     let (epoch, members, floor) = (row.epoch, row.members.clone(), Position { term: 99, seq: 5 });
-    let (last_mapping, vouched) = (MapId(view.last_id), vouched.to_vec());
-    rig.ok(Command::Resume { switch, group, epoch, members, floor, last_mapping, vouched });
+    let (last_mapping, unaffected) = (MapId(view.last_id), unaffected.to_vec());
+    rig.ok(Command::Resume { switch, group, epoch, members, floor, last_mapping, unaffected });
     rig.rack.view().tasks.values().all(|row| row.state == TaskState::Running)
 }
 
@@ -78,7 +78,7 @@ fn a_task_that_a_restart_condemned_is_not_held_against_later_ones() {
 }
 
 #[test]
-fn departures_that_are_too_many_to_name_cannot_be_vouched_for() {
+fn departures_that_are_too_many_to_name_cannot_be_unaffected_for() {
     let (mut rig, first) = visited();
     let all: Vec<_> = (0..300).map(|_| visit(&mut rig)).chain(first).collect();
     assert!(!spares(&rig, &all));

@@ -3,7 +3,7 @@
 use super::favours::Favours;
 use crate::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
-use fatewire_port::Marks;
+use fatewire_port::Watermarks;
 use fatewire_port::control_page::ControlPage;
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
@@ -38,7 +38,7 @@ struct Client {
     /// Signals go through this, so that they never reach a later process with the same pid. Before Linux 6.5
     /// there is none, and no `run` either, whose pagers are what needs chasing.
     process: Option<OwnedFd>,
-    /// Its control page or its latest marks, until that has been sent.
+    /// Its control page or its latest watermarks, until that has been sent.
     shared: Option<OwnedFd>,
     has_task: bool,
 }
@@ -192,8 +192,8 @@ impl Host for Clients {
         self.share(client, ControlPage::create(maps))
     }
 
-    fn new_marks(&mut self, client: ClientId, extents: usize) -> Result<Marks, String> {
-        self.share(client, Marks::create(extents))
+    fn new_watermarks(&mut self, client: ClientId, extents: usize) -> Result<Watermarks, String> {
+        self.share(client, Watermarks::create(extents))
     }
 
     fn ticket(&self, task: TaskId) -> Vec<u8> {

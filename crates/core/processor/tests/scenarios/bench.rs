@@ -1,6 +1,6 @@
 //! One processor between a scripted controller, a scripted switch and scripted clients.
 
-use fatewire_port::Marks;
+use fatewire_port::Watermarks;
 use fatewire_port::control_page::ControlPage;
 use fatewire_processor::{ClientId, Host, Local, Processor, Signal};
 use fatewire_wire::command::*;
@@ -33,8 +33,8 @@ impl Host for Machinery {
         Ok(self.control_pages.entry(client).or_insert_with(|| ControlPage::on_heap(maps)).clone())
     }
 
-    fn new_marks(&mut self, _: ClientId, extents: usize) -> Result<Marks, String> {
-        Ok(Marks::on_heap(extents))
+    fn new_watermarks(&mut self, _: ClientId, extents: usize) -> Result<Watermarks, String> {
+        Ok(Watermarks::on_heap(extents))
     }
 
     fn ticket(&self, _: TaskId) -> Vec<u8> {

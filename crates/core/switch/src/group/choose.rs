@@ -7,7 +7,7 @@
 //! 2. it has every flush that this switch remembers acknowledging;
 //! 3. if the switch remembers nothing, every member has answered, since any of them may be the only honest one.
 
-use crate::mail::Testimony;
+use crate::mail::WatermarkReport;
 use fatewire_wire::view::LEAP;
 use fatewire_wire::{Incarnation, MapId, Position, Version};
 
@@ -81,18 +81,19 @@ pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Posi
 ///
 /// Another copy may have served reads without the winner's last writes. One of those may be from a task that had been
 /// declared dead by then, and must not appear now. So nobody then vouches for a mapping that has ended.
-pub fn vouch(testimony: &Testimony, members: &[Incarnation], answers: &[Position], winner: Position) -> Vec<MapId> {
-    let Testimony { present, ended } = testimony;
-    let forked = present.iter().chain(ended).any(|it| it.mark.is_short_handed(members) && it.mark.seq() < winner.seq)
-        && answers.iter().any(|copy| copy.seq < winner.seq);
+pub fn vouch(report: &WatermarkReport, members: &[Incarnation], answers: &[Position], winner: Position) -> Vec<MapId> {
+    let WatermarkReport { present, ended } = report;
+    let forked =
+        present.iter().chain(ended).any(|it| it.watermark.is_short_handed(members) && it.watermark.seq() < winner.seq)
+            && answers.iter().any(|copy| copy.seq < winner.seq);
     let witnesses = present.iter().chain(ended.iter().filter(|_| !forked));
-    witnesses.filter(|it| it.mark.seq() <= winner.seq).map(|it| it.mapping).collect()
+    witnesses.filter(|it| it.watermark.seq() <= winner.seq).map(|it| it.mapping).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::{Epoch, GroupId, PartId, page::Mark, processor::Told};
+    use fatewire_wire::{Epoch, GroupId, PartId, page::Watermark, processor::MappingWatermark};
 
     const FLOOR: Position = at(3, 10);
     const WIPED: Position = at(0, 0);
@@ -137,21 +138,21 @@ mod tests {
     }
 
     #[test]
-    fn only_an_absence_among_the_present_members_makes_a_fork_and_no_old_mark_hides_it() {
+    fn only_an_absence_among_the_present_members_makes_a_fork_and_no_old_watermark_hides_it() {
         let [then, now] =
             [1, 2].map(|epoch| [1, 2].map(|part| Incarnation { part: PartId(part), epoch: Epoch(epoch) }));
-        let told = |id, mark| Told { group: GroupId(1), mapping: MapId(id), mark };
-        let vouched = |reader, stale| {
-            let (present, ended) = (vec![told(2, reader)], vec![told(3, Mark::at(19)), told(4, stale)]);
-            let vouched = vouch(&Testimony { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21));
-            vouched.into_iter().map(|mapping| mapping.0).collect::<Vec<_>>()
+        let told = |id, watermark| MappingWatermark { group: GroupId(1), mapping: MapId(id), watermark };
+        let unaffected = |reader, stale| {
+            let (present, ended) = (vec![told(2, reader)], vec![told(3, Watermark::at(19)), told(4, stale)]);
+            let unaffected = vouch(&WatermarkReport { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21));
+            unaffected.into_iter().map(|mapping| mapping.0).collect::<Vec<_>>()
         };
-        let (old, new) = (Mark::short_handed(20, &then), Mark::short_handed(20, &now));
-        assert_eq!(vouched(Mark::at(20), old), [2, 3, 4]);
-        assert_eq!(vouched(old, Mark::at(99)), [2, 3]);
-        assert_eq!([vouched(new, Mark::at(99)), vouched(new, Mark::at(21))], [[2]; 2]);
-        assert_eq!(vouched(new.and(old, Mark::at(20)), old), [2], "a late answer hid a newer one");
-        assert_eq!(vouched(new.and(Mark::at(20), new), old), [2, 3, 4]);
+        let (old, new) = (Watermark::short_handed(20, &then), Watermark::short_handed(20, &now));
+        assert_eq!(unaffected(Watermark::at(20), old), [2, 3, 4]);
+        assert_eq!(unaffected(old, Watermark::at(99)), [2, 3]);
+        assert_eq!([unaffected(new, Watermark::at(99)), unaffected(new, Watermark::at(21))], [[2]; 2]);
+        assert_eq!(unaffected(new.and(old, Watermark::at(20)), old), [2], "a late answer hid a newer one");
+        assert_eq!(unaffected(new.and(Watermark::at(20), new), old), [2, 3, 4]);
     }
 
     #[test]

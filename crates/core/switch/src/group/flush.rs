@@ -4,7 +4,7 @@ use super::Group;
 use crate::mail::{Commit, Mail, Message};
 use crate::pipeline::batch::Body;
 use crate::pipeline::{Caller, Turn};
-use fatewire_wire::blade::{Mark, Tag};
+use fatewire_wire::blade::{SeqPoint, Tag};
 use fatewire_wire::{Io, Position, Version, page};
 use zerocopy::IntoBytes;
 
@@ -30,7 +30,7 @@ impl Group {
     pub(super) fn flush(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller) {
         turn.shared.counters.flushes += 1;
         if !self.durable() {
-            return turn.acknowledge(&caller, page::Mark::default(), Body::Own(&[]));
+            return turn.acknowledge(&caller, page::Watermark::default(), Body::Own(&[]));
         }
         self.stream.flushes.push_back((self.stream.confirmed, caller));
         self.sync(turn, self.stream.confirmed);
@@ -49,7 +49,7 @@ impl Group {
         let stream = &mut self.stream;
         if stream.syncing < seq {
             stream.syncing = stream.sequenced;
-            let sync = Mark { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
+            let sync = SeqPoint { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
             self.replicas.iter().for_each(|replica| turn.io.send(replica.link, sync.as_bytes(), &[]));
         }
         self.advance(turn);
@@ -62,7 +62,7 @@ impl Group {
         if self.stream.flushes.front().is_some_and(|(seq, _)| *seq <= flushed) && self.settled(turn) {
             self.stalled_rounds = 0;
             while let Some((_, caller)) = self.stream.flushes.pop_front_if(|(seq, _)| *seq <= flushed) {
-                turn.acknowledge(&caller, page::Mark::default(), Body::Own(&[]));
+                turn.acknowledge(&caller, page::Watermark::default(), Body::Own(&[]));
             }
         }
         let Some((version, _)) = self.departed.filter(|(_, seq)| *seq <= flushed) else { return };

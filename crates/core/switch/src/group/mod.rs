@@ -82,7 +82,7 @@ struct Past {
 
 /// All that a volume's group takes along to another pipeline.
 #[derive(Clone, Debug)]
-pub struct Memory(Past, RetryTable);
+pub struct Handover(Past, RetryTable);
 
 pub struct Group {
     id: GroupId,
@@ -115,8 +115,8 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(id: GroupId, assignment: Assignment, memory: Option<Box<Memory>>) -> Self {
-        let (past, retry_table) = memory.map(|memory| (Some(memory.0), memory.1)).unwrap_or_default();
+    pub fn new(id: GroupId, assignment: Assignment, handover: Option<Box<Handover>>) -> Self {
+        let (past, retry_table) = handover.map(|handover| (Some(handover.0), handover.1)).unwrap_or_default();
         Self {
             id,
             assignment,
@@ -231,11 +231,11 @@ impl Group {
     }
 
     /// Gives the group up, and returns the requests that were waiting for it, and what its next owner must know.
-    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> (VecDeque<Parked>, Option<Box<Memory>>) {
+    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> (VecDeque<Parked>, Option<Box<Handover>>) {
         self.stop(turn, Time::NEVER);
         self.abandon_scrub(turn);
         let past = self.past.take().filter(|_| self.durable());
-        (self.backlog.drain().collect(), past.map(|past| Box::new(Memory(past, self.retry_table))))
+        (self.backlog.drain().collect(), past.map(|past| Box::new(Handover(past, self.retry_table))))
     }
 
     pub fn wake(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {

@@ -9,7 +9,7 @@
 use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level, vouch};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
-use crate::mail::{Commit, Exposed, Holder, Mail, Message, Testimony};
+use crate::mail::{Commit, Exposed, Holder, Mail, Message, WatermarkReport};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::retry_table::{Gap, RetryTable};
@@ -52,7 +52,7 @@ pub struct Opening {
     candidates: Vec<Candidate>,
     goal: Option<Goal>,
     /// The processor blades' word, once it has been asked for and has come.
-    testimony: Option<Testimony>,
+    report: Option<WatermarkReport>,
     /// Why the answers are not enough.
     pub obstacle: Option<&'static str>,
 }
@@ -100,7 +100,7 @@ impl Group {
         };
         let candidates = holders.into_iter().map(candidate).collect();
         let opening =
-            Opening { call, began: turn.now, from_disks, candidates, goal: None, testimony: None, obstacle: None };
+            Opening { call, began: turn.now, from_disks, candidates, goal: None, report: None, obstacle: None };
         self.phase = Phase::Opening(Box::new(opening));
         self.decide(turn);
     }
@@ -116,10 +116,10 @@ impl Group {
             return;
         };
         match (answer, &mut opening.goal) {
-            (FromBlade::Opened { position, retry_table, forebears, .. }, None) => {
+            (FromBlade::Opened { position, retry_table, clean_shutdowns, .. }, None) => {
                 (sender.answer, sender.owes) = (Some((position, retry_table)), false);
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
-                sender.heir = forebears.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
+                sender.heir = clean_shutdowns.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }
             (FromBlade::Patch { .. }, Some(goal)) if goal.source != Some(from) => {}
             // A page that has rotted in the tail would replace the others' good one. Nobody has been told of the
@@ -146,9 +146,9 @@ impl Group {
         self.decide(turn);
     }
 
-    pub fn hear(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, testimony: Testimony) {
+    pub fn hear(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: WatermarkReport) {
         if let Phase::Opening(opening) = &mut self.phase {
-            opening.testimony = Some(testimony);
+            opening.report = Some(report);
             self.decide(turn);
         }
     }
@@ -225,14 +225,14 @@ impl Group {
         };
         let last_mapping = self.past.as_ref().map_or(self.assignment.inherited, |past| past.last_mapping);
         let in_doubt = lost_writes && self.past.is_none();
-        if in_doubt && opening.testimony.is_none() {
-            turn.tell(Message::Inquire(self.id));
+        if in_doubt && opening.report.is_none() {
+            turn.tell(Message::QueryWatermarks(self.id));
             opening.obstacle = Some(INQUIRING);
             return None;
         }
         opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
-        let testimony = opening.testimony.as_ref().filter(|_| in_doubt);
-        let vouched = testimony.map(|it| vouch(it, &row.members, &answers, winner)).unwrap_or_default();
+        let report = opening.report.as_ref().filter(|_| in_doubt);
+        let unaffected = report.map(|it| vouch(it, &row.members, &answers, winner)).unwrap_or_default();
         let retry_table = match opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref())) {
             Some((_, inherited)) => inherited.clone(),
             None if in_doubt => {
@@ -249,7 +249,7 @@ impl Group {
             turn.io.say(candidate.link, &adopt);
         }
         let members = opening.candidates.iter().map(|candidate| candidate.incarnation).collect();
-        let exposed = lost_writes.then_some(Exposed { last_mapping, vouched });
+        let exposed = lost_writes.then_some(Exposed { last_mapping, unaffected });
         Some(Goal { position, source: None, then: Some(Commit::Settle { members, floor: position, exposed }) })
     }
 

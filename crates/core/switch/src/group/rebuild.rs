@@ -1,6 +1,6 @@
 //! Building a new copy while the group serves.
 //!
-//! The rebuild target joins at a mark in the sequence, with the retry table as of that mark, and from there every write waits
+//! The rebuild target joins at a start_seq in the sequence, with the retry table as of that start_seq, and from there every write waits
 //! for it too. The older pages follow in chunks, at the pipeline's [throttle](crate::pipeline::throttle). It answers
 //! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
 //! never pass for a copy. Any stop starts it again.
@@ -57,7 +57,7 @@ pub struct Rebuild {
     copied: u32,
     /// The least time that a chunk has taken to export.
     quickest: Duration,
-    mark: u64,
+    start_seq: u64,
     step: Step,
 }
 
@@ -117,7 +117,7 @@ impl Group {
             pages: 0,
             copied: 0,
             quickest: Duration::MAX,
-            mark: 0,
+            start_seq: 0,
             step: Step::Idle(turn.now),
         });
         let throttle = &mut turn.shared.throttle;
@@ -151,8 +151,8 @@ impl Group {
                 );
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
-            // The rebuild target's tail starts at the mark, so it could not level a member that is still short of that.
-            Step::Resting(_) if self.stream.confirmed < rebuild.mark => turn.wake_at(turn.now + LAG_POLL, self.id),
+            // The rebuild target's tail starts at the start_seq, so it could not level a member that is still short of that.
+            Step::Resting(_) if self.stream.confirmed < rebuild.start_seq => turn.wake_at(turn.now + LAG_POLL, self.id),
             Step::Resting(_) => {
                 rebuild.call = turn.call(self.id);
                 rebuild.step = Step::Sealing;
@@ -171,10 +171,10 @@ impl Group {
                 turn.io.say(link, &self.adopt(rebuild.call, 0));
                 // That is confirmed like a chunk.
                 (rebuild.imports, rebuild.copied) = (1, 0);
-                // Writes before the mark reach it with the copy, and are on its disk once it is sealed.
-                let mark = self.stream.sequenced;
-                self.replicas.push(Replica::at(mark, rebuild.rebuild_target, link, false));
-                (rebuild.mark, rebuild.next, rebuild.step) = (mark, 0..0, Step::Resting(turn.now));
+                // Writes before the start_seq reach it with the copy, and are on its disk once it is sealed.
+                let start_seq = self.stream.sequenced;
+                self.replicas.push(Replica::at(start_seq, rebuild.rebuild_target, link, false));
+                (rebuild.start_seq, rebuild.next, rebuild.step) = (start_seq, 0..0, Step::Resting(turn.now));
             }
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
             (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {

@@ -20,7 +20,7 @@ use crate::pipeline::batch::Body;
 use crate::pipeline::scheduler::{Channel, Direction};
 use crate::pipeline::{Caller, Turn};
 use crate::tables::{Access, Tables, TaskKey};
-use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, Mark, Tag};
+use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, SeqPoint, Tag};
 use fatewire_wire::page::{self, Op, Request, Status};
 use fatewire_wire::retry_table::Gap;
 use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, PortId};
@@ -52,13 +52,13 @@ impl Audience {
         std::iter::once(&self.first).chain(&self.others)
     }
 
-    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, mark: page::Mark, body: &[u8]) {
+    fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, watermark: page::Watermark, body: &[u8]) {
         if self.others.is_empty() {
-            return turn.acknowledge(&self.first, mark, Body::Own(body));
+            return turn.acknowledge(&self.first, watermark, Body::Own(body));
         }
         let common = body.into();
         for caller in self.iter() {
-            turn.acknowledge(caller, mark, Body::Common(&common));
+            turn.acknowledge(caller, watermark, Body::Common(&common));
         }
     }
 }
@@ -369,19 +369,19 @@ impl Group {
     }
 
     /// What a volume's answers carry, once it has `confirmed` this much.
-    fn mark(&self, confirmed: u64) -> page::Mark {
+    fn watermark(&self, confirmed: u64) -> page::Watermark {
         if !self.durable() {
-            page::Mark::default()
+            page::Watermark::default()
         } else if self.is_complete() {
-            page::Mark::at(confirmed)
+            page::Watermark::at(confirmed)
         } else {
-            page::Mark::short_handed(confirmed, &self.assignment.row.members)
+            page::Watermark::short_handed(confirmed, &self.assignment.row.members)
         }
     }
 
     fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, barrier: u64, audience: Audience, body: &[u8]) {
         if barrier <= self.stream.confirmed {
-            audience.acknowledge(turn, self.mark(self.stream.confirmed), body);
+            audience.acknowledge(turn, self.watermark(self.stream.confirmed), body);
         } else {
             self.stream.gated.push((barrier, audience, body.to_vec()));
         }
@@ -411,9 +411,9 @@ impl Group {
         self.release_at(turn, read.barrier, read.audience, body);
     }
 
-    pub fn marked(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, mark: &Mark) {
+    pub fn acknowledged(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, point: &SeqPoint) {
         self.heard(from);
-        self.progress(turn, from, mark.seq.get(), mark.tag == Tag::Synced);
+        self.progress(turn, from, point.seq.get(), point.tag == Tag::Synced);
     }
 
     fn progress(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, seq: u64, synced: bool) {
@@ -427,9 +427,9 @@ impl Group {
 
     /// Answers all that every replica has now reached.
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        let reached = |mark: fn(&Replica) -> u64| self.replicas.iter().map(mark).min().unwrap_or(0);
+        let reached = |seq_of: fn(&Replica) -> u64| self.replicas.iter().map(seq_of).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
-        let (mark, stream) = (self.mark(applied), &mut self.stream);
+        let (watermark, stream) = (self.watermark(applied), &mut self.stream);
         if applied > stream.confirmed {
             (stream.confirmed, self.stalled_rounds) = (applied, 0);
             while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
@@ -437,10 +437,10 @@ impl Group {
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }
-                turn.acknowledge(&write.caller, mark, Body::Own(&[]));
+                turn.acknowledge(&write.caller, watermark, Body::Own(&[]));
             }
             for (_, audience, body) in stream.gated.extract_if(.., |(barrier, ..)| *barrier <= applied) {
-                audience.acknowledge(turn, mark, &body);
+                audience.acknowledge(turn, watermark, &body);
             }
         }
         self.synced(turn, synced);

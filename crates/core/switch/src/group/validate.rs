@@ -5,7 +5,7 @@
 use super::Group;
 use fatewire_wire::Incarnation;
 use fatewire_wire::blade::{FromBlade, Outbound};
-use fatewire_wire::page::Mark;
+use fatewire_wire::page::Watermark;
 
 impl Group {
     /// Whether a sound blade could have sent this frame. A late answer to abandoned work passes, and is ignored later.
@@ -13,9 +13,9 @@ impl Group {
         let pages = self.assignment.row.pages;
         match frame {
             Outbound::Fetched(head, body) => self.stream.fits_read(from, head, body),
-            Outbound::Mark(mark) => mark.seq.get() <= self.stream.sequenced || self.replica(from).is_none(),
+            Outbound::SeqPoint(point) => point.seq.get() <= self.stream.sequenced || self.replica(from).is_none(),
             Outbound::Control(FromBlade::Opened { position, .. }) => {
-                position.seq <= Mark::SEQ_MAX && position.term < u64::MAX
+                position.seq <= Watermark::SEQ_MAX && position.term < u64::MAX
             }
             Outbound::Control(FromBlade::Patch { end, next_end, patch, .. }) => {
                 end <= next_end && *next_end <= pages && patch.fits(pages)

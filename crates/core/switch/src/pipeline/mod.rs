@@ -23,7 +23,7 @@ use crate::{Map, Tables};
 use batch::Body;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
-use fatewire_wire::page::{Mark, Op, Reply, Request, Status};
+use fatewire_wire::page::{Op, Reply, Request, Status, Watermark};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
     Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, TenantId, Time,
@@ -102,10 +102,10 @@ impl<I: Io<Mail>> Turn<'_, I> {
 
     /// Replies `Ok` if the switch still has its lease and the task is still admitted. Otherwise replies `Retry`, so
     /// that the resent request goes through the admission checks again.
-    pub fn acknowledge(&mut self, caller: &Caller, mark: Mark, body: Body<'_>) {
+    pub fn acknowledge(&mut self, caller: &Caller, watermark: Watermark, body: Body<'_>) {
         let tables = &self.shared.tables;
         if tables.leased(self.now) && tables.access(caller.task) == crate::tables::Access::Admitted {
-            let reply = Reply { mark: mark.0.into(), ..caller.reply(Status::Ok) };
+            let reply = Reply { watermark: watermark.0.into(), ..caller.reply(Status::Ok) };
             self.shared.ports.reply(caller.origin, reply, body, self.io);
         } else {
             self.answer(caller, Status::Retry, &[]);
@@ -228,8 +228,10 @@ impl Pipeline {
             }
         }
         if let Some(gap) = group.gap_around(request) {
-            let reply =
-                Reply { mark: Mark::at(gap.seq).0.into(), ..Reply::to(request, Status::Outdated, gap.generation) };
+            let reply = Reply {
+                watermark: Watermark::at(gap.seq).0.into(),
+                ..Reply::to(request, Status::Outdated, gap.generation)
+            };
             self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
             return None;
         }
@@ -385,7 +387,7 @@ impl Pipeline {
         let frame = Outbound::parse(frame)?;
         let id = match &frame {
             Outbound::Fetched(head, _) => GroupId(head.group.get()),
-            Outbound::Mark(mark) => GroupId(mark.group.get()),
+            Outbound::SeqPoint(point) => GroupId(point.group.get()),
             Outbound::Control(FromBlade::Pong) => {
                 self.shared.blades.answered(from);
                 return Ok(());
@@ -398,7 +400,7 @@ impl Pipeline {
         }
         self.visit(now, id, io, |group, turn| match frame {
             Outbound::Fetched(head, body) => group.fetched(turn, from, &head, body),
-            Outbound::Mark(mark) => group.marked(turn, from, &mark),
+            Outbound::SeqPoint(point) => group.acknowledged(turn, from, &point),
             Outbound::Control(message) => group.answered(turn, from, message),
         });
         Ok(())
@@ -441,22 +443,22 @@ impl Pipeline {
             Message::HungUp(pipeline, link) => self.forget_link(pipeline, link),
             Message::Assign(assignments) => {
                 for (id, mut assignment) in assignments {
-                    let memory = assignment.memory.take();
-                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone(), memory));
+                    let handover = assignment.handover.take();
+                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone(), handover));
                     self.visit(now, id, io, |group, turn| group.assign(turn, assignment));
                 }
                 self.tried_at = None;
             }
             Message::Release(id) => {
                 let turn = &mut Turn { now, io, shared: &mut self.shared };
-                let (backlog, memory) = self.groups.remove(&id).map(|group| group.release(turn)).unwrap_or_default();
+                let (backlog, handover) = self.groups.remove(&id).map(|group| group.release(turn)).unwrap_or_default();
                 self.parked.extend(backlog);
-                turn.tell(Message::Released(id, memory));
+                turn.tell(Message::Released(id, handover));
                 self.tried_at = None;
             }
             Message::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
             Message::Flush(id, version) => self.visit(now, id, io, |group, turn| group.flush_departed(turn, version)),
-            Message::Testimony(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
+            Message::WatermarkReport(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
             Message::Redial(incarnation) => {
                 if let Some(link) = self.shared.blades.owing(incarnation) {
                     io.close(link);
@@ -469,7 +471,7 @@ impl Pipeline {
             }
             Message::Released(..)
             | Message::Flushed(..)
-            | Message::Inquire(_)
+            | Message::QueryWatermarks(_)
             | Message::Scrubbed(_)
             | Message::Writers(..)
             | Message::Commit(..)

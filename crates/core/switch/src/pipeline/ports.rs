@@ -31,7 +31,13 @@ pub struct Caller {
 
 impl Caller {
     pub fn reply(&self, status: Status) -> Reply {
-        Reply { status, slot: self.slot, serial: self.serial, generation: self.generation.0.into(), mark: 0.into() }
+        Reply {
+            status,
+            slot: self.slot,
+            serial: self.serial,
+            generation: self.generation.0.into(),
+            watermark: 0.into(),
+        }
     }
 }
 

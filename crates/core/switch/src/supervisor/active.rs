@@ -17,10 +17,10 @@ use super::detector::suspects::Suspects;
 use super::failover::announcer::Announcer;
 use super::failover::lease::Lease;
 use super::groups::Groups;
-use super::inquest::Inquest;
 use super::processors::Processors;
 use super::scrub::Scrubs;
 use super::surveys::Surveys;
+use super::watermark_query::WatermarkQuery;
 use crate::mail::{Mail, Message, Report};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
@@ -45,7 +45,7 @@ pub struct ActiveRole {
     declaration: Declaration,
     scrubs: Scrubs,
     announcer: Announcer,
-    inquest: Inquest,
+    watermark_query: WatermarkQuery,
     departures: Departures,
     surveys: Surveys,
     balancer: Balancer,
@@ -82,7 +82,7 @@ impl ActiveRole {
             declaration: Declaration::default(),
             scrubs: Scrubs::default(),
             announcer: Announcer::new(now),
-            inquest: Inquest::default(),
+            watermark_query: WatermarkQuery::default(),
             departures: Departures::inherit(view),
             surveys: Surveys::default(),
             balancer: Balancer::new(now, epoch, base.balancing),
@@ -162,7 +162,7 @@ impl ActiveRole {
     ) -> bool {
         self.lease.handle(now, base, event, &mut self.second_opinion, io)
             || self.announcer.handle(base, event, io)
-            || self.inquest.handle(now, event, io)
+            || self.watermark_query.handle(now, event, io)
     }
 
     pub fn accepted_link_closed(&mut self, link: LinkId) {
@@ -210,12 +210,12 @@ impl ActiveRole {
     pub fn mail(&mut self, base: &mut Base, message: Message, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
         match message {
-            Message::Released(group, memory) => {
-                self.groups.released(view, group, memory, io);
+            Message::Released(group, handover) => {
+                self.groups.released(view, group, handover, io);
                 self.departures.ask(view, group, &self.groups, io);
             }
             Message::Flushed(group, version) => self.departures.flushed(view, group, version),
-            Message::Inquire(group) => self.inquest.inquire(group),
+            Message::QueryWatermarks(group) => self.watermark_query.inquire(group),
             Message::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
             Message::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
             Message::Report(pipeline, report) => {
@@ -354,9 +354,9 @@ impl ActiveRole {
             self.groups.propose(now, base);
             due = due.min(self.declare(now, base)).min(self.survey(now, base));
             self.departures.propose(now, base, self.epoch);
-            // The old switch's lease is over, so even a task that was admitted just before the failover has its marks
+            // The old switch's lease is over, so even a task that was admitted just before the failover has its watermarks
             // by now.
-            due = due.min(self.inquest.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
+            due = due.min(self.watermark_query.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
         }
         if base.tables.leased(now) {
             self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);

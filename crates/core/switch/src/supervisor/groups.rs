@@ -1,7 +1,7 @@
 //! Handing mirror groups to pipelines, and carrying their requests to the controller.
 
 use super::Base;
-use crate::group::Memory;
+use crate::group::Handover;
 use crate::mail::{Assignment, Commit, Exposed, Holder, Mail, Message};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
@@ -59,7 +59,7 @@ impl Groups {
             }),
             inherited: self.inherited,
             wants_writers: self.unheard.contains_key(&id),
-            memory: None,
+            handover: None,
         }
     }
 
@@ -78,11 +78,11 @@ impl Groups {
     fn assign(
         &mut self,
         view: &View,
-        groups: impl Iterator<Item = (GroupId, Option<Box<Memory>>)>,
+        groups: impl Iterator<Item = (GroupId, Option<Box<Handover>>)>,
         io: &mut impl Io<Mail>,
     ) -> usize {
         let (mut batches, mut new) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for (id, memory) in groups {
+        for (id, handover) in groups {
             let row = view.groups.get(&id);
             if let Some(old) = self.owner(id).filter(|old| Some(*old) != row.map(|row| row.pipeline)) {
                 self.owners.remove(&id);
@@ -92,7 +92,7 @@ impl Groups {
             match row {
                 Some(row) if !self.moving.contains(&id) => {
                     new += usize::from(self.owners.insert(id, row.pipeline).is_none());
-                    let assignment = Assignment { memory, ..self.assignment(view, id, row) };
+                    let assignment = Assignment { handover, ..self.assignment(view, id, row) };
                     batches.entry(row.pipeline).or_default().push((id, assignment));
                 }
                 Some(_) => {}
@@ -148,9 +148,9 @@ impl Groups {
         batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Message::Assign(batch))));
     }
 
-    pub fn released(&mut self, view: &View, group: GroupId, memory: Option<Box<Memory>>, io: &mut impl Io<Mail>) {
+    pub fn released(&mut self, view: &View, group: GroupId, handover: Option<Box<Handover>>, io: &mut impl Io<Mail>) {
         self.moving.remove(&group);
-        self.assign(view, [(group, memory)].into_iter(), io);
+        self.assign(view, [(group, handover)].into_iter(), io);
     }
 
     pub fn commit(&mut self, group: GroupId, epoch: Epoch, commit: Commit) {
@@ -181,8 +181,8 @@ impl Groups {
         let (switch, &Asked { group, epoch, .. }) = (self.switch_epoch, asked);
         match asked.commit.clone() {
             Commit::Whole { floor, copied } => Command::Whole { switch, group, epoch, floor, copied },
-            Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, vouched }) } => {
-                Command::Resume { switch, group, epoch, members, floor, last_mapping, vouched }
+            Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, unaffected }) } => {
+                Command::Resume { switch, group, epoch, members, floor, last_mapping, unaffected }
             }
             Commit::Settle { members, floor, exposed: None } => {
                 Command::Settle { switch, group, epoch, members, floor, lost_writes: Vec::new() }

@@ -17,11 +17,11 @@ mod departures;
 mod detector;
 mod failover;
 mod groups;
-mod inquest;
 mod loader;
 mod processors;
 mod scrub;
 mod surveys;
+mod watermark_query;
 
 use crate::{Mail, Tables};
 use active::ActiveRole;

@@ -1,7 +1,7 @@
 //! Tests that one greedy tenant cannot exhaust the links and the memory that it shares with other tenants.
 
 use super::rig::{Rig, assignment, group};
-use fatewire_wire::blade::{Fetched, Inbound, Mark, Tag};
+use fatewire_wire::blade::{Fetched, Inbound, SeqPoint, Tag};
 use fatewire_wire::page::{Op, Status};
 use fatewire_wire::{LinkId, PAGE_SIZE, TenantId};
 use zerocopy::IntoBytes;
@@ -41,7 +41,7 @@ fn answer(rig: &mut Rig, frames: Vec<(LinkId, Vec<u8>)>) {
                 rig.hear(link, &[head.as_bytes(), body].concat());
             }
             Inbound::Apply(it, _) => {
-                rig.hear(link, Mark { tag: Tag::Applied, group: it.group, seq: it.seq }.as_bytes())
+                rig.hear(link, SeqPoint { tag: Tag::Applied, group: it.group, seq: it.seq }.as_bytes())
             }
             Inbound::Sync(_) | Inbound::Control(_) => {}
         }

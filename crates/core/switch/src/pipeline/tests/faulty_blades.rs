@@ -1,8 +1,8 @@
 //! Tests that a blade which sends wrong answers cannot crash a pipeline or corrupt its replies.
 
 use super::rig::{PAGES, Rig, assignment, group, holder};
-use crate::mail::{Message, Testimony};
-use fatewire_wire::blade::{Call, Fetched, FromBlade, Inbound, Mark, Patch, Tag, ToBlade};
+use crate::mail::{Message, WatermarkReport};
+use fatewire_wire::blade::{Call, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
 use fatewire_wire::page::{Op, Status};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
@@ -21,7 +21,7 @@ fn writing(blades: &[u16]) -> Rig {
 }
 
 fn applied(rig: &mut Rig, blade: u16, seq: u64) {
-    rig.hear(rig.io.links[&blade], Mark { tag: Tag::Applied, group: GROUP.0.into(), seq: seq.into() }.as_bytes());
+    rig.hear(rig.io.links[&blade], SeqPoint { tag: Tag::Applied, group: GROUP.0.into(), seq: seq.into() }.as_bytes());
 }
 
 #[test]
@@ -60,16 +60,21 @@ fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
     let [page, end, next_end] = [(); 3].map(|()| *[0, 0, 1, 64, 64, PAGES, PAGES, u32::MAX].choose(random).unwrap());
     let group = GROUP.0.into();
     match random.random_range(0..9) {
-        0 => {
-            Mark { tag: *[Tag::Applied, Tag::Synced].choose(random).unwrap(), group, seq: seq.into() }.as_bytes().into()
-        }
+        0 => SeqPoint { tag: *[Tag::Applied, Tag::Synced].choose(random).unwrap(), group, seq: seq.into() }
+            .as_bytes()
+            .into(),
         1 => {
             let head = Fetched { tag: *[Tag::Data, Tag::Corrupt].choose(random).unwrap(), group, ticket };
             [head.as_bytes(), &vec![0; *[0, 1, PAGE_SIZE, 2 * PAGE_SIZE].choose(random).unwrap()]].concat()
         }
         2..5 => {
             let position = Position { term, seq };
-            encode(&FromBlade::Opened { call, position, retry_table: RetryTable::default(), forebears: Vec::new() })
+            encode(&FromBlade::Opened {
+                call,
+                position,
+                retry_table: RetryTable::default(),
+                clean_shutdowns: Vec::new(),
+            })
         }
         5 | 6 => {
             let corrupt = vec![page; random.random_range(0..2)];
@@ -115,8 +120,8 @@ fn no_frames_from_blades_end_the_switch_or_make_it_send_a_port_more_than_a_page(
             for message in std::mem::take(&mut rig.io.messages) {
                 match message {
                     Message::Commit(id, epoch, _) if random.random() => rig.mail(Message::Refused(id, epoch)),
-                    Message::Inquire(id) => {
-                        rig.mail(Message::Testimony(id, Testimony { present: vec![], ended: vec![] }))
+                    Message::QueryWatermarks(id) => {
+                        rig.mail(Message::WatermarkReport(id, WatermarkReport { present: vec![], ended: vec![] }))
                     }
                     _ => {}
                 }

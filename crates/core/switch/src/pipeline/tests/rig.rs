@@ -95,7 +95,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         rebuild_rate: 1 << 30,
     };
     let (version, inherited) = (Version(1), MapId(0));
-    Assignment { row, version, members, rebuild_target: None, inherited, wants_writers: false, memory: None }
+    Assignment { row, version, members, rebuild_target: None, inherited, wants_writers: false, handover: None }
 }
 
 /// The id of one of a region's extents.
@@ -152,7 +152,10 @@ impl Rig {
         for (link, frame) in self.take_frames() {
             if let Ok(Inbound::Control(ToBlade::Open { call, .. })) = Inbound::parse(&frame) {
                 let (position, retry_table) = (Position { term: 1, seq }, RetryTable::default());
-                self.hear(link, &encode(&FromBlade::Opened { call, position, retry_table, forebears: Vec::new() }));
+                self.hear(
+                    link,
+                    &encode(&FromBlade::Opened { call, position, retry_table, clean_shutdowns: Vec::new() }),
+                );
             }
         }
     }

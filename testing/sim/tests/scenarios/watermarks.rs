@@ -64,7 +64,7 @@ fn a_paused_task_is_spoken_for_and_a_paused_processor_is_waited_for() {
         it.fault(Fault::PauseTask(it.t0));
         let cut = cut(it, &[]);
         it.lift(&cut);
-        it.until("Told");
+        it.until("Watermarks");
         let pause = it.fault(Fault::Pause(it.p0));
         it.rig.run_for(300 * MILLISECOND);
         restore(it, &pause);

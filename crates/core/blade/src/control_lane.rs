@@ -17,7 +17,7 @@ use std::time::Duration;
 const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 
 /// The machine on a blade's control lane.
-pub struct Keeper<S: Store> {
+pub struct ControlLane<S: Store> {
     blade: Arc<Blade<S>>,
     uplink: Uplink,
     /// Links from switches, each with the switch epoch that it has claimed.
@@ -27,8 +27,8 @@ pub struct Keeper<S: Store> {
     exit: Option<Exit>,
 }
 
-impl<S: Store> Keeper<S> {
-    /// A keeper that joins through `uplink`, under the blade's boot.
+impl<S: Store> ControlLane<S> {
+    /// A control lane that joins through `uplink`, under the blade's boot.
     pub fn new(blade: Arc<Blade<S>>, uplink: Uplink) -> Self {
         Self { blade, uplink, links: BTreeMap::new(), leave_at: Time::NEVER, exit: None }
     }
@@ -65,7 +65,7 @@ impl<S: Store> Keeper<S> {
     }
 }
 
-impl<S: Store> Machine for Keeper<S> {
+impl<S: Store> Machine for ControlLane<S> {
     type Mail = Mail;
 
     fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {

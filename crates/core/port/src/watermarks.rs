@@ -1,67 +1,67 @@
-//! Marks: how far a task has been told that each extent of a volume has come.
+//! Watermarks: how far a task has been told that each extent of a volume has come.
 //!
-//! A switch and every copy can be lost at once. The marks then show whether the disks have all that anyone has seen.
+//! A switch and every copy can be lost at once. The watermarks then show whether the disks have all that anyone has seen.
 //! Like the [control page](crate::control_page), they are memory that the processor blade shares, so they can be read while the task is
-//! paused and after it has ended. They rely on the control page's two orders as well: a port raises a mark and *then* passes the
-//! control page, and the processor writes the switch epoch and *then* reads the marks.
+//! paused and after it has ended. They rely on the control page's two orders as well: a port raises a watermark and *then* passes the
+//! control page, and the processor writes the switch epoch and *then* reads the watermarks.
 //!
-//! The marks of the volumes that a task is admitted with follow its control page, in the same file. A volume that it maps later
+//! The watermarks of the volumes that a task is admitted with follow its control page, in the same file. A volume that it maps later
 //! comes with a file of its own.
 
 use crate::control_page::Words;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::Generation;
-use fatewire_wire::page::Mark;
+use fatewire_wire::page::Watermark;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// A handle to the marks of one mapping.
+/// A handle to the watermarks of one mapping.
 #[derive(Clone)]
-pub struct Marks {
+pub struct Watermarks {
     words: Words,
     /// Where they start in `words`.
     first: usize,
 }
 
-/// The words for so many extents. Each has its mark and then its generation.
+/// The words for so many extents. Each has its watermark and then its generation.
 pub(crate) const fn words(extents: usize) -> usize {
     2 * extents
 }
 
-impl Marks {
+impl Watermarks {
     pub(crate) fn within(words: Words, first: usize) -> Self {
         Self { words, first }
     }
 
-    /// Marks for one process, as in the simulator.
+    /// Watermarks for one process, as in the simulator.
     pub fn on_heap(extents: usize) -> Self {
         Self::within(crate::control_page::on_heap(words(extents)), 0)
     }
 
-    /// New marks, and the descriptor to pass to their task.
+    /// New watermarks, and the descriptor to pass to their task.
     pub fn create(extents: usize) -> io::Result<(Self, OwnedFd)> {
-        let (words, file) = SharedWords::create("fatewire-marks", words(extents))?;
+        let (words, file) = SharedWords::create("fatewire-watermarks", words(extents))?;
         Ok((Self::within(Arc::new(words), 0), file))
     }
 
-    /// The marks that a processor blade has passed.
+    /// The watermarks that a processor blade has passed.
     pub fn open(file: impl AsFd, extents: usize) -> io::Result<Self> {
         Ok(Self::within(Arc::new(SharedWords::open(file, words(extents))?), 0))
     }
 
-    /// An extent's mark, and the generation for its writes: see [`fatewire_wire::retry_table::Gap`].
+    /// An extent's watermark, and the generation for its writes: see [`fatewire_wire::retry_table::Gap`].
     #[inline]
-    pub fn get(&self, extent: usize) -> (Mark, Generation) {
+    pub fn get(&self, extent: usize) -> (Watermark, Generation) {
         let generation = self.word(words(extent) + 1).load(SeqCst).try_into().unwrap_or(u32::MAX);
-        (Mark(self.word(words(extent)).load(SeqCst)), Generation(generation))
+        (Watermark(self.word(words(extent)).load(SeqCst)), Generation(generation))
     }
 
-    /// See [`Mark::and`]. Most answers of a batch have one mark, and so write nothing.
+    /// See [`Watermark::and`]. Most answers of a batch have one watermark, and so write nothing.
     #[inline]
-    pub(crate) fn raise(&self, extent: usize, mark: Mark, before: Mark) {
-        let later = |old| Some(Mark(old).and(mark, before).0).filter(|new| *new != old);
+    pub(crate) fn raise(&self, extent: usize, watermark: Watermark, before: Watermark) {
+        let later = |old| Some(Watermark(old).and(watermark, before).0).filter(|new| *new != old);
         let _ = self.word(words(extent)).fetch_update(SeqCst, SeqCst, later);
     }
 
@@ -76,8 +76,8 @@ impl Marks {
     }
 }
 
-impl std::fmt::Debug for Marks {
+impl std::fmt::Debug for Watermarks {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Marks").finish_non_exhaustive()
+        f.debug_struct("Watermarks").finish_non_exhaustive()
     }
 }

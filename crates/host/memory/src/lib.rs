@@ -1,6 +1,6 @@
 //! The store of a memory blade.
 
-use crate::store::{Content, Edit, Pages, Store, StoreError};
+use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_sys::courtesy::Courtesy;
 use fatewire_sys::frames::Frame;
 use fatewire_wire::{GroupId, Page, Position};

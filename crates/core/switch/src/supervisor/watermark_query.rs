@@ -5,8 +5,8 @@
 
 use super::groups::Groups;
 use super::processors::living;
-use crate::mail::{Mail, Message, Testimony};
-use fatewire_wire::processor::{Answer, Question, Told};
+use crate::mail::{Mail, Message, WatermarkReport};
+use fatewire_wire::processor::{Answer, MappingWatermark, Question};
 use fatewire_wire::view::View;
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,14 +21,14 @@ struct Witness {
 }
 
 #[derive(Default)]
-pub struct Inquest {
+pub struct WatermarkQuery {
     /// The groups that are being asked about, with what has been heard, and those that wait for the next round.
-    heard: BTreeMap<GroupId, Vec<Told>>,
+    heard: BTreeMap<GroupId, Vec<MappingWatermark>>,
     next: BTreeSet<GroupId>,
     awaited: BTreeMap<Incarnation, Witness>,
 }
 
-impl Inquest {
+impl WatermarkQuery {
     pub fn inquire(&mut self, group: GroupId) {
         self.next.extend((!self.heard.contains_key(&group)).then_some(group));
     }
@@ -42,7 +42,7 @@ impl Inquest {
         io.close(link);
         (witness.link, witness.dial_at) = (None, now + REDIAL_DELAY);
         if let Event::Frame(_, frame) = event
-            && let Ok(Answer::Told(all)) = decode(frame)
+            && let Ok(Answer::Watermarks(all)) = decode(frame)
         {
             self.awaited.remove(&incarnation);
             for told in all {
@@ -66,7 +66,7 @@ impl Inquest {
         while self.awaited.is_empty() && !(self.heard.is_empty() && self.next.is_empty()) {
             for (group, told) in std::mem::take(&mut self.heard) {
                 let (present, ended) = told.into_iter().partition(|it| view.mappings.contains_key(&it.mapping));
-                groups.tell(group, Message::Testimony(group, Testimony { present, ended }), io);
+                groups.tell(group, Message::WatermarkReport(group, WatermarkReport { present, ended }), io);
             }
             self.heard = std::mem::take(&mut self.next).into_iter().map(|group| (group, Vec::new())).collect();
             let witnesses = living(view).take_while(|_| !self.heard.is_empty());
@@ -74,7 +74,7 @@ impl Inquest {
         }
         for (incarnation, witness) in self.awaited.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now) {
             let link = *witness.link.insert(io.dial(&view.parts[&incarnation.part].endpoint(Lane::Control)));
-            io.say(link, &Question::Told(switch_epoch, self.heard.keys().copied().collect()));
+            io.say(link, &Question::Watermarks(switch_epoch, self.heard.keys().copied().collect()));
         }
         self.awaited.values().filter(|it| it.link.is_none()).map(|it| it.dial_at).min().unwrap_or(Time::NEVER)
     }

@@ -9,12 +9,12 @@
 const STREAK_MIN: u8 = 4;
 
 #[derive(Debug, Default)]
-pub struct Habit {
+pub struct FlushPredictor {
     streak: u8,
     unflushed: bool,
 }
 
-impl Habit {
+impl FlushPredictor {
     /// Notes a batch of writes, and says whether to expect a flush next.
     pub fn wrote(&mut self) -> bool {
         if std::mem::replace(&mut self.unflushed, true) {
@@ -36,11 +36,11 @@ mod tests {
 
     /// The guess after each `w` of a history of writes and flushes. An `F` is a flush that was not alone.
     fn guesses(history: &str) -> String {
-        let (mut habit, mut guesses) = (Habit::default(), String::new());
+        let (mut flush_predictor, mut guesses) = (FlushPredictor::default(), String::new());
         for step in history.chars() {
             match step {
-                'w' => guesses.push(if habit.wrote() { 'y' } else { 'n' }),
-                _ => habit.flushed(step == 'f'),
+                'w' => guesses.push(if flush_predictor.wrote() { 'y' } else { 'n' }),
+                _ => flush_predictor.flushed(step == 'f'),
             }
         }
         guesses
