@@ -96,6 +96,7 @@ impl<M: Machine> Emulated<M> {
     }
 }
 
+#[deny(clippy::missing_trait_methods, reason = "a default would hide the wrapped machine's own method")]
 impl<M: Machine> Machine for Emulated<M> {
     type Mail = M::Mail;
 
@@ -145,7 +146,10 @@ impl<M: Machine> Machine for Emulated<M> {
         next
     }
 
-    fn exit(&self) -> Option<Exit> {
+    #[inline]
+fn may_poll(&self, now: Time) -> bool { self.machine.may_poll(now) }
+
+fn exit(&self) -> Option<Exit> {
         self.machine.exit()
     }
 }

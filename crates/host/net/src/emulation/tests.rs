@@ -7,6 +7,9 @@ const PORT: LinkId = LinkId(1);
 const BLADE: LinkId = LinkId(2);
 const OPERATOR: LinkId = LinkId(3);
 
+/// [`Echo`] forbids its thread to poll before this time.
+const POLLS_FROM: Time = Time(1000);
+
 /// A machine that answers each frame with itself, and notes each event's link and time.
 #[derive(Default)]
 struct Echo(Vec<(&'static str, LinkId, Time)>);
@@ -31,6 +34,10 @@ impl Machine for Echo {
 
     fn tick(&mut self, _: Time, _: &mut impl Io<()>) -> Time {
         Time::NEVER
+    }
+
+    fn may_poll(&self, now: Time) -> bool {
+        now >= POLLS_FROM
     }
 }
 
@@ -199,4 +206,10 @@ fn only_the_operator_can_have_the_agent_started() {
         rig.run(1);
     }
     assert_eq!(decode::<AgentPort>(rig.wire.1[1].2.as_ref().unwrap()), Ok(Ok(7)));
+}
+
+#[test]
+fn the_wrapped_machine_decides_whether_its_thread_may_poll() {
+    let rig = Rig::new(Emulated::data);
+    assert_eq!([Time(0), POLLS_FROM].map(|now| Machine::may_poll(&rig.lane, now)), [false, true]);
 }
