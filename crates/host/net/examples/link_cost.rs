@@ -1,6 +1,6 @@
-//! What a link costs, plain and inside TLS: handshakes, and pages echoed over loopback.
+//! Measures the cost of handshakes, and of pages echoed over loopback, with and without TLS.
 //!
-//! Both ends are in this process, so the CPU times cover both. Run it with `--release`.
+//! Both ends run in this process, so the CPU times include both. Run it with `--release`.
 
 use fatewire_net::{Authority, Driver, Listener, now};
 use fatewire_wire::{Endpoint, Event, Io, Lane, PAGE_SIZE, Time};
@@ -35,7 +35,9 @@ fn main() -> std::io::Result<()> {
             let link = io.dial(&echo);
             io.send(link, b"hello", &[]);
         };
-        (0..IN_FLIGHT).for_each(|_| dial(&mut client));
+        for _ in 0..IN_FLIGHT {
+            dial(&mut client);
+        }
         measure(&format!("{kind} handshakes"), HANDSHAKES, &mut client, |link, more, io| {
             io.close(link);
             if more {
@@ -44,7 +46,9 @@ fn main() -> std::io::Result<()> {
         });
 
         let link = client.dial(&echo);
-        (0..IN_FLIGHT).for_each(|_| client.send(link, &[1; PAGE_SIZE], &[]));
+        for _ in 0..IN_FLIGHT {
+            client.send(link, &[1; PAGE_SIZE], &[]);
+        }
         measure(&format!("{kind} pages, there and back"), PAGES, &mut client, |link, more, io| {
             if more {
                 io.send(link, &[1; PAGE_SIZE], &[]);
@@ -54,7 +58,8 @@ fn main() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Waits for `count` echoes. `next` gets each, and is told whether to start another.
+/// Waits for `count` echoes, and prints their cost. `next` is called for each echo, with whether it should start
+/// another.
 fn measure(what: &str, count: u32, client: &mut Driver, next: impl Fn(fatewire_wire::LinkId, bool, &mut Driver)) {
     let cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).expect("CPU time is positive");
     let (start, cpu_start, mut left) = (now(), cpu(), count);

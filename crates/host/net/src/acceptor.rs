@@ -1,4 +1,5 @@
-//! The threads that accept connections and check who they are from, so that no lane ever waits for a stranger.
+//! Accepts connections and authenticates them on separate threads, so that no lane ever waits for an unauthenticated
+//! peer.
 
 use crate::credentials::Credentials;
 use crate::error::LinkError;
@@ -20,29 +21,31 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-/// Handshakes under way, in equal shares for the threads. One more pushes out its thread's oldest,
-/// so that silent connections cannot lock anyone out.
+/// The most handshakes in progress, divided equally among the accept threads. A further connection evicts its thread's
+/// oldest handshake, so that idle connections cannot lock other callers out.
 const PENDING_MAX: usize = 4096;
 
-/// Connections accepted in one turn, so that handshakes under way finish during a storm.
+/// The most connections that are accepted in one turn, so that handshakes in progress still finish during a flood of
+/// new ones.
 const ACCEPTS_PER_TURN: usize = 64;
 
-/// How long to leave connections waiting when the process has no descriptor for them.
+/// How long to pause accepting when the process has run out of descriptors.
 const EXHAUSTED_PAUSE: Duration = Duration::from_millis(10);
 
-/// Strangers decide how often handshakes fail, so they get one log line in this long.
+/// The minimum time between warnings about failed handshakes. Anyone can cause such failures, so they must not be able
+/// to flood the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 const LISTENER: u64 = u64::MAX;
 const LOCAL_LISTENER: u64 = u64::MAX - 1;
 const STOP: u64 = u64::MAX - 2;
 
-/// A bound address that nobody answers yet.
+/// A listening socket on which nothing accepts yet. Pass it to [`crate::serve`] or [`crate::Driver::listen`].
 #[derive(Debug)]
 pub struct Listener {
     socket: Socket,
     address: SocketAddr,
-    /// A Unix socket, and the address that it stands for.
+    /// The Unix socket for callers on this host, and the advertised TCP address from which its name is derived.
     local: Option<(Socket, SocketAddr)>,
 }
 
@@ -51,10 +54,11 @@ impl Listener {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
-        // Accepted sockets inherit this. A refusal costs only speed.
+        // Accepted sockets inherit this option. If the kernel refuses it, links are only slower.
         let _ = socket.set_tcp_nodelay(true);
         socket.bind(&address.into())?;
-        // A failover redials every port at once. The kernel trims this to its own maximum.
+        // After a failover every port dials at once, so ask for the largest backlog. The kernel limits it to its own
+        // maximum.
         socket.listen(i32::MAX)?;
         let address = socket.local_addr()?.as_socket().expect("it is bound to an IP address");
         Ok(Self { socket, address, local: None })
@@ -65,20 +69,20 @@ impl Listener {
         Ok(Self { local: Some((local::listen(advertised)?, advertised)), ..self })
     }
 
-    /// Where it listens.
+    /// The TCP address at which the socket is bound.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 }
 
-/// The running threads. Dropping this ends them and closes the listener.
+/// The running accept threads. Dropping this value stops them and closes the listener.
 pub(crate) struct Acceptor {
     stop: Mailbox<()>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Acceptor {
-    /// Starts to answer on `accept_threads` threads, and gives `admit` each link whose peer has proved itself.
+    /// Starts `accept_threads` threads, which call `admit` with each link whose peer has authenticated itself.
     pub fn open(
         listener: Listener,
         credentials: &Credentials,
@@ -93,7 +97,7 @@ impl Acceptor {
         let (listener, tls, seats) = (Arc::new(listener), tls::server(authority), Arc::<Mutex<Seats>>::default());
         for _ in 0..accept_threads {
             let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-            // A connection wakes one accept_thread, and one that is not busy.
+            // With `EXCLUSIVE`, a new connection wakes only one accept thread, and one that is idle.
             let one = EventFlags::IN | EventFlags::EXCLUSIVE;
             epoll::add(&poller, &listener.socket, EventData::new_u64(LISTENER), one)?;
             if let Some((socket, _)) = &listener.local {
@@ -123,7 +127,9 @@ impl Acceptor {
 impl Drop for Acceptor {
     fn drop(&mut self) {
         self.stop.wake();
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
     }
 }
 
@@ -133,9 +139,10 @@ enum Step {
     Proof(Challenged),
 }
 
+/// A connection whose handshake is in progress.
 struct Pending {
     stream: Stream,
-    /// On a Unix socket, the address that it wanted.
+    /// The peer's address. On a Unix socket it is instead the advertised address that the peer wanted to reach.
     address: SocketAddr,
     step: Step,
 }
@@ -154,7 +161,8 @@ struct AcceptThread {
 
 impl AcceptThread {
     fn run(mut self, mut admit: impl FnMut(Lane, Identity, Stream)) {
-        // A failover waits for this thread while every core is busy. Without privilege it takes its turn.
+        // A failover depends on this thread while every core is busy. Without the privilege, the thread keeps its
+        // ordinary priority.
         let _ = priority::set(Priority::Nice(-15));
         let (mut events, mut scratch) = (Vec::new(), Scratch::new());
         loop {
@@ -207,13 +215,14 @@ impl AcceptThread {
         handshake.stream.register(&self.poller, id.0).inspect_err(|_| drop(self.pending.remove(id)))
     }
 
-    /// Takes a handshake as far as the bytes that have arrived allow.
+    /// Advances handshake `id` with the bytes that have arrived. Once it is complete, returns the peer and the lane
+    /// that it dialled.
     fn advance(&mut self, id: LinkId, scratch: &mut Scratch) -> Result<Option<(Identity, Lane)>, LinkError> {
         let Some(Pending { stream, address, step }) = self.pending.get(id) else { return Ok(None) };
         if matches!(step, Step::FirstByte) && !stream.unix {
             let mut first = [0];
             rustix::net::recv(stream.socket(), &mut first, rustix::net::RecvFlags::PEEK).map_err(io::Error::from)?;
-            // Whatever another host sends is read as TLS, so nothing plain is ever accepted from it.
+            // Everything from another host is parsed as TLS, so that plain text is never accepted from one.
             if first == [tls::FIRST_BYTE] || !stream.is_local(*address)? {
                 stream.encrypt(rustls::ServerConnection::new(self.tls.clone())?)?;
             }
@@ -230,7 +239,8 @@ impl AcceptThread {
                     stream.seat = Some(seat.ok_or(LinkError::TooManyLinks)?);
                     Ok(Some((peer, lane)))
                 }
-                // A dialler waits for the answer, so a stranger gets no more than one small frame held for it.
+                // A correct dialler waits for the answer to its hello. Refusing extra bytes limits what is buffered for
+                // an unauthenticated peer to one small frame.
                 Step::FirstByte | Step::Hello if !bytes.is_empty() => Err(LinkError::Malformed),
                 Step::FirstByte | Step::Hello => {
                     let dialled = if stream.unix { *address } else { stream.own_address()? };
@@ -242,7 +252,7 @@ impl AcceptThread {
         }
         let unused = bytes.len();
         stream.hold(input, unused);
-        // A new socket has room for a whole handshake.
+        // One flush is enough, because a new socket's buffer has room for a whole handshake.
         stream.flush()?;
         outcome
     }

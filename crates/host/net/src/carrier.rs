@@ -1,12 +1,13 @@
-//! What carries a link's bytes: a socket, and later perhaps [`Rings`].
+//! The transport under a link's bytes: a socket, which may later be replaced by shared-memory [`Rings`].
 //!
-//! The listener may attach rings to any bytes that it sends on a Unix socket. The dialler then moves its output to
-//! them, and the listener follows once it sees that. Each says in the rings how many bytes it had sent until then, so
-//! the stream stays whole. From there a byte on the socket is only a doorbell for a peer that sleeps, and the socket's end
-//! is still the link's end. A dialler that cannot map the rings never moves, and neither does its listener.
+//! The listener may attach the rings' descriptor to any bytes that it sends on a Unix socket. The dialler then switches
+//! its output to the rings, and the listener follows once it sees that. Each end records in the rings how many bytes it
+//! had sent on the socket, so that none is lost or reordered. After the switch, a byte on the socket only serves as a
+//! doorbell for a sleeping peer, and closing the socket still closes the link. If the dialler cannot map the rings,
+//! both ends stay on the socket.
 //!
-//! An eventfd comes with the rings, as a cheaper doorbell for the listener. The listener only watches it, and never reads or
-//! writes it, because a dialler could make either call block.
+//! An eventfd is sent with the rings, as a cheaper doorbell for the listener. The listener only watches it with epoll.
+//! It never reads or writes it, because a hostile dialler could make either call block.
 
 use crate::error::LinkError;
 use crate::ring::Rings;
@@ -21,11 +22,11 @@ use std::os::fd::{AsFd, OwnedFd};
 
 pub struct Carrier {
     pub socket: LinkSocket,
-    /// The peer is a listener that has proved itself, and may yet offer rings.
+    /// Whether the peer is an authenticated listener that may still offer rings.
     pub takes_rings: bool,
-    /// The last write went to a ring whose reader needed no doorbell. Any other write may have woken a thread.
+    /// Whether the last write went to a ring whose reader was awake. Any other write may have woken a thread.
     pub peer_was_awake: bool,
-    /// The stream's bytes that have gone over the socket.
+    /// The numbers of the stream's bytes that have been sent and received on the socket.
     sent: u64,
     received: u64,
     shared: Option<Box<Shared>>,
@@ -33,7 +34,7 @@ pub struct Carrier {
 
 struct Shared {
     rings: Rings,
-    /// Their descriptor, until it has been sent.
+    /// The descriptor of the rings, until it has been sent to the dialler.
     offer: Option<OwnedFd>,
     listener_doorbell: OwnedFd,
     dialled: bool,
@@ -41,7 +42,7 @@ struct Shared {
     receiving: bool,
 }
 
-/// `None` where a non-blocking call has nothing to do now.
+/// Converts the result of a non-blocking call, so that "would block" and "interrupted" become `Ok(None)`.
 pub fn progress<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
     match result.map_err(Into::into) {
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
@@ -57,15 +58,17 @@ fn receive(socket: &LinkSocket, buffer: &mut [u8]) -> Result<usize, LinkError> {
 }
 
 impl Shared {
-    /// Wakes the peer if it sleeps, and returns whether it did.
+    /// Rings the peer's doorbell if the peer is asleep, and returns whether it was.
     fn ring_doorbell(&self, socket: &Socket) -> bool {
         let asleep = self.rings.claim_doorbell();
-        // The listener finds out that the dialler has moved only when it reads the socket.
+        // Use the eventfd only once the listener has switched too. Until then, it notices the dialler's switch only
+        // when it reads the socket.
         if asleep && self.dialled && self.receiving {
-            // A 64-bit count does not overflow.
+            // The write could fail only if the 64-bit counter overflowed.
             let _ = rustix::io::write(&self.listener_doorbell, &1_u64.to_ne_bytes());
         } else if asleep {
-            // A full socket has doorbells enough, and the next read reports one that has ended.
+            // Errors can be ignored. A full socket already holds unread doorbells, and the next read reports a closed
+            // one.
             let _ = send(socket, &[0], SendFlags::NOSIGNAL);
         }
         asleep
@@ -77,7 +80,8 @@ impl Carrier {
         Self { socket, takes_rings: false, peer_was_awake: false, sent: 0, received: 0, shared: None }
     }
 
-    /// Makes rings, which go to the peer with the next output. `poller` reports their doorbell with `token`.
+    /// Creates rings, which are sent to the peer with the next output. Their doorbell is added to `poller` under
+    /// `token`.
     pub fn offer_rings(&mut self, poller: &OwnedFd, token: u64) -> io::Result<()> {
         let (rings, file) = Rings::create()?;
         let listener_doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
@@ -109,12 +113,13 @@ impl Carrier {
         self.shared.as_mut().filter(|shared| shared.receiving).map(|shared| &mut shared.rings)
     }
 
-    /// Whether output goes to the socket, whose room is then worth waiting for.
+    /// Whether output still goes to the socket, so that epoll can report when there is room for it.
     pub fn sends_on_socket(&self) -> bool {
         self.shared.as_ref().is_none_or(|shared| !shared.sending)
     }
 
-    /// Reads once, and returns how many bytes came. `signalled` says that the socket is readable.
+    /// Reads once, and returns the number of bytes read. `signalled` says whether epoll reported the socket as
+    /// readable.
     pub fn read(&mut self, buffer: &mut [u8], signalled: bool) -> Result<usize, LinkError> {
         let Some(shared @ Shared { receiving: true, .. }) = self.shared.as_deref_mut() else {
             return self.read_socket(buffer);
@@ -122,7 +127,8 @@ impl Carrier {
         let doorbells = if signalled { receive(&self.socket, &mut [0; 64]) } else { Ok(0) };
         let count = shared.rings.take(buffer)?;
         if count == 0 {
-            // The socket's end is reported again and again, so it can wait until the ring is empty.
+            // Report a closed socket only once the ring is empty, so that no input is lost. Epoll keeps reporting the
+            // close until then.
             return doorbells.map(|_| 0);
         }
         if shared.rings.peer_is_blocked() {
@@ -133,7 +139,8 @@ impl Carrier {
 
     fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
         let mut count = if self.takes_rings { self.read_offer(buffer)? } else { receive(&self.socket, buffer)? };
-        // This is looked at after the read, since the peer announces its move before it rings any doorbell.
+        // Check for the peer's switch after the read. The peer announces it before it rings any doorbell, so doorbell
+        // bytes are never mistaken for stream bytes.
         if let Some(shared) = &mut self.shared
             && let Some(moved) = shared.rings.peer_moved()
         {
@@ -172,13 +179,14 @@ impl Carrier {
         Ok(count)
     }
 
-    /// Writes straight to the ring, if it has room. [`Carrier::write`] must follow, even with no bytes.
+    /// Writes `pieces` directly to the ring if they all fit, and returns whether they did. A call to [`Carrier::write`]
+    /// must follow to publish them, even with no bytes.
     #[inline]
     pub fn stage(&mut self, pieces: [&[u8]; 3]) -> bool {
         self.shared.as_mut().is_some_and(|shared| shared.sending && shared.rings.stage(pieces))
     }
 
-    /// Writes what there is room for, and returns how much that was.
+    /// Writes as many of `bytes` as fit, and returns their number.
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
         let mut count = None;
         match self.shared.as_deref_mut() {
@@ -188,7 +196,8 @@ impl Carrier {
                 return Ok(count);
             }
             _ if bytes.is_empty() => return Ok(0),
-            // The kernel limits descriptors in flight. If it refuses this one, the offer waits for the next output.
+            // The kernel limits the descriptors in flight. If it refuses these, the bytes are sent without them, and
+            // the offer waits for the next output.
             Some(Shared { offer: offer @ Some(_), listener_doorbell, .. }) => {
                 count =
                     packet::send_with(&self.socket, bytes, offer.iter().chain([&*listener_doorbell]).map(AsFd::as_fd))

@@ -1,4 +1,4 @@
-//! One blocking link.
+//! A single link with a blocking interface.
 
 use crate::{Credentials, Driver, LinkError, now};
 use fatewire_wire::{Endpoint, Event, Io, LinkId, decode};
@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A link for a caller that asks, waits for the answer, and has nothing else to do.
+/// A blocking link, for a caller that sends a request and has nothing to do until the answer arrives.
 pub struct Connection {
     driver: Driver,
     link: LinkId,
@@ -16,20 +16,20 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Starts to dial. If that fails, [`Connection::receive`] says why.
+    /// Starts to dial `to`. If the dial fails, [`Connection::receive`] returns the error.
     pub fn open(credentials: &Credentials, to: &Endpoint) -> Result<Self, LinkError> {
         let mut driver = Driver::new(credentials)?;
         let link = driver.dial(to);
         Ok(Self { driver, link, frames: VecDeque::new(), ended: false })
     }
 
-    /// Queues a control message. It is sure to leave only during a [`Connection::receive`].
+    /// Queues a control message. Only a call to [`Connection::receive`] guarantees that it is sent.
     pub fn say(&mut self, message: &impl Serialize) {
         self.driver.say(self.link, message);
         self.driver.flush();
     }
 
-    /// The next control message. After [`LinkError::TimedOut`] the link can still be used.
+    /// Waits for the next control message. The link can still be used after [`LinkError::TimedOut`].
     pub fn receive<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T, LinkError> {
         let deadline = now() + timeout;
         let mut late = false;
@@ -50,7 +50,7 @@ impl Connection {
         }
     }
 
-    /// Says `message`, and returns the next that arrives.
+    /// Sends `message`, and waits for the next message from the peer.
     pub fn call<T: DeserializeOwned>(&mut self, message: &impl Serialize, timeout: Duration) -> Result<T, LinkError> {
         self.say(message);
         self.receive(timeout)

@@ -1,7 +1,7 @@
-//! Keys, and who holds which.
+//! The keys with which parts, operators, tenants and tasks authenticate.
 //!
-//! Every key is derived from one secret, the [`Authority`], which only the cluster's hosts hold. So a part can check
-//! any caller without a table, and the holder of a derived key can be nobody but itself.
+//! Every key is derived from one secret, the [`Authority`], which only the cluster's hosts hold. A part can therefore
+//! verify any caller without a table of keys, and the holder of a derived key cannot impersonate anyone else.
 
 use fatewire_wire::{Identity, PortId, RackId, TaskId, decode, encode};
 use ring::hmac;
@@ -18,12 +18,12 @@ pub enum CredentialsError {
     /// The file cannot be read or written.
     #[error("cannot use the credentials in {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    /// The file holds something else.
+    /// The file does not hold credentials of the expected kind and version.
     #[error("{} does not hold credentials of this kind and version; make them again", .0.display())]
     Format(PathBuf),
 }
 
-/// Bytes that never reach a log.
+/// A secret key. Its `Debug` output hides the bytes, so that they never reach a log.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Key(pub [u8; 32]);
 
@@ -32,7 +32,7 @@ impl Key {
         Self(ring::rand::generate(&ring::rand::SystemRandom::new()).expect("the kernel has randomness").expose())
     }
 
-    /// A key that proves knowledge of this one, and is good for `purpose` alone.
+    /// Derives a key that proves knowledge of this one, and is valid only for `purpose`.
     pub fn derive(&self, purpose: &Purpose<'_>) -> Self {
         let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), &encode(purpose));
         Self(tag.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
@@ -50,7 +50,7 @@ impl fmt::Debug for Key {
     }
 }
 
-/// Everything that is ever derived from a key. One enum keeps any two uses apart.
+/// Every purpose for which a key is derived. Having them in one enum ensures that no two have the same encoding.
 #[derive(Serialize)]
 pub(crate) enum Purpose<'a> {
     Tls,
@@ -62,10 +62,10 @@ pub(crate) enum Purpose<'a> {
     ViewingToken,
 }
 
-/// The public half of the TLS key that the cluster's parts answer with.
+/// The public half of the TLS key that all parts of the cluster present.
 pub(crate) type PublicKey = [u8; 32];
 
-/// A cluster's secret, which is a host's bundle. Whoever holds it can make any credentials.
+/// A cluster's root secret, which every host has a copy of. Its holder can create any credentials.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Authority {
     secret: Key,
@@ -75,14 +75,14 @@ pub struct Authority {
 impl Authority {
     const LABEL: &str = "fatewire-authority-1";
 
-    /// The secret of a new cluster.
+    /// Generates the secret for a new cluster.
     pub fn generate() -> Self {
         let secret = Key::random();
         let pair = Ed25519KeyPair::from_seed_unchecked(&secret.derive(&Purpose::Tls).0).expect("any seed will do");
         Self { secret, public: pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes") }
     }
 
-    /// Writes it to a file that only its owner can read, in one step.
+    /// Atomically writes the secret to a file that only its owner can read.
     pub fn save(&self, path: &Path) -> Result<(), CredentialsError> {
         save(path, Self::LABEL, self)
     }
@@ -92,7 +92,7 @@ impl Authority {
         load(path, Self::LABEL)
     }
 
-    /// A part's credentials. Only these can accept links.
+    /// Returns the credentials of the part called `name`. Only a part's credentials can accept links.
     pub fn part(&self, name: &str) -> Credentials {
         Credentials { authority: Some(self.clone()), ..self.grant(Identity::Part(name.into())) }
     }
@@ -112,12 +112,12 @@ impl Authority {
         Ticket { rack, task, key: self.secret.derive(&Purpose::Task(rack, task)), public: self.public }
     }
 
-    /// Whose [`Credentials::token`] this is, if it is genuine.
+    /// Verifies a [`Credentials::token`], and returns the identity of its holder if it is genuine.
     pub fn check_token(&self, token: &str) -> Option<Identity> {
         self.bearer(token, &Purpose::Token)
     }
 
-    /// Whose [`Credentials::viewing_token`] this is, if it is genuine.
+    /// Verifies a [`Credentials::viewing_token`], and returns the identity of its holder if it is genuine.
     pub fn check_viewing_token(&self, token: &str) -> Option<Identity> {
         self.bearer(token, &Purpose::ViewingToken)
     }
@@ -143,7 +143,7 @@ impl Authority {
     }
 }
 
-/// The means to prove one identity, and to recognise the cluster's parts.
+/// The keys with which a caller proves one identity, and verifies the cluster's parts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Credentials {
     identity: Identity,
@@ -155,22 +155,22 @@ pub struct Credentials {
 impl Credentials {
     const LABEL: &str = "fatewire-credentials-1";
 
-    /// Whom they prove.
+    /// The identity that these credentials prove.
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
 
-    /// The cluster's secret, if these are a part's.
+    /// The cluster's secret, which only a part's credentials contain.
     pub fn authority(&self) -> Option<&Authority> {
         self.authority.as_ref()
     }
 
-    /// A bearer token, for a processor blade's socket. It opens no link.
+    /// Returns a bearer token for a processor blade's local socket. The token cannot be used to open a link.
     pub fn token(&self) -> String {
         self.token_for(&Purpose::Token)
     }
 
-    /// A bearer token for a browser. It only shows things, so one that leaks cannot start a task.
+    /// Returns a bearer token for a browser. It allows only viewing, so a leaked token cannot start a task.
     pub fn viewing_token(&self) -> String {
         self.token_for(&Purpose::ViewingToken)
     }
@@ -179,7 +179,7 @@ impl Credentials {
         hex::encode(encode(&(&self.identity, self.key.derive(purpose))))
     }
 
-    /// Writes them to a file that only its owner can read, in one step.
+    /// Atomically writes the credentials to a file that only its owner can read.
     pub fn save(&self, path: &Path) -> Result<(), CredentialsError> {
         save(path, Self::LABEL, self)
     }
@@ -190,7 +190,8 @@ impl Credentials {
     }
 }
 
-/// What a processor blade gives a task, so that its ports can reach the switch.
+/// The key that a processor blade gives a task, from which each of the task's ports derives its credentials for the
+/// switch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ticket {
     rack: RackId,
@@ -200,7 +201,7 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    /// The ticket as it travels to its task.
+    /// Encodes the ticket, to send it to its task.
     pub fn to_bytes(&self) -> Vec<u8> {
         encode(self)
     }
@@ -220,7 +221,7 @@ impl Ticket {
 
 fn save(path: &Path, label: &str, value: &impl Serialize) -> Result<(), CredentialsError> {
     let write = || {
-        // A temporary file is born with mode 0600, so the secret is never exposed.
+        // The temporary file is created with mode 0600, so the secret is never readable by others.
         let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         writeln!(file, "{label} {}", hex::encode(encode(value)))?;
         file.as_file().sync_all()?;

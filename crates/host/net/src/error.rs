@@ -1,4 +1,4 @@
-//! Why a link ends.
+//! The errors with which a link ends.
 
 use fatewire_wire::{Malformed, OtherVersion};
 use std::io;
@@ -6,16 +6,16 @@ use std::io;
 /// Why a link ended or could not be made.
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
-    /// The peer closed it.
+    /// The peer closed the link.
     #[error("the peer closed the link")]
     Ended,
-    /// The kernel ended it.
+    /// A system call on the link's socket failed.
     #[error(transparent)]
     Io(#[from] io::Error),
     /// The peer did not answer in time.
     #[error("no answer in time")]
     TimedOut,
-    /// Some other part has the address now.
+    /// A different part now listens at the address.
     #[error("another part listens at that address")]
     OtherPart,
     /// The peer speaks this version of the protocol.
@@ -27,7 +27,7 @@ pub enum LinkError {
     /// The part has no such lane, or none for this kind of caller.
     #[error("these credentials may not use that lane")]
     NoSuchLane,
-    /// This tenant or task holds all the links that it may.
+    /// The tenant or task has reached its limit on open links.
     #[error("too many links are open with these credentials; close some")]
     TooManyLinks,
     /// TLS failed.
@@ -39,9 +39,9 @@ pub enum LinkError {
     /// A frame was longer than this peer may send.
     #[error("a frame of {length} bytes is over the limit of {limit}")]
     Oversized {
-        /// What the peer announced.
+        /// The length that the peer announced.
         length: usize,
-        /// What it may send.
+        /// The longest frame that this peer may send.
         limit: usize,
     },
     /// The peer left too much output unread.
@@ -50,7 +50,7 @@ pub enum LinkError {
 }
 
 impl LinkError {
-    /// The address answered, and the wanted part does not listen there.
+    /// Whether the host was reached, and the wanted part is certainly not listening at the address.
     pub fn refused(&self) -> bool {
         match self {
             Self::OtherPart => true,
@@ -59,7 +59,7 @@ impl LinkError {
         }
     }
 
-    /// Crashes and pauses end links all the time. Anything else deserves a line in the log.
+    /// Whether an ordinary crash or pause of the peer could cause this error. Other errors are logged.
     pub(crate) fn is_routine(&self) -> bool {
         matches!(self, Self::Ended | Self::Io(_) | Self::TimedOut | Self::OtherPart)
     }

@@ -1,8 +1,9 @@
-//! The three frames that open a link, with no I/O.
+//! The three-frame handshake that authenticates a link. This module does no I/O.
 //!
-//! The dialler says who it is and whom it wants. The listener answers with a proof that it knows the dialler's key,
-//! and the dialler returns its own. Each proof covers both nonces and a binding to this very connection, so it can
-//! be neither replayed nor relayed. The dialler's first frames follow its proof at once.
+//! The dialler sends its identity and the name of the part that it wants. The listener answers with a proof that it
+//! knows the dialler's key, and the dialler returns a proof of its own. Each proof covers both ends' nonces and a
+//! binding to this connection, so it can be neither replayed nor relayed. The dialler sends its first frames right
+//! after its proof.
 
 use crate::credentials::{Authority, Credentials, Key, Purpose};
 use crate::error::LinkError;
@@ -11,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// The largest frame from a peer that has proved nothing yet.
+/// The largest frame accepted from a peer that has not authenticated itself.
 pub const FRAME_BYTES_MAX: usize = 1024;
 
 /// How long a dial and its handshake may take.
@@ -32,7 +33,8 @@ enum Answer {
     NoSuchLane,
 }
 
-/// The version comes first and never moves, so that any two builds can tell each other that they differ.
+/// Encodes `message` after the protocol version. The version is always the first two bytes, so that any two releases
+/// can detect that they differ.
 fn versioned(message: &impl Serialize) -> Vec<u8> {
     [&PROTOCOL_VERSION.to_le_bytes()[..], &encode(message)].concat()
 }
@@ -49,7 +51,7 @@ fn transcript(hello: &[u8], nonce: &Key, binding: &[u8]) -> Vec<u8> {
     encode(&(hello, nonce, binding))
 }
 
-/// The dialler's side.
+/// The dialler's side of a handshake.
 pub struct Dialling {
     key: Key,
     hello: Vec<u8>,
@@ -62,12 +64,12 @@ impl Dialling {
         Self { key: credentials.key, hello }
     }
 
-    /// The first frame.
+    /// The handshake's first frame, which the dialler sends.
     pub fn hello(&self) -> &[u8] {
         &self.hello
     }
 
-    /// Checks the listener's answer, and returns the last frame.
+    /// Checks the listener's answer, and returns the dialler's proof, which is the handshake's last frame.
     pub fn finish(&self, answer: &[u8], binding: &[u8]) -> Result<Key, LinkError> {
         let (nonce, proof) = match unversioned(answer)? {
             Answer::Challenge { nonce, proof } => (nonce, proof),
@@ -82,14 +84,14 @@ impl Dialling {
     }
 }
 
-/// The listener's side.
+/// The listener's side of all handshakes.
 pub struct Host {
     pub authority: Authority,
     pub name: String,
     pub pipelines: u16,
 }
 
-/// A dialler that has yet to prove its claim.
+/// The listener's state for a dialler that has been challenged, and has not sent its proof yet.
 pub struct Challenged {
     from: Identity,
     lane: Lane,
@@ -98,7 +100,8 @@ pub struct Challenged {
 }
 
 impl Host {
-    /// The answer to a first frame, which is sent even if the link then ends.
+    /// Returns the answer to the dialler's `hello`, and the state for the next step. The answer must be sent even on an
+    /// error, because it tells the dialler the reason.
     pub fn answer(&self, hello: &[u8], binding: &[u8]) -> (Vec<u8>, Result<Challenged, LinkError>) {
         let Hello { from, to, lane, .. } = match unversioned(hello) {
             Ok(hello) => hello,
@@ -123,7 +126,7 @@ impl Host {
 }
 
 impl Challenged {
-    /// Checks the last frame, and returns who has dialled which lane.
+    /// Checks the dialler's proof, and returns its identity and the lane that it dialled.
     pub fn finish(self, proof: &[u8]) -> Result<(Identity, Lane), LinkError> {
         let proof = Key(proof.try_into().map_err(|_| LinkError::Malformed)?);
         if !self.key.derives(&Purpose::Dialler(&self.transcript), &proof) {
@@ -169,7 +172,8 @@ mod tests {
         for (claimed, lane) in &holders {
             for (held, _) in &holders {
                 let hello = dial(claimed, *lane).hello;
-                // A forger would not stop at the listener's proof, so the listener's own check is what counts.
+                // An attacker would ignore the listener's proof, so this skips the dialler's check and tests only the
+                // listener's.
                 let challenged = host(&authority).answer(&hello, b"here").1.unwrap();
                 let proof = held.key.derive(&Purpose::Dialler(&challenged.transcript));
                 assert_eq!(challenged.finish(&proof.0).is_ok(), claimed.identity() == held.identity());

@@ -1,10 +1,12 @@
-//! When a thread with nothing to do should poll, and when it should sleep.
+//! Decides whether an idle thread polls for work or sleeps.
 //!
 //! Waking a sleeping core costs more than a whole page operation, so a thread that has just had work polls for a
-//! moment. It yields between polls if the thread that it waits for may share its core, and otherwise only now and then.
+//! moment. It yields between polls if the thread that it waits for may share its core, and otherwise yields only
+//! occasionally.
 //!
-//! A lane cannot leave its core, so it sleeps with a high weight, and then wakes ahead of whatever has moved in. It polls
-//! with an ordinary one, since a yield from a heavy thread gives a tenant on that core too little.
+//! A lane is pinned to its core, so it sleeps with a raised scheduling weight, in order to wake ahead of any thread
+//! that has moved there. It polls with the ordinary weight, because a yield by a heavy thread gives too little time to
+//! a tenant on that core.
 
 use crate::migration::{self, Migration};
 use crate::now;
@@ -16,60 +18,64 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-/// Links and descriptors served in one turn. The kernel rotates through the rest.
+/// The most epoll events handled in one turn. The kernel reports the others in later turns, in rotation.
 const EVENTS_PER_TURN: usize = 256;
 
-/// Work that comes less often than this is not worth polling for.
+/// Polling is not worthwhile for work that arrives at intervals longer than this.
 const GAP_MAX: Duration = Duration::from_millis(2);
 
-/// The first waits after such a gap poll for only one part in this many of the window, in case a burst has begun.
-const DOUBT: u32 = 8;
+/// After a gap longer than [`GAP_MAX`], the next waits poll for only the window divided by this, which is enough to
+/// catch a new burst.
+const WINDOW_DIVISOR_AFTER_GAP: u32 = 8;
 
-/// While its yields run nobody else, a thread doubles the time between them up to this.
+/// While its yields find no other thread to run, a thread doubles the time between them, up to this limit.
 const YIELD_INTERVAL_MAX: Duration = Duration::from_micros(50);
 
 /// A yield that takes longer than this has run another thread.
 const SWITCH_MIN: Duration = Duration::from_micros(2);
 
-/// A yield that takes longer than this gave the core to a thread that did not give it back soon. A sleeper would have
-/// been woken ahead of that thread.
+/// A yield that takes longer than this is *slow*: the core went to a thread that kept it. Sleeping would have been
+/// better, because a thread that wakes preempts such a thread.
 const YIELD_MAX: Duration = Duration::from_micros(500);
 
-/// So many slow yields in close succession are put down to a partner that works through a batch.
-const SLOW_YIELDS_EXCUSED: u32 = 2;
+/// This many slow yields in close succession are tolerated, because a peer that works through a batch causes them.
+const SLOW_YIELDS_TOLERATED: u32 = 2;
 
-/// No batch takes this long, so a thread that has had the core for longer would take it again at every yield.
+/// No batch takes this long. A thread that keeps the core for longer is using whole time slices, and would do so again
+/// at every yield.
 const TIME_SLICE_MIN: Duration = Duration::from_micros(1500);
 
-/// Such a loss counts as this many slow yields in close succession, which stops polling for four times as long.
-const SLOW_YIELDS_PER_SLICE: u32 = SLOW_YIELDS_EXCUSED + 2;
+/// A lost time slice counts as this many slow yields in close succession. That stops polling for four times the lost
+/// time.
+const SLOW_YIELDS_PER_SLICE: u32 = SLOW_YIELDS_TOLERATED + 2;
 
-/// The longest that polling stops for.
+/// The longest time for which polling is suspended.
 const BACK_OFF_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Idle {
-    /// The longest that one wait polls.
+    /// The longest time for which one wait polls.
     pub window: Duration,
-    /// The thread's machine does not let it poll at present.
+    /// Whether the thread's machine currently forbids polling. See [`fatewire_wire::Machine::may_poll`].
     pub is_forbidden: bool,
-    /// The thread has done something since its last wait that may have woken another on its core.
+    /// Whether, since its last wait, the thread has done something that may have woken another thread on its core.
     pub woke_peer: bool,
-    /// It is set on a lane that polls only on a core that is migration.
+    /// Present on a lane that polls only after it has moved to an idle core.
     pub migration: Option<Migration>,
     next_yield: Time,
     yield_interval: Duration,
-    /// The thread's own niceness, if it may be boosted, and whether it is.
+    /// If the thread may be boosted, its original nice value and whether it is boosted now.
     boost: Option<(i32, bool)>,
     not_before: Time,
-    doubtful_until: Time,
-    /// Slow yields in close succession, and until when the next would be one more of them.
+    short_window_until: Time,
+    /// The number of slow yields in close succession so far, and the time until which another one would continue that
+    /// streak.
     streak: u32,
     streak_until: Time,
 }
 
 impl Idle {
-    /// Favours the calling thread whenever it does not poll, if it has the privilege.
+    /// Raises the calling thread's weight for the times when it is not polling, if it has the privilege.
     pub fn boost(&mut self) {
         self.boost = rustix::process::getpriority_process(None).ok().map(|nice| (nice, false));
         self.set_boosted(true);
@@ -83,13 +89,15 @@ impl Idle {
         }
     }
 
-    /// Polls until `found` is true, or until it is better to sleep.
+    /// Polls `found` until it returns true, until the time `until`, or until sleeping is better. Returns whether work
+    /// was found.
     pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut(Time) -> bool) -> bool {
         if let Some(migration) = &mut self.migration {
             migration.turn(start);
         }
         if std::mem::take(&mut self.woke_peer) {
-            (self.next_yield, self.yield_interval) = (start, Duration::ZERO);
+            self.next_yield = start;
+            self.yield_interval = Duration::ZERO;
         }
         let mut last = start;
         while last < until && last < self.poll_until(start) {
@@ -98,7 +106,7 @@ impl Idle {
             }
             last = now();
             if last >= self.next_yield {
-                last = self.give_way(last);
+                last = self.yield_core(last);
             }
         }
         if let Some(migration) = self.migration.as_mut().filter(|_| last < until) {
@@ -108,7 +116,7 @@ impl Idle {
         false
     }
 
-    /// When a wait that began at `start` stops polling.
+    /// The time at which a wait that began at `start` stops polling.
     #[inline]
     fn poll_until(&self, start: Time) -> Time {
         if self.is_forbidden {
@@ -117,15 +125,15 @@ impl Idle {
             start + migration::PERIOD
         } else if start < self.not_before {
             start
-        } else if start < self.doubtful_until {
-            start + self.window / DOUBT
+        } else if start < self.short_window_until {
+            start + self.window / WINDOW_DIVISOR_AFTER_GAP
         } else {
             start + self.window
         }
     }
 
-    /// Yields, and returns the time afterwards.
-    fn give_way(&mut self, before: Time) -> Time {
+    /// Yields the core, and returns the time afterwards.
+    fn yield_core(&mut self, before: Time) -> Time {
         self.set_boosted(false);
         std::thread::yield_now();
         let time = now();
@@ -143,7 +151,8 @@ impl Idle {
         time
     }
 
-    /// Stops polling once another thread keeps taking the core, and for twice as long each time that it is still there.
+    /// Records a yield that lasted for `took`. Suspends polling if another thread keeps taking the core, and doubles
+    /// the suspension each time that this happens again.
     fn yielded(&mut self, time: Time, took: Duration) {
         if took <= YIELD_MAX {
             return;
@@ -152,13 +161,14 @@ impl Idle {
         if took > TIME_SLICE_MIN {
             self.streak = self.streak.max(SLOW_YIELDS_PER_SLICE);
         }
-        if let Some(beyond) = self.streak.checked_sub(SLOW_YIELDS_EXCUSED + 1) {
+        if let Some(beyond) = self.streak.checked_sub(SLOW_YIELDS_TOLERATED + 1) {
             self.not_before = time + took.saturating_mul(2_u32.saturating_pow(beyond + 1)).min(BACK_OFF_MAX);
         }
         self.streak_until = self.not_before.max(time) + 2 * took;
     }
 
-    /// Learns from writes that took from `start` to `end`. One that wakes a peer on this core can lose the core too.
+    /// Records that sending took from `start` to `end`. A send that wakes a peer on this core can lose the core, just
+    /// as a yield can.
     #[inline]
     pub fn sent(&mut self, start: Time, end: Time) {
         if end.since(start) > TIME_SLICE_MIN {
@@ -166,10 +176,10 @@ impl Idle {
         }
     }
 
-    /// Learns from a wait that began at `start` and had to sleep until `time`.
+    /// Records that a wait which began at `start` slept until `time`.
     pub fn slept(&mut self, start: Time, time: Time) {
         if time.since(start) > GAP_MAX {
-            self.doubtful_until = time + self.window;
+            self.short_window_until = time + self.window;
         }
     }
 }
@@ -191,7 +201,8 @@ mod tests {
     const BATCH: Duration = Duration::from_millis(1);
     const SLICE: Duration = Duration::from_millis(3);
 
-    /// How long polling stops after each of some yields that each `took` so long, and begin `gap` after it has resumed.
+    /// Returns the milliseconds for which polling is suspended after each of several yields. Each yield lasts for
+    /// `took`, and begins `gap` after polling has resumed.
     fn pauses(took: Duration, gap: Duration, yields: usize) -> Vec<u128> {
         let (mut idle, mut time) = (Idle::default(), Time(1_000_000_000));
         let mut pause = || {

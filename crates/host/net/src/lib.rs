@@ -1,10 +1,11 @@
-//! Authenticated links, and the event loop that drives a [`fatewire_wire::Machine`] over them.
+//! Authenticated links between processes, and the event loop that runs a [`fatewire_wire::Machine`] over them.
 //!
-//! - [`serve`] runs a whole part: its control lane, its data lanes and its listener.
-//! - [`Driver`] is one thread's loop, for whoever owns the thread.
-//! - [`Connection`] is one blocking link, for a command that asks and leaves.
-//! - [`Authority`], [`Credentials`] and [`Ticket`] say who may be whom.
-//! - [`emulation`] makes links slow, or cuts them, on request.
+//! - [`serve`] runs a whole part: its control lane, its data lanes and its listener. A lane is a thread with one event
+//!   loop.
+//! - [`Driver`] is the event loop of one thread, for callers that manage their own threads.
+//! - [`Connection`] is a single blocking link, for commands that send a request and wait for the answer.
+//! - [`Authority`], [`Credentials`] and [`Ticket`] are the keys with which peers prove their identities.
+//! - [`emulation`] slows or cuts links on request.
 
 mod acceptor;
 mod carrier;

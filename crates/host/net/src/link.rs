@@ -1,4 +1,4 @@
-//! A link's phases and limits, and the table that a thread keeps its links in.
+//! The state and the limits of one link, and the table in which a thread keeps its links.
 
 use crate::handshake::Dialling;
 use crate::queue::Queue;
@@ -13,12 +13,12 @@ use std::net::SocketAddr;
 /// The largest frame from a tenant, whose commands are small.
 const TENANT_FRAME_BYTES_MAX: usize = 256 << 10;
 
-/// What one end of a link puts up with. Beyond either limit it closes the link.
+/// The limits that one end of a link enforces. It closes the link if either is exceeded.
 #[derive(Clone, Copy)]
 pub struct Limits {
-    /// The largest frame that it takes.
+    /// The largest frame that this end accepts.
     pub frame: usize,
-    /// The most output that it keeps for a peer that does not read.
+    /// The most bytes that this end queues for a peer that is not reading.
     pub output: usize,
 }
 
@@ -38,21 +38,21 @@ impl Limits {
     }
 }
 
-/// A dial whose listener has yet to prove itself.
+/// The state of an outgoing link whose listener has not authenticated itself yet.
 pub struct Dial {
     pub handshake: Dialling,
     pub address: SocketAddr,
-    /// Frames that an impostor must not see.
+    /// Frames that were sent during the handshake. They are held until the listener has authenticated itself.
     pub early: Queue,
 }
 
 pub enum Phase {
     Dialling(Box<Dial>),
     Open,
-    /// A write failed. What the peer said before it left is still delivered.
-    Deaf,
-    /// Closed by its owner. Its output drains and its input is dropped, since unread input would make the kernel
-    /// reset the connection and lose that output.
+    /// A write has failed. Frames that the peer sent before it went away are still delivered.
+    WriteFailed,
+    /// The owner has closed the link. Its output is still being sent, and its input is read and discarded. Unread input
+    /// would make the kernel reset the connection, which would lose that output.
     Lingering,
 }
 
@@ -60,16 +60,20 @@ pub struct Link {
     pub stream: Stream,
     pub phase: Phase,
     pub limits: Limits,
-    /// It is on the list of links to flush.
+    /// Whether the link is on the driver's list of links to flush.
     pub dirty: bool,
-    /// What a port last sent on it. Other links have none.
+    /// The kind of input that last arrived, if the peer is a port.
     pub traffic: Option<Traffic>,
-    /// The reads that it still needs to count as busy, if it may ever have rings, and when that count began.
+    /// For a link that may be offered rings, the number of further reads after which it counts as busy, and when the
+    /// count began.
     pub reads_left: Option<u32>,
     pub counted_from: Time,
 }
 
-/// Entries by ids that are never reused: a serial above an index. The top bit stays clear.
+/// A table whose ids are never reused. An id has a serial number in its high bits and a slot's index in its low bits.
+///
+/// Ids serve as epoll tokens, and the driver reserves the top bit of those. A `slotmap` key does not fit: its 32-bit
+/// version reaches that bit and then wraps, and there is no key without an entry, which a failed dial needs.
 pub struct Table<T> {
     slots: Vec<(LinkId, Option<T>)>,
     free: Vec<usize>,
@@ -88,7 +92,7 @@ impl<T> Table<T> {
         Self { slots: Vec::new(), free: Vec::new(), serial: 0 }
     }
 
-    /// An id that names no entry.
+    /// Allocates an id that has no entry, and never will.
     pub fn unused_id(&mut self) -> LinkId {
         self.serial += 1;
         LinkId(self.serial << INDEX_BITS)
@@ -126,7 +130,7 @@ impl<T> Table<T> {
     }
 }
 
-/// Deadlines that are added in rising order.
+/// A queue of links' deadlines. They must be pushed in rising order.
 #[derive(Default)]
 pub struct Deadlines(VecDeque<(Time, LinkId)>);
 
@@ -135,7 +139,7 @@ impl Deadlines {
         self.0.push_back((deadline, link));
     }
 
-    /// The first deadline whose link still `waits`.
+    /// Returns the first deadline for whose link `waits` is true, and discards those before it.
     pub fn first(&mut self, mut waits: impl FnMut(LinkId) -> bool) -> Option<(Time, LinkId)> {
         while self.0.pop_front_if(|(_, link)| !waits(*link)).is_some() {}
         self.0.front().copied()

@@ -1,13 +1,14 @@
-//! Unix sockets for pages that stay on one host.
+//! Unix sockets for page traffic that stays on one host.
 //!
-//! A part that has data lanes also listens at a name made from its address. The name is abstract, so it lasts as long
-//! as the process, and belongs to one network namespace, just as the address does.
+//! A part with data lanes also listens on a Unix socket whose name is derived from its TCP address. The name is
+//! abstract, so it disappears with the process, and it belongs to one network namespace just as the address does.
 
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
-/// Room for half of a full port's pages. Unlike TCP, a Unix socket does not grow its own.
+/// The size of the send buffer, which holds half of the pages that a port may have in flight. Unlike TCP, a Unix socket
+/// does not grow its buffer by itself.
 const SEND_BUFFER_BYTES: usize = 512 << 10;
 
 fn name(address: SocketAddr) -> io::Result<SockAddr> {
@@ -18,7 +19,7 @@ fn socket() -> io::Result<Socket> {
     Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
 }
 
-/// Listens for those on this host who want `address`.
+/// Listens on the Unix socket that stands for `address`.
 pub fn listen(address: SocketAddr) -> io::Result<Socket> {
     let socket = socket()?;
     fatewire_sys::untrusted::allow_descriptors(&socket, false);
@@ -26,12 +27,13 @@ pub fn listen(address: SocketAddr) -> io::Result<Socket> {
     socket.listen(i32::MAX).map(|()| socket)
 }
 
-/// Prepares either end of a connection. If the option is refused, a batch takes more calls.
+/// Enlarges the send buffer of either end of a connection. If the kernel refuses, a batch only takes more system calls.
 pub fn widen(socket: &Socket) {
     let _ = socket.set_send_buffer_size(SEND_BUFFER_BYTES);
 }
 
-/// Connects to the part at `address`, which [is here](is_here). Any user could take the name of a part that is elsewhere.
+/// Connects to the part at `address` by its Unix socket. Call it only if [`is_here`] is true, because any local user
+/// could bind the name of a part that runs on another host.
 pub fn connect(address: SocketAddr) -> io::Result<Socket> {
     let socket = socket()?;
     socket.connect(&name(address)?)?;

@@ -1,4 +1,4 @@
-//! Mail between threads. It costs a system call only when the receiver may be asleep.
+//! A mailbox for messages between threads. Posting makes a system call only when the receiver may be asleep.
 
 use crate::stream::Stream;
 use fatewire_wire::Identity;
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{io, mem};
 
-/// What waits for a thread.
+/// The contents of a mailbox: newly accepted links, and mail.
 pub(crate) struct Post<Mail> {
     pub links: Vec<(Identity, Stream)>,
     pub mail: Vec<Mail>,
@@ -27,7 +27,8 @@ struct Shared<Mail> {
     doorbell: OwnedFd,
 }
 
-/// Reaches a [`crate::Driver`] from any thread. It has no bound of its own: senders keep within their credits.
+/// A handle through which any thread can post to a [`crate::Driver`]. The queue is unbounded, so senders must do their
+/// own flow control.
 pub struct Mailbox<Mail>(Arc<Shared<Mail>>);
 
 impl<Mail> Clone for Mailbox<Mail> {
@@ -48,9 +49,10 @@ impl<Mail> Mailbox<Mail> {
         self.wake();
     }
 
-    /// Ends the driver's present or next wait.
+    /// Ends the driver's current wait, or its next one if it is not waiting.
     pub fn wake(&self) {
-        // The receiver sets `asleep` and then reads `filled`, so one side sees the other.
+        // The receiver sets `asleep` and then reads `filled`. This side does the reverse, so at least one of them sees
+        // the other's write.
         self.0.filled.store(true, SeqCst);
         if self.0.asleep.load(SeqCst) && self.0.asleep.swap(false, SeqCst) {
             rustix::io::write(&self.0.doorbell, &1u64.to_ne_bytes()).expect("a 64-bit count does not overflow");
@@ -67,7 +69,8 @@ impl<Mail> Mailbox<Mail> {
         self.wake();
     }
 
-    /// Rings once for each sleep. It is watched by edge, and so never read.
+    /// The eventfd that wakes the receiver. It is written once for each sleep, and never read, because epoll watches it
+    /// edge-triggered.
     pub(crate) fn doorbell(&self) -> &OwnedFd {
         &self.0.doorbell
     }

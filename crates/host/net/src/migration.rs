@@ -1,9 +1,9 @@
-//! A busy lane of a memory blade polls on a core that nothing else wants.
+//! Moves a memory blade's busy data lane to an idle core, where it can poll.
 //!
-//! At home, the lane sleeps on its pipeline's core. Each hand-off there is a wake-up and two context switches, which cost
-//! several times as much as the request, and the pipeline can do nothing else meanwhile. On a core of its own, a hand-off
-//! is a few cache misses. So the lane leaves while it is busy and cores are idle, and it comes home as soon
-//! as either ends.
+//! Normally the lane sleeps on its *home* core, which it shares with its pipeline. Each hand-off between the two then
+//! costs a wake-up and two context switches. That is several times the cost of the request, and the pipeline can do
+//! nothing in the meantime. With the lane on a core of its own, a hand-off costs only a few cache misses. So the lane
+//! moves *away* while it is busy and other cores are idle, and returns home as soon as either stops being true.
 
 use crate::stream::Stream;
 use fatewire_wire::{PAGE_SIZE, Time};
@@ -11,28 +11,32 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use std::sync::Mutex;
 use std::time::Duration;
 
-/// The lane decides where to run once in this long. Away from home it also polls for this long before it gives up.
+/// How often the lane decides where to run. While it is away, it also polls for this long without work before it
+/// returns home.
 pub const PERIOD: Duration = Duration::from_millis(10);
 
-/// It leaves when its demand in a period comes to this much, and stays away with half of it.
+/// The lane moves away when its demand in one period reaches this value, and stays away while the demand is at least
+/// half of it. See [`Migration::note_input`].
 const DEMAND_TO_LEAVE: u32 = 100;
 
-/// It comes home once other threads have had its core for this much of a period.
+/// The lane returns home when other threads have used its core for this long within one period.
 const LOST_MAX: Duration = Duration::from_millis(3);
 
-/// It leaves only for a choice of this many idle cores, so that one is left for a tenant's thread that wakes.
+/// The lane moves only if at least this many cores are idle, so that one remains for a tenant's thread that wakes.
 const IDLE_CORES_MIN: u32 = 2;
 
-/// The kernel counts idle time in hundredths of a second, so a sample must span several. One that spans too long a
-/// time says little about now.
+/// The kernel counts idle time in ticks of 10 ms, so a sample must span several ticks. A sample that spans more than
+/// `SAMPLE_MAX` says too little about the present.
 const TICK: Duration = Duration::from_millis(10);
 const SAMPLE_MIN: Duration = Duration::from_millis(50);
 const SAMPLE_MAX: Duration = Duration::from_millis(200);
 
-/// The lanes of a process share their samples, since reading one takes as long as dozens of requests.
+/// The latest sample. All lanes of the process share it, because reading `/proc/stat` takes as long as dozens of
+/// requests.
 static SAMPLE: Mutex<Option<Sample>> = Mutex::new(None);
 
-/// How long each core has been idle, and which were idle for most of the time since the sample before.
+/// One reading of each core's total idle time, with the cores that were idle for most of the time since the previous
+/// reading.
 struct Sample {
     time: Time,
     idle_ticks: Vec<(usize, u32)>,
@@ -40,7 +44,7 @@ struct Sample {
 }
 
 impl Sample {
-    /// `stat` is the text of `/proc/stat`.
+    /// Parses `stat`, which is the text of `/proc/stat` at `time`, and compares it with the `last` sample.
     fn after(last: Option<&Self>, time: Time, stat: &str) -> Self {
         let parse = |line: &str| {
             let mut fields = line.strip_prefix("cpu")?.split(' ');
@@ -59,7 +63,8 @@ impl Sample {
     }
 }
 
-/// The cores that have lately been idle. There are none while another lane is finding out, or if the kernel does not say.
+/// Returns the cores that have recently been idle. The list is empty while another lane is taking a sample, or if
+/// `/proc/stat` cannot be read.
 fn idle_cores(now: Time) -> Vec<usize> {
     let Ok(mut sample) = SAMPLE.try_lock() else { return Vec::new() };
     if sample.as_ref().is_none_or(|last| now.since(last.time) >= SAMPLE_MIN) {
@@ -76,21 +81,22 @@ fn set_of(cores: impl IntoIterator<Item = usize>) -> CpuSet {
     set
 }
 
-/// Moves the calling thread between its lane's core and idle ones.
+/// Moves the calling thread between its lane's home core and idle cores.
 pub struct Migration {
     home: usize,
-    /// The other cores that it may use.
+    /// The other cores to which the lane may move.
     others: Vec<usize>,
     away: bool,
     period_ends: Time,
     demand: u32,
     lost: Duration,
-    /// After it has lost a core, the lane waits for a sample that shows who took it.
+    /// The lane may not move away again before this time. After it has lost a core, it waits for a new sample that
+    /// shows the core as busy.
     not_before: Time,
 }
 
 impl Migration {
-    /// `None` if the lane has no home, or too few other cores.
+    /// Returns `None` if the lane is not pinned to a `home` core, or if `cores` has too few others.
     pub fn new(home: Option<usize>, cores: &[usize]) -> Option<Self> {
         let home = home.filter(|_| cores.len() > IDLE_CORES_MIN as usize)?;
         Some(Self::among(home, cores.iter().copied().filter(|core| *core != home).collect()))
@@ -106,10 +112,12 @@ impl Migration {
         self.away
     }
 
-    /// Counts input by what a core of its own would save on it. One hand-off through a ring is the unit.
+    /// Adds the input to the lane's demand, weighted by the time that a dedicated core would save on it. The unit is
+    /// one hand-off through a ring.
     ///
-    /// A Unix socket is as slow between two cores as a context switch is on one, so there the gain is only that pages
-    /// are copied beside the pipeline's work. A lane with a TCP link is alone on its core, and each wake-up is dear.
+    /// A Unix socket between two cores costs as much as a context switch on one, so its only gain is that pages are
+    /// copied in parallel with the pipeline's work. A lane with a TCP link is alone on its core, and each wake-up of
+    /// that core is expensive.
     #[inline]
     pub fn note_input(&mut self, stream: &Stream, bytes: usize) {
         let pages = u32::try_from(bytes / PAGE_SIZE).unwrap_or(0);
@@ -120,7 +128,7 @@ impl Migration {
         };
     }
 
-    /// Moves the thread if its place has become the wrong one. Call it in every turn.
+    /// Once in each [`PERIOD`], moves the thread home or away if it should. Call it in every turn.
     #[inline]
     pub fn turn(&mut self, now: Time) {
         if now >= self.period_ends {
@@ -130,7 +138,8 @@ impl Migration {
 
     fn review(&mut self, now: Time, idle_cores: impl FnOnce(Time) -> Vec<usize>) {
         let demand = std::mem::take(&mut self.demand);
-        (self.period_ends, self.lost) = (now + PERIOD, Duration::ZERO);
+        self.period_ends = now + PERIOD;
+        self.lost = Duration::ZERO;
         if self.away && demand < DEMAND_TO_LEAVE / 2 {
             self.go_home();
         } else if !self.away && demand >= DEMAND_TO_LEAVE && now >= self.not_before {
@@ -139,7 +148,7 @@ impl Migration {
         }
     }
 
-    /// Notes that another thread has had the core for so long.
+    /// Records that another thread has used the lane's core for `time`, and returns home if that exceeds [`LOST_MAX`].
     pub fn lost(&mut self, now: Time, time: Duration) {
         self.lost += time;
         if self.away && self.lost > LOST_MAX {
@@ -150,7 +159,7 @@ impl Migration {
 
     pub fn go_home(&mut self) {
         if std::mem::take(&mut self.away) {
-            // If the core has been taken from the process, the lane sleeps where it is.
+            // This fails if the process may no longer use the home core. The lane then sleeps where it is.
             let _ = sched_setaffinity(None, &set_of([self.home]));
         }
     }
@@ -177,7 +186,7 @@ mod tests {
     fn a_lane_is_away_only_while_it_is_busy_and_nobody_wants_the_core() {
         let allowed = sched_getaffinity(None).unwrap();
         let home = (0..CpuSet::MAX_CPU).find(|core| allowed.is_set(*core)).unwrap();
-        // The kernel drops cores that do not exist from a set, so this works on any number of them.
+        // The kernel ignores cores that do not exist in an affinity mask, so this test works with any number of cores.
         let (cores, idle) = ([home, 1000, 1001], vec![home, 1000]);
         let (mut lane, mut now) = (Migration::among(home, cores.into()), Time(1));
         let mut period = |lane: &mut Migration, demand, idle: &[usize]| {

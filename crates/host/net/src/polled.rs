@@ -1,34 +1,36 @@
-//! The links of one thread that have rings, and so must be looked at: the kernel knows nothing of their work.
+//! Tracks the links of one thread that use shared-memory rings. The thread must poll them, because epoll does not see
+//! their input.
 
 use crate::link::{Link, Table};
 use crate::ring::Rings;
 use fatewire_wire::{LinkId, Time};
 use std::time::Duration;
 
-/// A link is *busy* if it is read this many times within [`BUSY_WITHIN`], and only then is it offered rings. One that is
-/// short-lived or slow so costs no memory, and a failover need not make rings for thousands of ports at once.
+/// A link is *busy* if it is read this many times within [`BUSY_WITHIN`], and only a busy link is offered rings.
+/// Short-lived and slow links therefore cost no memory, and a failover does not create rings for thousands of ports at
+/// once.
 pub const READS_WHEN_BUSY: u32 = 64;
 pub const BUSY_WITHIN: Duration = Duration::from_secs(4);
 
-/// The most accepted links with rings on one thread. The rest stay on their sockets, unless one of these is no longer
-/// busy. That one is then closed, and its dialler comes back by itself.
+/// The most accepted links with rings on one thread. Further links stay on their sockets, unless a link with rings is
+/// no longer busy. That link is then closed to make room, and its dialler reconnects.
 const OFFERS_MAX: usize = 16;
 
-/// The time between looks for rings whose memory can be freed, while there may be any.
+/// How often the rings are checked for memory that can be freed, for as long as any may have some.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Polled {
-    /// Links whose input comes by ring.
+    /// The links whose input arrives through a ring.
     pub links: Vec<LinkId>,
     /// Accepted links that have been offered rings.
     offered: Vec<LinkId>,
-    /// Peers must ring the doorbell.
+    /// Whether the thread has told its peers that it is asleep, so that they ring its doorbell.
     asleep: bool,
     pub next_trim: Option<Time>,
 }
 
-/// Whether one more link can have rings.
+/// Whether one more link can be offered rings, possibly in place of an idle link.
 pub enum Room {
     Free,
     InPlaceOf(LinkId),
@@ -48,7 +50,7 @@ impl Polled {
         self.offered.push(id);
     }
 
-    /// Makes sure that a trim is coming if these rings need one.
+    /// Schedules a trim if `rings` hold memory that could be freed, and none is scheduled yet.
     #[inline]
     pub fn schedule_trim(&mut self, rings: &Rings) {
         if self.next_trim.is_none() && rings.is_spread() {
@@ -56,7 +58,7 @@ impl Polled {
         }
     }
 
-    /// Frees what idle rings hold, if it is time to.
+    /// Frees the memory of idle rings, if a trim is due.
     #[inline]
     pub fn trim(&mut self, links: &mut Table<Link>) {
         if self.next_trim.take_if(|at| *at <= crate::now()).is_none() {
@@ -92,10 +94,13 @@ impl Polled {
         self.rings(links).any(|(_, rings)| rings.has_input() || rings.is_unblocked())
     }
 
-    /// Asks for doorbells, and returns whether there is work that none will announce.
+    /// Tells the peers to ring the doorbell from now on. Returns whether work has already arrived, for which no
+    /// doorbell will ring.
     pub fn sleep(&mut self, links: &Table<Link>) -> bool {
         self.asleep = true;
-        self.rings(links).for_each(|(_, rings)| rings.set_awake(false));
+        for (_, rings) in self.rings(links) {
+            rings.set_awake(false);
+        }
         self.have_work(links)
     }
 
@@ -104,11 +109,13 @@ impl Polled {
         self.asleep
     }
 
-    /// Spares the peers their doorbells.
+    /// Tells the peers that the thread is polling again, so that they need not ring the doorbell.
     #[inline]
     pub fn wake(&mut self, links: &Table<Link>) {
         if std::mem::take(&mut self.asleep) {
-            self.rings(links).for_each(|(_, rings)| rings.set_awake(true));
+            for (_, rings) in self.rings(links) {
+                rings.set_awake(true);
+            }
         }
     }
 }

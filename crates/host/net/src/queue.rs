@@ -1,11 +1,13 @@
-//! Frames as bytes: a 32-bit big-endian length, and then that many bytes.
+//! The framing of messages on a stream, and the queue of output. A frame is a 32-bit big-endian length followed by that
+//! many bytes.
 
 use crate::error::LinkError;
 use std::mem;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-/// Takes the first frame off `bytes`, if it is whole. A length over `limit` fails before its bytes are awaited.
+/// Splits the first frame off `bytes`, if it is complete. A length over `limit` is an error as soon as it is read, so
+/// that the frame is never buffered.
 #[inline]
 pub fn next_frame<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, LinkError> {
     let Some((prefix, rest)) = bytes.split_first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
@@ -19,7 +21,7 @@ pub fn next_frame<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [
     }))
 }
 
-/// What goes in front of a frame.
+/// Returns the length prefix of the frame that consists of `head` and `body`.
 #[inline]
 pub fn prefix(head: &[u8], body: &[u8]) -> [u8; PREFIX_BYTES] {
     u32::try_from(head.len() + body.len()).expect("no frame is that long").to_be_bytes()
@@ -53,24 +55,25 @@ impl Queue {
     /// Drops `count` bytes that have been written.
     pub fn advance(&mut self, count: usize) {
         self.sent += count;
-        // Waiting for half keeps the cost of moving the rest down in proportion to what was sent.
+        // Compact only once half of the buffer has been sent, so that the copying stays proportional to the bytes sent.
         if self.sent * 2 >= self.bytes.len() {
             self.bytes.drain(..mem::take(&mut self.sent));
         }
     }
 }
 
-/// Buffers that a thread lends to whichever links have output, so that an idle link holds none.
+/// A thread's pool of output buffers. It lends them to links that have output, so that an idle link holds none.
 #[derive(Default)]
-pub struct Spares {
+pub struct BufferPool {
     buffers: Vec<Vec<u8>>,
     total_bytes: usize,
 }
 
-impl Spares {
+impl BufferPool {
     const COUNT_MAX: usize = 32;
     const BYTES_MAX: usize = 2 << 20;
-    /// Each buffer serves every link in turn, so in time all would be as large as the busiest link has needed.
+    /// The limit on the whole pool. Without it, every buffer would in time grow to the size that the busiest link
+    /// needs, because each serves every link in turn.
     const TOTAL_BYTES_MAX: usize = 4 << 20;
 
     pub fn lend(&mut self, queue: &mut Queue) {

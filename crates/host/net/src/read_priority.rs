@@ -1,26 +1,27 @@
-//! Reads go ahead of other ports' writes.
+//! Lets one port's reads overtake other ports' writes.
 //!
-//! A thread that has faulted waits for one page, while its pager evicts hundreds through another port. A lane that took
-//! in such a batch whole would keep the read waiting, in itself and then in the blades. So a turn first serves the ports
-//! that send no pages. While there are any, it then takes only a few pages from each of the others, and the rest of
-//! their writes stay in their own rings or sockets.
+//! A thread that has faulted waits for one page, while its pager evicts hundreds of pages through another port. If a
+//! lane read such a batch whole, the read would queue behind it, first in the lane and then at the blades. So each turn
+//! first serves the ports that send no pages. While such ports are active, the turn then takes only a few pages from
+//! each of the other ports, and leaves the rest of their writes in their rings or sockets.
 
 use crate::stream::Scratch;
 use fatewire_wire::page::PORT_FRAME_BYTES_MAX;
 use fatewire_wire::{LinkId, PAGE_SIZE, Time};
 use std::time::Duration;
 
-/// For how long after a port's lone requests the lane expects more.
+/// How long after light traffic from a port the lane expects more of it.
 const EXPECTED: Duration = Duration::from_millis(1);
 
-/// The writes that one turn takes from a port meanwhile. A turn that makes system calls needs more to be worth them.
+/// The number of writes that one turn takes from each bulk port while light traffic is expected. A turn that has to
+/// wake its peers with system calls takes more, to amortise those calls.
 const WRITES_POLLED: usize = 4;
 const WRITES_WAKING: usize = 12;
 
-/// What a port has lately sent.
+/// The kind of input that a port last sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Traffic {
-    /// Less than a page at once, which is how reads look.
+    /// Less than a page arrived in one read, which is typical of read requests.
     Light,
     Bulk,
 }
@@ -29,12 +30,12 @@ pub enum Traffic {
 pub struct ReadPriority {
     /// The last link that had light traffic, and until when more is expected.
     light: Option<(LinkId, Time)>,
-    /// Passing on the last writes took system calls.
+    /// Whether forwarding the last writes needed system calls to wake the peers.
     pub wakes_peers: bool,
 }
 
 impl ReadPriority {
-    /// Classifies the `bytes` that a port's link has brought.
+    /// Classifies one read of `bytes` bytes from a port's link.
     #[inline]
     pub fn observe(&mut self, now: Time, link: LinkId, bytes: usize) -> Traffic {
         if bytes >= PAGE_SIZE {
@@ -44,7 +45,7 @@ impl ReadPriority {
         Traffic::Light
     }
 
-    /// The most to read from a link with bulk traffic in this turn.
+    /// The most bytes to read in this turn from `link`, which has bulk traffic.
     #[inline]
     pub fn quantum(&self, now: Time, link: LinkId) -> usize {
         match self.light {

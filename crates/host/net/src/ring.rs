@@ -1,8 +1,8 @@
-//! Two rings of bytes in memory that the ends of a link share, one for each direction.
+//! Two byte rings in memory that both ends of a link share, one for each direction.
 //!
-//! The peer can write anything there at any time. So each end keeps its own positions in private, checks the peer's
-//! before it uses them, and copies bytes out before anything looks at them. A peer that scribbles can only garble what
-//! it sends and gets on this one link, as it could on a socket.
+//! The peer can write anything to that memory at any time. So each end keeps a private copy of its own positions,
+//! validates the peer's positions before it uses them, and copies bytes out before they are parsed. A hostile peer can
+//! only corrupt what it sends and receives on this one link, as it could on a socket.
 
 use crate::error::LinkError;
 use fatewire_sys::shared::SharedWords;
@@ -15,30 +15,33 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 /// The bytes in one ring.
 const RING_BYTES: usize = 256 << 10;
 
-/// A writer that has come this far into its ring starts again at the front if the ring is empty. A link with little in
-/// flight so keeps to a few pages, which stay in the cache, and the rest are never touched.
+/// A writer that is this far into its ring restarts at the front, if the ring is empty. A link with little in flight
+/// therefore uses only a few pages, which stay in the cache, and never touches the others.
 const REWIND_BYTES: usize = 16 << 10;
 
-/// The part of a ring that such a link uses, and that therefore keeps its memory.
+/// The size of the front part of a ring, which a lightly used link stays within. [`Rings::trim`] never frees it.
 const KEPT_BYTES: usize = 2 * REWIND_BYTES;
 
-/// A page of both ends' words, and then the rings.
+/// The size of the shared memory in words: one page for the control words of both ends, followed by the two rings.
 const WORDS: usize = (PAGE_SIZE + 2 * RING_BYTES) / size_of::<u64>();
 
-/// What one end publishes. Words that change at different times are on different cache lines.
+/// The control words that one end publishes, with their indexes. Words that change at different times are on different
+/// cache lines.
 #[derive(Clone, Copy)]
 enum Word {
-    /// The bytes that it has put into its ring, ever.
+    /// The total number of bytes that this end has written to its ring.
     Written = 0,
-    /// The position that lies at the front of its ring. It changes only while the ring is empty.
+    /// The stream position that maps to the front of this end's ring. It changes only while the ring is empty.
     Front = 1,
-    /// The bytes that it has taken from the peer's.
+    /// The total number of bytes that this end has read from the peer's ring.
     Taken = 16,
-    /// Zero while it needs the doorbell to notice anything. The peer sets it as it rings, so one sleep costs one doorbell.
+    /// Zero while this end is asleep and needs its doorbell rung. The peer sets the word when it rings, so each sleep
+    /// costs only one doorbell.
     Awake = 32,
-    /// It has more to write than there was room for.
+    /// Non-zero while this end has more to write than fitted in its ring.
     Blocked = 33,
-    /// One more than the bytes that it sent on the socket before it moved to its ring. Zero until then.
+    /// Zero until this end switches from the socket to its ring. After that, one more than the number of bytes that it
+    /// had sent on the socket.
     Moved = 34,
 }
 
@@ -47,28 +50,30 @@ const WORDS_PER_END: usize = 64;
 /// One end's view of the rings.
 pub struct Rings {
     memory: SharedWords,
-    /// Zero at the end that made them, and one at the other.
+    /// Which end this is: 0 for the one that created the rings, and 1 for the other.
     end: usize,
     written: u64,
-    /// How much of that the peer has been told of.
+    /// The value of `written` that was last published to the peer.
     published: u64,
     front: u64,
-    /// The room that there was at the last look, less what has been written since.
+    /// The free space when the peer's position was last read, less what has been written since.
     room: usize,
     taken: u64,
     blocked: bool,
-    /// It has written past the kept part since that was last freed, and since the last [`Rings::trim`].
+    /// `is_spread` says that this end has written beyond [`KEPT_BYTES`] since that memory was last freed.
+    /// `has_spread_lately` says that it has done so since the last call of [`Rings::trim`].
     is_spread: bool,
     has_spread_lately: bool,
 }
 
 impl Rings {
-    /// New rings, and the descriptor for the peer. Its size is sealed, so the peer cannot make an access fault.
+    /// Creates rings, and returns them with the descriptor to send to the peer. The file's size is sealed, so the peer
+    /// cannot truncate it to make an access fault.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         SharedWords::create("fatewire-link", WORDS).map(|(memory, file)| (Self::new(memory, 0), file))
     }
 
-    /// The other end of [`Rings::create`].
+    /// Maps the rings that the peer made with [`Rings::create`].
     pub fn open(file: OwnedFd) -> io::Result<Self> {
         SharedWords::open(file, WORDS).map(|memory| Self::new(memory, 1))
     }
@@ -98,12 +103,12 @@ impl Rings {
         &self.memory.as_ref()[(1 - self.end) * WORDS_PER_END + word as usize]
     }
 
-    /// Says that this end's stream goes on in its ring, after `sent` bytes on the socket.
+    /// Tells the peer that this end's stream continues in its ring, after the first `sent` bytes on the socket.
     pub fn announce_move(&self, sent: u64) {
         self.own(Word::Moved).store(sent + 1, SeqCst);
     }
 
-    /// How many bytes the peer sent on the socket, once it has moved.
+    /// If the peer has switched to its ring, returns the number of bytes that it sent on the socket before that.
     pub fn peer_moved(&self) -> Option<u64> {
         self.peers(Word::Moved).load(SeqCst).checked_sub(1)
     }
@@ -114,7 +119,8 @@ impl Rings {
         let bytes = pieces.iter().map(|piece| piece.len()).sum::<usize>();
         let begins_deep = self.written == self.published && offset(self.front, self.written) >= REWIND_BYTES;
         if begins_deep || bytes > self.room {
-            // An impossible position leaves no room, and is reported by the `put` that then gets these bytes.
+            // If the peer's position is invalid, this leaves no room. The bytes then go to `put`, which reports the
+            // error.
             let _ = self.measure_room();
         }
         let fits = bytes <= self.room;
@@ -126,7 +132,8 @@ impl Rings {
         fits
     }
 
-    /// Reads the peer's position. That is a cache miss, so a writer does it only when it has a reason.
+    /// Updates `room` from the peer's read position, and restarts at the front if the ring is empty. Reading that
+    /// position is a cache miss, so the writer does it only when necessary.
     fn measure_room(&mut self) -> Result<(), LinkError> {
         self.room = 0;
         self.room = RING_BYTES - distance(self.peers(Word::Taken).load(SeqCst), self.written)?;
@@ -151,7 +158,8 @@ impl Rings {
         self.room -= bytes.len();
     }
 
-    /// Writes as much as fits, and returns how much that was.
+    /// Writes as many of `bytes` as fit, publishes everything written so far, and returns the number of bytes taken
+    /// from `bytes`.
     pub fn put(&mut self, bytes: &[u8]) -> Result<usize, LinkError> {
         if !bytes.is_empty() {
             self.measure_room()?;
@@ -168,13 +176,14 @@ impl Rings {
         Ok(count)
     }
 
-    /// Whether this end's ring holds memory that [`Rings::trim`] may come to free.
+    /// Whether this end's ring holds memory that [`Rings::trim`] could free once the ring is idle.
     #[inline]
     pub fn is_spread(&self) -> bool {
         self.is_spread
     }
 
-    /// Frees most of this end's ring, if that is empty and has carried little since the last call.
+    /// Frees the memory of this end's ring beyond [`KEPT_BYTES`], if the ring is empty and has not used that memory
+    /// since the previous call.
     pub fn trim(&mut self) {
         let was_busy = std::mem::take(&mut self.has_spread_lately);
         if self.is_spread && !was_busy && self.measure_room().is_ok() && self.room == RING_BYTES {
@@ -183,7 +192,7 @@ impl Rings {
         }
     }
 
-    /// Reads as much as there is and fits, and returns how much that was.
+    /// Reads as many bytes as are available and fit in `buffer`, and returns their number.
     pub fn take(&mut self, buffer: &mut [u8]) -> Result<usize, LinkError> {
         let count = buffer.len().min(distance(self.taken, self.peers(Word::Written).load(SeqCst))?);
         let (ring, at) = (start(1 - self.end), offset(self.peers(Word::Front).load(Relaxed), self.taken));
@@ -201,7 +210,7 @@ impl Rings {
         self.peers(Word::Written).load(SeqCst) != self.taken
     }
 
-    /// Whether a write that was cut short can go on.
+    /// Whether an earlier write did not fit, and the ring now has room.
     #[inline]
     pub fn is_unblocked(&self) -> bool {
         self.blocked && self.written.wrapping_sub(self.peers(Word::Taken).load(SeqCst)) != RING_BYTES as u64
@@ -213,13 +222,14 @@ impl Rings {
         self.peers(Word::Blocked).load(SeqCst) != 0
     }
 
-    /// A sleeper clears this and *then* looks for work. Its peer makes work and *then* calls [`Rings::claim_doorbell`].
-    /// So one of them sees the other.
+    /// Publishes whether this end is awake. A thread that is about to sleep clears the flag and *then* checks for work.
+    /// Its peer publishes work and *then* calls [`Rings::claim_doorbell`]. All of these are sequentially consistent, so
+    /// either the sleeper sees the work or the peer sees that it sleeps.
     pub fn set_awake(&self, awake: bool) {
         self.own(Word::Awake).store(awake.into(), SeqCst);
     }
 
-    /// Whether the caller must wake the peer.
+    /// Returns whether the caller must ring the peer's doorbell, and if so marks the peer as awake.
     #[inline]
     pub fn claim_doorbell(&self) -> bool {
         let awake = self.peers(Word::Awake);
@@ -227,17 +237,19 @@ impl Rings {
     }
 }
 
-/// The bytes in a ring between two positions, of which one is the peer's word.
+/// Returns the number of bytes in a ring between the read and write positions. One of them comes from the peer, so an
+/// impossible distance is an error.
 fn distance(taken: u64, written: u64) -> Result<usize, LinkError> {
     usize::try_from(written.wrapping_sub(taken)).ok().filter(|bytes| *bytes <= RING_BYTES).ok_or(LinkError::Malformed)
 }
 
-/// Where an end's ring starts.
+/// The offset of an end's ring in the shared memory.
 fn start(end: usize) -> usize {
     PAGE_SIZE + end * RING_BYTES
 }
 
-/// Where a position lies in a ring. Any `front` gives a place inside the ring.
+/// The offset of a stream `position` within its ring. The result is in bounds for any `front`, which the peer may have
+/// forged.
 fn offset(front: u64, position: u64) -> usize {
     usize::try_from(position.wrapping_sub(front) % RING_BYTES as u64).expect("it is within a ring")
 }
@@ -292,7 +304,9 @@ mod tests {
         let is_freed =
             |rings: &Rings| rings.memory.as_ref()[(start(0) + KEPT_BYTES) / size_of::<u64>()].load(Relaxed) == 0;
         near.put(&bytes).unwrap();
-        (0..3).for_each(|_| near.trim());
+        for _ in 0..3 {
+            near.trim();
+        }
         assert!(far.take(&mut bytes).unwrap() == RING_BYTES && bytes.iter().all(|byte| *byte == 7));
         near.put(&bytes).unwrap();
         far.take(&mut bytes).unwrap();

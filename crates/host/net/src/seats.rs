@@ -1,4 +1,4 @@
-//! How many links one caller may hold, so that nobody uses up a part's descriptors.
+//! Limits the number of links that one task or tenant may hold, so that no caller can use up a part's descriptors.
 
 use fatewire_wire::{Identity, PortId};
 use std::collections::HashMap;

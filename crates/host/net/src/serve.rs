@@ -1,4 +1,4 @@
-//! A whole part: a control lane, data lanes that start when first needed, and a acceptor.
+//! Runs a whole part: its control lane, its data lanes, which start when they are first needed, and its acceptor.
 
 use crate::acceptor::{Acceptor, Listener};
 use crate::credentials::Credentials;
@@ -14,12 +14,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
-/// How long a data lane polls before it sleeps. It covers a tenant's usual time from one fault to the next on
-/// that lane, given that its memory is spread over several.
+/// How long a data lane polls before it sleeps. This covers a tenant's usual time between two page faults on one lane,
+/// when its memory is spread over several lanes.
 const LANE_SPIN: Duration = Duration::from_millis(1);
 
-/// One thread finishes about 12,000 handshakes a second. A part that may get thousands of links at once has a thread
-/// for each so many of them, if it has the cores.
+/// One thread completes about 12,000 handshakes a second. A part that may get thousands of links at once therefore has
+/// one accept thread for each so many descriptors, but no more than one for each so many pipelines.
 const DESCRIPTORS_PER_ACCEPT_THREAD: u64 = 4096;
 const PIPELINES_PER_ACCEPT_THREAD: usize = 4;
 
@@ -28,14 +28,15 @@ const PIPELINES_PER_ACCEPT_THREAD: usize = 4;
 pub struct Options {
     /// One entry for each pipeline of the rack: the core that its lane is pinned to, if any.
     pub lane_cores: Vec<Option<usize>>,
-    /// Lanes poll briefly before they sleep. One such thread keeps a core awake, and a second only gets in its way.
-    /// Such lanes also start to send a long burst before their turn ends.
+    /// Whether lanes poll briefly before they sleep. Set it for only one thread on each core: one poller keeps the core
+    /// awake, and a second would compete with it. Such lanes also start to send a long burst before their turn ends.
     pub spin: bool,
-    /// The cores on which a lane that does not spin may poll, while it is busy and they are idle.
+    /// The cores to which a busy lane that does not spin may move in order to poll, while they are idle.
     pub polling_cores: Vec<usize>,
-    /// Busy links from this host to the data lanes move to shared memory.
+    /// Whether busy links from this host to the data lanes switch to shared memory.
     pub shared_memory: bool,
-    /// The descriptors that it may need all at once. Each costs the kernel 8 bytes until then.
+    /// The most descriptors that the part may need at once. They are reserved at the start, which costs the kernel 8
+    /// bytes each.
     pub descriptors: u64,
 }
 
@@ -47,18 +48,19 @@ pub fn raise_descriptor_limit() {
     }
 }
 
-/// Makes room for `count` descriptors now. Once a process has threads, each doubling of its table stops whoever opens
-/// one for an RCU grace period, which is tens of milliseconds, and longer on a crowded host.
+/// Grows the process's descriptor table to hold `count` descriptors now. Once a process has several threads, each
+/// doubling of the table blocks the thread that causes it for an RCU grace period. That is tens of milliseconds, and
+/// longer on a busy host.
 pub fn reserve_descriptors(count: u64, any: impl AsFd) {
     let last = count.min(getrlimit(Resource::Nofile).current.unwrap_or(count)).saturating_sub(1);
-    // The table never shrinks, and without this it grows when it must.
+    // The table never shrinks, so the duplicate can be closed at once. If the call fails, the table grows on demand.
     let _ = rustix::io::fcntl_dupfd_cloexec(any, last.try_into().unwrap_or(0));
 }
 
-/// Runs a part until its control machine, on the calling thread, says why it must end.
+/// Runs a part, with its `control` machine on the calling thread, until that machine exits. Returns the reason.
 ///
-/// `make_lane` is called on a new thread when a data lane gets its first link or mail. Those threads end only with
-/// the process, so the caller must exit or exec once this returns.
+/// `make_lane` is called on a new thread when a data lane gets its first link or mail. Those threads end only with the
+/// process, so the caller must exit or exec once this returns.
 pub fn serve<Control, Data>(
     listener: Listener,
     credentials: &Credentials,
@@ -137,7 +139,8 @@ struct Lanes<Mail> {
 }
 
 impl<Mail: Send + 'static> Lanes<Mail> {
-    /// Starts the lane if need be. If that fails, the part ends: it could not keep its word without the lane.
+    /// Returns the mailbox of `lane`, and starts the lane first if necessary. If that fails the part exits, since it
+    /// cannot serve that lane's groups.
     fn mailbox(self: &Arc<Self>, lane: Lane) -> Option<&Mailbox<Mail>> {
         let Lane::Data(pipeline) = lane else { return Some(&self.control) };
         let start = || {
@@ -161,9 +164,9 @@ impl<Mail: Send + 'static> Lanes<Mail> {
 
 type Deliver<Mail> = dyn Fn(Lane, &mut Vec<Mail>) + Send;
 
-/// What one lane posts in one turn, so that each receiver is locked and woken once.
+/// Collects the mail that one lane posts in a turn, so that each receiver's mailbox is locked and woken only once.
 pub(crate) struct Outbox<Mail> {
-    /// The control lane's first, and then each pipeline's.
+    /// One batch for each receiver: first the control lane, and then each pipeline.
     batches: Vec<Vec<Mail>>,
     addressed: Vec<Lane>,
     deliver: Box<Deliver<Mail>>,

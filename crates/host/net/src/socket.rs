@@ -1,4 +1,4 @@
-//! A link's socket, which knows whether its peer could send it descriptors.
+//! A link's socket, with safe handling for sockets on which an untrusted peer could send descriptors.
 
 use fatewire_sys::untrusted;
 use rustix::net::{RecvFlags, recv};
@@ -6,9 +6,9 @@ use socket2::Socket;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-/// A socket. One that was accepted from a Unix listener is read and closed as [`untrusted`] requires.
+/// A link's socket. If it was accepted from a Unix listener, it is read and closed through [`untrusted`].
 pub struct LinkSocket {
-    /// It is `None` only while this is being dropped.
+    /// This is `None` only while the value is being dropped or converted.
     socket: Option<Socket>,
     untrusted: bool,
 }

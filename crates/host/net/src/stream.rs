@@ -1,4 +1,4 @@
-//! A non-blocking stream, plain or inside TLS, with what is left over in each direction.
+//! A non-blocking byte stream, plain or inside TLS, with buffers for a partly received frame and for unsent output.
 
 use crate::carrier::{Carrier, progress};
 use crate::error::LinkError;
@@ -15,15 +15,17 @@ use std::net::{Shutdown, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-/// A host that loses power closes nothing. Probes free its links within about this long, and as long again.
+/// The idle time before TCP sends keepalive probes. A host that loses power closes no connections, and the probes end
+/// its links within about twice this time.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
-/// The longest that a link between hosts stays dumb once a partition has healed.
+/// The limit on TCP's retransmission back-off, and so on how long a link between hosts stays stalled after a partition
+/// heals.
 const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 
 pub struct Stream {
     pub carrier: Carrier,
-    /// It is on a Unix socket, which never has TLS.
+    /// Whether the stream is on a Unix socket. Such a stream never uses TLS.
     pub unix: bool,
     tls: Option<Box<rustls::Connection>>,
     /// The start of a frame whose end has yet to arrive.
@@ -34,31 +36,33 @@ pub struct Stream {
     pub seat: Option<Seat>,
 }
 
-/// Where a thread reads to. One is enough, since frames are handled in place before the next read.
+/// A thread's read buffer. One is enough for all of its links, because frames are handled in place before the next
+/// read.
 #[derive(Default)]
 pub struct Scratch(Vec<u8>);
 
 impl Scratch {
-    /// The most that is read from one link in one turn. It keeps a turn fair, and a batch in the core's cache.
+    /// The most bytes read from one link in one turn. The limit keeps turns fair among links, and keeps a batch within
+    /// the core's cache.
     pub const READ_BYTES: usize = 128 << 10;
-    /// Room in front of a read for the start of a page's frame.
+    /// The space in front of the read area, into which the partial frame from the previous read is copied.
     const HELD_BYTES: usize = 2 * PAGE_SIZE;
 
     pub fn new() -> Self {
         Self(vec![0; Self::HELD_BYTES + Self::READ_BYTES + PAGE_SIZE])
     }
 
-    /// The room in front, and then the room to read to, which starts on a page.
+    /// Returns the buffer: [`Scratch::HELD_BYTES`] of space, followed by the read area, which is page-aligned.
     ///
-    /// The kernel copies from the start of a page with `rep movsb`. On some processors that is several times slower
-    /// if the target lies a few bytes further into its page, which is just where `malloc` puts a large buffer.
+    /// The kernel copies from the start of a page with `rep movsb`. On some processors that is several times slower if
+    /// the destination is a few bytes further into its page, which is exactly where `malloc` puts a large buffer.
     fn aligned(&mut self) -> &mut [u8] {
         let skip = self.0.as_ptr().addr().wrapping_neg() % PAGE_SIZE;
         &mut self.0[skip..][..Self::HELD_BYTES + Self::READ_BYTES]
     }
 }
 
-/// What one read gave, after whatever was held from the last.
+/// The bytes of one read, preceded by those held over from the previous read.
 pub enum Input<'a> {
     Scratch(&'a [u8]),
     Gathered(Vec<u8>),
@@ -79,7 +83,8 @@ impl Stream {
         Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, seat: None }
     }
 
-    /// The next connection to a listening socket of either kind, and where it is from unless that is a Unix socket.
+    /// Accepts a connection on a TCP or Unix listener. Returns it with the peer's address, which is `None` for a Unix
+    /// socket.
     pub fn accept(listener: &Socket) -> io::Result<(Self, Option<SocketAddr>)> {
         let (socket, from) = listener.accept4(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK)?;
         let from = from.as_socket();
@@ -98,11 +103,12 @@ impl Stream {
     /// Starts to connect. A failure may also come from a later read or write.
     pub fn connect(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        // A refusal costs only speed.
+        // If the kernel refuses this option, the link is only slower.
         let _ = socket.set_tcp_nodelay(true);
         match socket.connect(&address.into()) {
             Err(error) if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::INPROGRESS) => Err(error),
-            // The kernel may pick the very port that a dead part left, and connect the socket to itself.
+            // As the local port, the kernel may pick the very port that a dead part has freed, and so connect the
+            // socket to itself.
             _ if socket.local_addr()?.as_socket() == Some(address) => Err(ErrorKind::ConnectionRefused.into()),
             _ => Ok(Self::new(LinkSocket::new(socket, false), false)),
         }
@@ -125,14 +131,16 @@ impl Stream {
     pub fn encrypt(&mut self, session: impl Into<rustls::Connection>) -> io::Result<()> {
         self.tls = Some(Box::new(session.into()));
         fatewire_sys::tcp::bound_back_off(self.socket(), BACK_OFF_MAX);
-        // Without this, the kernel would give up after fifteen of those.
+        // With the back-off bounded, the kernel's default of fifteen retransmissions would give up too soon.
         let _ = self.socket().set_tcp_user_timeout(Some(2 * KEEPALIVE));
-        // Heartbeats find dead peers, so a refusal of these options only delays the freeing of their links.
+        // Heartbeats detect dead peers, so if the kernel refuses these options, the links of such peers are only freed
+        // later.
         let _ = self.socket().set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9));
         Ok(())
     }
 
-    /// What the two ends agree on only if nobody stands between them: the TLS session, or the address dialled.
+    /// Returns the channel binding for the handshake: a value on which the two ends agree only if no relay is between
+    /// them. It comes from the TLS session, or else from the `listener` address that was dialled.
     pub fn binding(&self, listener: SocketAddr) -> Result<Vec<u8>, LinkError> {
         Ok(match &self.tls {
             Some(tls) => tls.export_keying_material(vec![0; 32], b"EXPORTER-Channel-Binding", None)?,
@@ -141,13 +149,13 @@ impl Stream {
         })
     }
 
-    /// Reads once. The caller gives back what it cannot use yet, with [`Stream::hold`].
-    /// `signalled` says that the socket is readable, and not just a ring.
+    /// Reads once. The caller must return any bytes that it cannot use yet with [`Stream::hold`]. `signalled` says
+    /// whether epoll reported the socket as readable, as opposed to a ring having input.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch, signalled: bool) -> Result<Input<'a>, LinkError> {
         self.read_at_most(Scratch::READ_BYTES, scratch, signalled)
     }
 
-    /// The same, for at most `limit` new bytes.
+    /// Like [`Stream::read`], but reads at most `limit` new bytes.
     pub fn read_at_most<'a>(
         &mut self,
         limit: usize,
@@ -168,7 +176,7 @@ impl Stream {
         Ok(Input::Gathered(held))
     }
 
-    /// What is held, without reading.
+    /// Takes the bytes held over from the previous read, without reading more.
     pub fn take_held(&mut self) -> Input<'static> {
         Input::Gathered(mem::take(&mut self.held))
     }
@@ -185,13 +193,14 @@ impl Stream {
         self.tls.is_some()
     }
 
-    /// Sends a frame with one copy less, if it can go straight to a ring. [`Stream::flush`] must follow.
+    /// Writes a frame directly to the link's ring, which saves a copy, and returns whether that was possible. A call to
+    /// [`Stream::flush`] must follow.
     #[inline]
     pub fn stage(&mut self, head: &[u8], body: &[u8]) -> bool {
         self.output.unsent().is_empty() && self.carrier.stage([&prefix(head, body), head, body])
     }
 
-    /// Writes what there is room for, and returns whether that was everything.
+    /// Writes as much of the queued output as fits, and returns whether all of it did.
     pub fn flush(&mut self) -> Result<bool, LinkError> {
         let Some(tls) = &mut self.tls else {
             let count = self.carrier.write(self.output.unsent())?;
@@ -210,9 +219,9 @@ impl Stream {
         }
     }
 
-    /// Tells the peer that nothing more will come.
+    /// Shuts down the sending side, which tells the peer that no more bytes will come.
     pub fn finish(&self) {
-        // It fails only if the link is gone already, which the next read reports.
+        // This fails only if the connection has already ended, which the next read reports.
         let _ = self.socket().shutdown(Shutdown::Write);
     }
 
@@ -221,7 +230,8 @@ impl Stream {
         Ok(epoll::add(poller, self.socket(), EventData::new_u64(token), EventFlags::IN)?)
     }
 
-    /// Closing would not do while a forked child still shares the socket.
+    /// Removes the stream from `poller`. Closing the socket is not enough for that while a forked child still shares
+    /// it.
     pub fn deregister(&self, poller: &OwnedFd) {
         epoll::delete(poller, self.socket()).expect("the socket is registered");
         if let Some(doorbell) = self.carrier.watched_doorbell() {
@@ -229,7 +239,7 @@ impl Stream {
         }
     }
 
-    /// Says whether the poller should report room to write.
+    /// Sets whether `poller` reports when the socket has room to write.
     pub fn await_room(&mut self, poller: &OwnedFd, token: u64, wanted: bool) {
         let wanted = wanted && self.carrier.sends_on_socket();
         if mem::replace(&mut self.awaits_room, wanted) != wanted {
@@ -261,7 +271,8 @@ fn decrypt(tls: &mut rustls::Connection, mut sealed: &[u8], plain: &mut Vec<u8>)
     Ok(())
 }
 
-/// Writes many records in one call. The standard library's way raises SIGPIPE, which a tenant may not ignore.
+/// A writer that sends many TLS records in one system call. The standard library's vectored write can raise SIGPIPE,
+/// which would kill a tenant's process that does not ignore it.
 struct Vectored<'a>(&'a Socket);
 
 impl Write for Vectored<'_> {

@@ -1,7 +1,7 @@
-//! TLS 1.3 for links that leave the host.
+//! TLS 1.3 for links between hosts.
 //!
-//! The listener shows the cluster's raw public key (RFC 7250), which every credential pins. The dialler proves
-//! itself inside the session, in the same handshake as on one host.
+//! The listener presents the cluster's raw public key (RFC 7250), which all credentials pin. The dialler authenticates
+//! itself inside the TLS session, with the same handshake as is used on one host.
 
 use crate::credentials::{Authority, PublicKey};
 use rustls::client::Resumption;
@@ -55,7 +55,7 @@ pub fn client(public: PublicKey) -> Arc<ClientConfig> {
     Arc::new(config)
 }
 
-/// Accepts one public key and no other.
+/// A certificate verifier that accepts exactly one public key.
 #[derive(Debug)]
 struct Pinned {
     public: PublicKey,

@@ -1,4 +1,4 @@
-//! Credentials on disk and as tokens.
+//! Tests of credentials in files, and of bearer tokens.
 
 use fatewire_net::{Authority, Credentials, CredentialsError};
 use fatewire_wire::Identity;

@@ -1,4 +1,5 @@
-//! A process with no descriptors left. The limit is the whole process's, so this test has a binary to itself.
+//! Tests a process that has run out of descriptors. The limit applies to the whole process, so this test has its own
+//! binary.
 
 use fatewire_net::{Authority, Driver, Listener, now};
 use fatewire_wire::{Endpoint, Event, Io, Lane};

@@ -1,4 +1,4 @@
-//! Links on real sockets, against a part that echoes.
+//! Tests of links on real sockets, against a part that echoes frames.
 
 use fatewire_net::{Authority, Connection, Credentials, Driver, LinkError, Listener, Options, now, serve};
 use fatewire_wire::machine::Exit;
@@ -15,7 +15,8 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(60);
 const DATA: Lane = Lane::Data(PipelineId(0));
 
-/// Echoes each frame by way of the other data lane. `bye` closes the link after a long answer.
+/// A machine that echoes each frame, after passing it through the other data lane. The frame `bye` gets a long answer,
+/// after which the link is closed.
 struct Echo {
     lane: Lane,
     closed: mpsc::Sender<()>,
@@ -43,7 +44,7 @@ impl Machine for Echo {
     }
 }
 
-/// What carries the pages of callers on a part's host.
+/// The transport for data links from callers on the part's own host.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Near {
     Unix,
@@ -97,7 +98,7 @@ impl Part {
     }
 }
 
-/// Up to `count` frames, and how the link ended if it did.
+/// Receives up to `count` frames. Returns them with the link's error, if it closed first.
 fn collect(driver: &mut Driver, count: usize) -> (Vec<Vec<u8>>, Option<LinkError>) {
     let (mut frames, mut failure, deadline) = (Vec::new(), None, now() + PATIENCE);
     while frames.len() < count && failure.is_none() {
@@ -150,7 +151,7 @@ fn frames_of_every_size_cross_lanes_whole_and_in_order() {
     }
 }
 
-/// A link that has been busy for long enough to have moved to shared memory, if it can.
+/// Dials a link, and uses it enough that it switches to shared memory if the part offers that.
 fn busy_link(part: &Part, driver: &mut Driver) -> LinkId {
     let link = driver.dial(&part.at(DATA));
     for round in 0..100_u8 {
@@ -199,7 +200,9 @@ fn an_owner_that_waits_elsewhere_hears_of_every_answer_in_shared_memory() {
     assert_eq!(driver.shared_links(), 1);
     for _ in 0..500 {
         let mut awaited = random.random_range(1..=200) >> random.random_range(0..8) | 1;
-        (0..awaited).for_each(|_| driver.send(link, &[1; 4096], &[]));
+        for _ in 0..awaited {
+            driver.send(link, &[1; 4096], &[]);
+        }
         while awaited > 0 {
             driver.flush();
             let ready = poll(&mut [PollFd::new(&driver, PollFlags::IN)], Some(&PATIENCE.try_into().unwrap()));
@@ -256,7 +259,7 @@ fn a_short_frame_overtakes_another_port_s_batch_of_pages() {
     reader.send(light, b"read", &[]);
     assert_eq!(collect(reader, 1).0.len(), 1);
 
-    // The lane is held in a turn of its own, so that both ports' frames are there when it goes on.
+    // Block the lane inside a turn, so that the frames of both ports are waiting when it continues.
     let stall = stalled.lock().unwrap();
     seen.lock().unwrap().clear();
     writer.send(bulk, &[1; 4100], &[]);
@@ -264,7 +267,9 @@ fn a_short_frame_overtakes_another_port_s_batch_of_pages() {
     while seen.lock().unwrap().is_empty() {
         thread::yield_now();
     }
-    (0..30).for_each(|_| writer.send(bulk, &[1; 4096], &[]));
+    for _ in 0..30 {
+        writer.send(bulk, &[1; 4096], &[]);
+    }
     writer.flush();
     reader.send(light, b"read", &[]);
     reader.flush();
@@ -273,11 +278,11 @@ fn a_short_frame_overtakes_another_port_s_batch_of_pages() {
     assert_eq!(seen.lock().unwrap()[..3], [4100, 4, 4096]);
 }
 
-/// Answers each frame, and lists their lengths in the order in which it got them.
+/// A machine that answers each frame, and records the frames' lengths in the order in which it handles them.
 #[derive(Clone, Default)]
 struct Order {
     seen: Arc<Mutex<Vec<usize>>>,
-    /// Each frame waits for this lock.
+    /// The machine takes this lock for each frame, so a test can block it.
     stalled: Arc<Mutex<()>>,
 }
 
@@ -309,10 +314,12 @@ fn a_lane_has_few_rings_and_takes_them_back_from_idle_links() {
     let mut next_trickle = now();
     while late.shared_links() == 0 {
         assert!(now() < deadline, "idle links keep their rings");
-        // A frame now and then does not make a link busy.
+        // An occasional frame does not make a link count as busy.
         if now() > next_trickle {
             next_trickle = now() + Duration::from_secs(1);
-            quiet.iter().for_each(|link| idle.send(*link, b"trickle", &[]));
+            for link in &quiet {
+                idle.send(*link, b"trickle", &[]);
+            }
             idle.flush();
         }
         late.send(link, b"again", &[]);
@@ -371,7 +378,9 @@ fn an_oversized_frame_closes_its_link_and_no_other() {
 
 #[test]
 fn a_peer_that_never_reads_is_dropped() {
-    [Near::Unix, Near::Shared].map(Part::with).iter().for_each(stop_reading);
+    for part in [Near::Unix, Near::Shared].map(Part::with) {
+        stop_reading(&part);
+    }
 }
 
 fn stop_reading(part: &Part) {
@@ -380,7 +389,9 @@ fn stop_reading(part: &Part) {
     let deadline = now() + PATIENCE;
     while part.closed.recv_timeout(Duration::from_millis(2)).is_err() {
         assert!(now() < deadline, "the part keeps all that it cannot send");
-        (0..16).for_each(|_| driver.send(link, &[0; 4096], &[]));
+        for _ in 0..16 {
+            driver.send(link, &[0; 4096], &[]);
+        }
         driver.flush();
     }
     assert!(part.answers());

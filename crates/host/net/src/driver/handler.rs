@@ -1,4 +1,4 @@
-//! What a turn hands its events to: a closure or a machine.
+//! The receiver of a turn's events, which is either a closure or a [`Machine`].
 
 use super::Driver;
 use fatewire_wire::{Event, LinkId, Machine, Time};

@@ -1,4 +1,4 @@
-//! What a turn does with its mail, and with the bytes that have come on a link.
+//! The input side of the driver: it reads the mailbox and the links, and hands the events to the handler.
 
 use super::handler::Handler;
 use super::{DOORBELL, Driver};
@@ -18,7 +18,9 @@ impl<Mail> Driver<Mail> {
         self.mailbox.collect(&mut post);
         (self.preview)(&post.mail);
         let time = now();
-        post.mail.drain(..).for_each(|mail| handle.event(time, Event::Mail(mail), self));
+        for mail in post.mail.drain(..) {
+            handle.event(time, Event::Mail(mail), self);
+        }
         for (peer, mut stream) in post.links.drain(..) {
             let input = stream.take_held();
             let reads_left = (self.offers_rings && stream.unix).then_some(READS_WHEN_BUSY);
@@ -32,7 +34,8 @@ impl<Mail> Driver<Mail> {
         self.post = post;
     }
 
-    /// Reads a link now, unless it is a port's that has brought bulk traffic.
+    /// Reads a link now, unless it is from a port whose last input was bulk traffic. Such a link is read at the end of
+    /// the turn.
     #[inline]
     pub(super) fn read_or_defer(
         &mut self,
@@ -48,7 +51,8 @@ impl<Mail> Driver<Mail> {
         }
     }
 
-    /// Reads the links with bulk traffic. What the turn has for the others leaves first, if they are waiting for it.
+    /// Reads the links that were deferred for their bulk traffic. If other ports have light traffic, the output queued
+    /// so far is sent first, so that it does not wait for these reads.
     pub(super) fn read_deferred(&mut self, scratch: &mut Scratch, handle: &mut impl Handler<Mail>) {
         let mut deferred = mem::take(&mut self.deferred);
         for (nth, (id, signalled)) in deferred.drain(..).enumerate() {
@@ -71,7 +75,7 @@ impl<Mail> Driver<Mail> {
     ) {
         let Some(link) = self.links.get(id) else { return };
         if link.stream.is_encrypted() {
-            // TLS may have something to say in return.
+            // Reading can make TLS produce output, so the link must be flushed.
             self.dirty.push(id);
         }
         let had_rings = link.stream.carrier.rings().is_some();
@@ -102,7 +106,8 @@ impl<Mail> Driver<Mail> {
         self.deliver(time, id, input, handle);
     }
 
-    /// A link that gets none now is considered again after as many more reads.
+    /// Offers shared-memory rings to a busy link, if there is room. Otherwise the link is considered again after
+    /// another [`READS_WHEN_BUSY`] reads.
     fn offer_rings(&mut self, time: Time, id: LinkId) {
         let room = self.polled.room(&self.links, time);
         if let Room::InPlaceOf(stale) = room {
@@ -114,13 +119,14 @@ impl<Mail> Driver<Mail> {
         }
     }
 
-    /// `time` was read after `input` arrived.
+    /// Splits `input` into frames and hands them to `handle`. `time` must have been read after `input` arrived, because
+    /// leases rely on that.
     fn deliver(&mut self, time: Time, id: LinkId, input: Input<'_>, handle: &mut impl Handler<Mail>) {
         let (mut bytes, mut ahead) = (input.bytes(), input.bytes());
         handle.preview(id, std::iter::from_fn(|| next_frame(&mut ahead, usize::MAX).ok()?));
         while let Some(link) = self.links.get(id) {
             let limit = match link.phase {
-                Phase::Open | Phase::Deaf => link.limits.frame,
+                Phase::Open | Phase::WriteFailed => link.limits.frame,
                 Phase::Dialling(_) => handshake::FRAME_BYTES_MAX,
                 Phase::Lingering => return,
             };

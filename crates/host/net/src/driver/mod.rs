@@ -1,4 +1,4 @@
-//! One thread's event loop.
+//! The event loop of one thread, which owns that thread's links.
 
 mod handler;
 mod input;
@@ -12,7 +12,7 @@ use crate::idle::Idle;
 use crate::link::{Deadlines, Dial, Limits, Link, Phase, Table};
 use crate::mail::{Mailbox, Post};
 use crate::polled::Polled;
-use crate::queue::{Queue, Spares};
+use crate::queue::{BufferPool, Queue};
 use crate::read_priority::ReadPriority;
 use crate::serve::Outbox;
 use crate::stream::{Scratch, Stream};
@@ -27,32 +27,32 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-/// How long a closed link may take to drain.
+/// How long a closed link may take to send its remaining output.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// A lane that writes early does so each time that a link's queue has grown by this much.
+/// With `writes_early`, a link is flushed each time that its queue has grown by this many bytes.
 const EARLY_WRITE_BYTES: usize = 128 << 10;
 
-/// Marks the tokens of the owner's descriptors. No link's id has this bit.
+/// The bit that marks the epoll tokens of descriptors from [`Driver::watch`]. No link's id has it.
 const WATCHED: u64 = 1 << 63;
-/// The token of the doorbells of the mailbox and of rings, which only end a wait.
+/// The epoll token of the mailbox's and the rings' doorbells. Their events only end a wait, and need no handling.
 const DOORBELL: u64 = u64::MAX;
 
-/// What to watch a descriptor for.
+/// The events for which [`Driver::watch`] watches a descriptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interest {
-    /// Input, or its end. It is reported in every turn for as long as that lasts.
+    /// The descriptor has input or has reached its end. This is reported in every turn for as long as it is true.
     Read,
-    /// That, or room to write.
+    /// Like `Read`, but room to write is reported too.
     ReadWrite,
-    /// Either, reported once each time that something happens.
+    /// Like `ReadWrite`, but edge-triggered: each change is reported once.
     Changes,
 }
 
 /// A watched descriptor that is ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ready {
-    /// As given to [`Driver::watch`].
+    /// The token that was passed to [`Driver::watch`].
     pub token: u64,
     /// A read will not block: there is input, its end, or an error.
     pub readable: bool,
@@ -60,12 +60,12 @@ pub struct Ready {
     pub writable: bool,
 }
 
-/// One thread's links, as a [`fatewire_wire::Io`].
+/// The event loop of one thread. It owns the thread's links, and implements [`fatewire_wire::Io`] on them.
 ///
-/// Call [`Driver::turn`] in a loop to run a [`Machine`], or [`Driver::poll`] to take events in a closure. Inside
-/// another loop, call [`Driver::flush`], wait until the driver's own descriptor is readable or [`Driver::deadline`]
-/// comes, and then call either with a time in the past. Output that is queued between turns leaves at
-/// [`Driver::flush`] or the next turn.
+/// Call [`Driver::turn`] in a loop to run a [`Machine`], or [`Driver::poll`] to handle events in a closure. To embed
+/// the driver in another event loop, call [`Driver::flush`], wait until the driver's own descriptor is readable or
+/// [`Driver::deadline`] has come, and then call `turn` or `poll` with a time in the past. Output that is queued between
+/// turns is sent by [`Driver::flush`] or by the next turn.
 pub struct Driver<Mail = ()> {
     credentials: Credentials,
     tls: Option<Arc<rustls::ClientConfig>>,
@@ -78,27 +78,28 @@ pub struct Driver<Mail = ()> {
     polled: Polled,
     /// Whether accepted links on Unix sockets move to shared memory once they are busy.
     pub(crate) offers_rings: bool,
-    /// Whether a long queue is written before the turn ends. The allocator keeps the most that a thread's queues have
-    /// ever needed, and one turn of a pipeline may pass on all that a port has in flight.
+    /// Whether a long output queue is written before the turn ends. This bounds memory: one turn of a pipeline may
+    /// forward all that a port has in flight, and the allocator keeps the most memory that a thread's queues have ever
+    /// needed.
     pub(crate) writes_early: bool,
     kernel: waiting::KernelSchedule,
-    /// It is set on a part's control thread.
+    /// Present only on a part's control thread. See [`Driver::take_control`].
     watchdog: Option<Watchdog>,
     read_priority: ReadPriority,
     /// Links with bulk input, which this turn reads last, and whether each one's socket is readable.
     deferred: Vec<(LinkId, bool)>,
     dirty: Vec<LinkId>,
-    spares: Spares,
+    buffers: BufferPool,
     dials: Deadlines,
     lingerers: Deadlines,
-    /// Links that are gone, and whose owner has yet to hear of it.
+    /// The links that have failed, and whose [`Event::Closed`] has not been delivered yet.
     failed: VecDeque<(LinkId, LinkError)>,
     last_failure: Option<LinkError>,
     mailbox: Mailbox<Mail>,
     post: Post<Mail>,
     /// See [`Machine::preview`].
     pub(crate) preview: fn(&[Mail]),
-    /// Set on the lanes of a part, whose threads wait nowhere else.
+    /// Present only on the lanes of [`crate::serve`]. Their threads never wait anywhere but in this driver.
     pub(crate) outbox: Option<Outbox<Mail>>,
     ready: Vec<Ready>,
     next_tick: Time,
@@ -106,7 +107,7 @@ pub struct Driver<Mail = ()> {
 }
 
 impl<Mail> Driver<Mail> {
-    /// A driver that dials as the holder of `credentials`.
+    /// Creates a driver that authenticates with `credentials` on the links that it dials.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
         fatewire_sys::kernel::require(&[fatewire_sys::kernel::LINK_CALLS])?;
         let (mailbox, poller) = (Mailbox::new()?, epoll::create(epoll::CreateFlags::CLOEXEC)?);
@@ -128,7 +129,7 @@ impl<Mail> Driver<Mail> {
             read_priority: ReadPriority::default(),
             deferred: Vec::new(),
             dirty: Vec::new(),
-            spares: Spares::default(),
+            buffers: BufferPool::default(),
             dials: Deadlines::default(),
             lingerers: Deadlines::default(),
             failed: VecDeque::new(),
@@ -164,12 +165,12 @@ impl<Mail> Driver<Mail> {
         self.encrypt_local = true;
     }
 
-    /// How other threads post to this driver, or wake it.
+    /// Returns a handle through which other threads can post mail to this driver, or wake it.
     pub fn mailbox(&self) -> Mailbox<Mail> {
         self.mailbox.clone()
     }
 
-    /// Watches one of the owner's descriptors, or changes how. `token` is below `2^63 - 1`.
+    /// Adds one of the caller's descriptors to the wait, or changes its `interest`. `token` must be below `2^63 - 1`.
     pub fn watch(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
         let data = EventData::new_u64(WATCHED | token);
         let flags = match interest {
@@ -198,13 +199,14 @@ impl<Mail> Driver<Mail> {
         self.last_failure.take()
     }
 
-    /// When the next turn is due even if nothing arrives: for a handshake's timeout, or the machine's tick.
+    /// The time at which the next turn is due even if nothing arrives, for a link's timeout or for the machine's tick.
     pub fn deadline(&mut self) -> Time {
         self.hand_wait_to_owner();
         self.link_deadline().min(self.next_tick)
     }
 
-    /// One turn of `machine`: waits for events, but not past its deadline or `until`, hands them over, and ticks.
+    /// Runs one turn of `machine`. It waits for events until the machine's deadline or `until`, whichever is earlier,
+    /// handles them, and then ticks the machine.
     pub fn turn(&mut self, machine: &mut impl Machine<Mail = Mail>, until: Time) {
         if self.next_tick != Time::default() {
             self.gather(until.min(self.next_tick), &mut OfMachine(machine));
@@ -223,7 +225,7 @@ impl<Mail> Driver<Mail> {
         self.send_queued();
     }
 
-    /// Sends what is queued, and lets the owner wait for the driver's descriptor until the next turn.
+    /// Sends the queued output, and prepares for the caller to wait on the driver's descriptor until the next turn.
     pub fn flush(&mut self) {
         self.send_queued();
         self.hand_wait_to_owner();
@@ -244,7 +246,9 @@ impl<Mail> Driver<Mail> {
             return;
         }
         let (mut dirty, start) = (mem::take(&mut self.dirty), now());
-        dirty.drain(..).for_each(|id| self.write(id));
+        for id in dirty.drain(..) {
+            self.write(id);
+        }
         self.dirty = dirty;
         self.idle.sent(start, now());
     }
@@ -278,7 +282,8 @@ impl<Mail> Driver<Mail> {
                 }
             }
         }
-        // A link that fails meanwhile leaves the list, and the one that is skipped for it is found in the next turn.
+        // A link that fails during this loop is removed from the list, so its successor is skipped. That link is read
+        // in the next turn.
         for index in 0..self.polled.links.len() {
             let Some((id, rings)) = self.polled.at(index, &self.links) else { break };
             if rings.is_unblocked() {
@@ -291,7 +296,8 @@ impl<Mail> Driver<Mail> {
         self.read_deferred(&mut scratch, handle);
         (self.events, self.scratch) = (events, scratch);
         self.expire();
-        // A handler may dial again and fail again at once. That waits for the next turn.
+        // Report only the failures that are queued now. A handler may dial again and fail at once, and that failure
+        // waits for the next turn.
         for _ in 0..self.failed.len() {
             let Some((link, error)) = self.failed.pop_front() else { break };
             let refused = error.refused();
@@ -309,8 +315,9 @@ impl<Mail> Driver<Mail> {
                 true
             }
             (Ok(drained), _) => drained,
-            (Err(LinkError::Io(_)), Phase::Open | Phase::Deaf) => {
-                (link.phase, link.stream.output) = (Phase::Deaf, Queue::default());
+            (Err(LinkError::Io(_)), Phase::Open | Phase::WriteFailed) => {
+                link.phase = Phase::WriteFailed;
+                link.stream.output = Queue::default();
                 true
             }
             (Err(error), _) => return self.fail(id, error),
@@ -320,7 +327,7 @@ impl<Mail> Driver<Mail> {
             self.polled.schedule_trim(rings);
         }
         link.stream.await_room(&self.poller, id.0, !drained);
-        self.spares.reclaim(&mut link.stream.output);
+        self.buffers.reclaim(&mut link.stream.output);
     }
 
     fn insert(&mut self, stream: Stream, phase: Phase, limits: Limits, reads_left: Option<u32>) -> io::Result<LinkId> {
@@ -356,7 +363,7 @@ impl<Mail> Driver<Mail> {
         self.mailbox.wake();
     }
 
-    /// The first dial or lingering link to run out of time.
+    /// Returns the earliest timeout of any dial or lingering link.
     fn first_timeout(&mut self) -> Option<(Time, LinkId)> {
         let dialling = |link: &mut Link| matches!(link.phase, Phase::Dialling(_));
         let dial = self.dials.first(|id| self.links.get(id).is_some_and(dialling));
@@ -395,12 +402,12 @@ impl<Mail> Driver<Mail> {
         Ok(id)
     }
 
-    /// How many of its links have moved to shared memory.
+    /// The number of this driver's links that have switched to shared memory.
     pub fn shared_links(&self) -> usize {
         self.polled.links.len()
     }
 
-    /// Whom this driver dials as.
+    /// The identity that this driver presents when it dials.
     pub fn identity(&self) -> &Identity {
         self.credentials.identity()
     }
@@ -427,12 +434,12 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         let queue = match &mut link.phase {
             Phase::Open => &mut link.stream.output,
             Phase::Dialling(dial) => &mut dial.early,
-            Phase::Deaf | Phase::Lingering => return,
+            Phase::WriteFailed | Phase::Lingering => return,
         };
         if queue.unsent().len() + head.len() + body.len() > link.limits.output {
             return self.fail(id, LinkError::Backlog);
         }
-        self.spares.lend(queue);
+        self.buffers.lend(queue);
         let pieces = queue.unsent().len() / EARLY_WRITE_BYTES;
         queue.push(head, body);
         if self.writes_early && queue.unsent().len() / EARLY_WRITE_BYTES > pieces {
@@ -468,7 +475,7 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         }
     }
 
-    /// A driver that is no lane of [`crate::serve`] is the only lane of its process, and gets all its own mail.
+    /// A driver outside [`crate::serve`] is the only lane of its process, so all of its mail goes to itself.
     #[inline]
     fn post(&mut self, to: Lane, mail: Mail) {
         match &mut self.outbox {
@@ -479,7 +486,7 @@ impl<Mail> Io<Mail> for Driver<Mail> {
 }
 
 impl<Mail> AsFd for Driver<Mail> {
-    /// After [`Driver::flush`], readable whenever a turn has something to do.
+    /// After [`Driver::flush`], this descriptor is readable whenever a turn has something to do.
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.poller.as_fd()
     }

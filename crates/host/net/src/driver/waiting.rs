@@ -1,4 +1,4 @@
-//! How a turn waits for its events.
+//! The driver's wait for events, which polls first and then sleeps in epoll.
 
 use super::Driver;
 use crate::idle::wait;
@@ -7,13 +7,13 @@ use fatewire_sys::boost::Watchdog;
 use fatewire_wire::Time;
 use std::time::Duration;
 
-/// A thread whose work all comes through rings asks the kernel about its descriptors only this often.
+/// A thread whose work all arrives through rings checks epoll only this often.
 const INTERVAL: Duration = Duration::from_micros(50);
 
-/// For this long after a descriptor has brought work, the thread asks at every poll.
+/// For this long after a descriptor has brought work, the thread checks epoll at every poll.
 const EAGER: Duration = Duration::from_millis(2);
 
-/// When a thread that has rings must next ask the kernel.
+/// Decides when a thread that polls rings must next check epoll.
 #[derive(Default)]
 pub struct KernelSchedule {
     asked: Time,
@@ -32,8 +32,9 @@ impl KernelSchedule {
 }
 
 impl<Mail> Driver<Mail> {
-    /// Makes the calling thread a part's control thread. It runs ahead of ordinary threads, and lends them its priority
-    /// if it is blocked anywhere but in this driver's wait.
+    /// Makes the calling thread a part's control thread, with real-time priority. If it blocks anywhere but in this
+    /// driver's wait, a watchdog raises the priority of the process's other threads, since one of them may hold the
+    /// lock that it needs.
     pub fn take_control(&mut self) {
         let started = Watchdog::start();
         self.watchdog =
@@ -41,8 +42,8 @@ impl<Mail> Driver<Mail> {
         fatewire_sys::scheduling::run_urgently();
     }
 
-    /// Whether a turn that does not wait would do nothing. This makes no system call, so it is false unless the driver
-    /// has rings, and the kernel has lately been asked about everything else.
+    /// Whether a turn would certainly find nothing to do now. This makes no system call, so it returns false unless the
+    /// driver has rings and has checked epoll recently.
     #[inline]
     pub fn is_quiet(&self, now: Time) -> bool {
         !self.polled.links.is_empty()
@@ -54,7 +55,8 @@ impl<Mail> Driver<Mail> {
             && !self.polled.have_work(&self.links)
     }
 
-    /// Takes the wait back from an owner that has had it. Whatever woke the owner is still in the kernel.
+    /// Resumes polling the rings after the owner has waited on the driver's descriptor. Epoll is checked at once,
+    /// because the event that woke the owner is still pending there.
     pub(super) fn resume(&mut self) {
         if self.polled.is_asleep() {
             self.polled.wake(&self.links);
@@ -93,7 +95,8 @@ impl<Mail> Driver<Mail> {
             kernel.asked = now();
             idle.slept(start, kernel.asked);
         }
-        // An owner may wait on the driver's descriptor between turns, and then the doorbell must ring.
+        // An owner may wait on the driver's descriptor between turns. The mailbox must then count as asleep, so that
+        // senders ring its doorbell.
         let waits_elsewhere = self.outbox.is_none();
         if !found || waits_elsewhere {
             mailbox.set_asleep(waits_elsewhere);

@@ -1,4 +1,4 @@
-//! What all the lanes of a part know of the network that they emulate.
+//! The emulated network conditions, which all the lanes of a part share.
 
 use super::AgentPort;
 use super::line::{Meter, Path};
@@ -13,14 +13,14 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-/// A delay or a cut of everything that some parts send to some others. A processor blade stands for its tasks too.
+/// A fault that delays or cuts all traffic from some parts to some others. Naming a processor blade includes its tasks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkFault {
     /// The senders.
     pub from: BTreeSet<String>,
     /// The receivers.
     pub to: BTreeSet<String>,
-    /// How late each frame arrives. With none, frames wait until the fault ends, as they do in TCP.
+    /// The delay of each frame. `None` is a cut: frames wait until the fault ends, as they would in TCP.
     pub delay: Option<Duration>,
 }
 
@@ -28,9 +28,9 @@ pub struct LinkFault {
 struct Conditions {
     fabric: Fabric,
     faults: Vec<LinkFault>,
-    /// Each blade's link to this switch, inward and outward, which all lanes share.
+    /// The inward and outward bandwidth meters for each blade's link to this switch. All lanes share them.
     meters: HashMap<String, [Arc<Meter>; 2]>,
-    /// The rack's rows, as far as they say where each task runs.
+    /// The processor on which each task runs, and the name of each part, copied from the rack's rows.
     processors: HashMap<TaskId, PartId>,
     names: HashMap<PartId, String>,
 }
@@ -39,24 +39,26 @@ struct Conditions {
 pub struct Emulator {
     part: String,
     conditions: Mutex<Conditions>,
-    /// It rises with each change of the fabric or the faults.
+    /// A counter that rises with each change to the fabric or the faults.
     version: Version,
     agent: Arc<dyn Fn() -> AgentPort + Send + Sync>,
 }
 
-/// Every lane reads this for every event, so nothing that is written more often may share its cache line.
+/// A counter on a cache line of its own. Every lane reads it for every event, so it must not share a line with data
+/// that is written often.
 #[repr(align(128))]
 struct Version(AtomicU64);
 
-/// The paths of one link, into this part and out of it.
+/// The conditions on one link, first for frames into this part and then for frames out of it.
 pub(super) struct Route {
     pub paths: [Path; 2],
-    /// It is false for a port whose task has yet to reach this switch's rows.
+    /// False for a port whose task is not in this switch's rows yet. The route must then be computed again.
     pub is_final: bool,
 }
 
 impl Emulator {
-    /// An emulator for the named part, with no conditions. `agent` starts this host's fault agent, and may block.
+    /// Creates an emulator for the part called `part`, with no conditions. `agent` starts this host's fault agent, and
+    /// may block.
     pub fn new(part: &str, agent: impl Fn() -> AgentPort + Send + Sync + 'static) -> Arc<Self> {
         let (conditions, version) = (Mutex::default(), Version(AtomicU64::new(0)));
         Arc::new(Self { part: part.to_owned(), conditions, version, agent: Arc::new(agent) })
@@ -72,8 +74,8 @@ impl Emulator {
         }
     }
 
-    /// Follows a switch's rows, which hold the fabric and say where each task runs. Every page passes through the switch,
-    /// so no other part needs them.
+    /// Applies an update of a switch's rows, which hold the fabric's settings and say where each task runs. Only the
+    /// switch needs to call this, because every page passes through it.
     pub fn follow(&self, update: &Update) {
         let mut conditions = self.lock();
         for change in &update.changes {
@@ -102,7 +104,8 @@ impl Emulator {
         self.version.0.load(Relaxed)
     }
 
-    /// Whether any link of a lane may be slow. The fabric applies only where `carries_pages`.
+    /// Whether any condition may apply to a lane's links. The fabric's settings apply only to lanes for which
+    /// `carries_pages` is true.
     pub(super) fn has_conditions(&self, carries_pages: bool) -> bool {
         let conditions = self.lock();
         !conditions.faults.is_empty() || carries_pages && conditions.fabric.is_set()
@@ -129,7 +132,7 @@ impl Emulator {
         if carries_pages {
             let own = name.and_then(|name| fabric.parts.get(name)).copied().unwrap_or_default();
             let Setting { latency_ns, bandwidth_bytes_per_s } = fabric.all;
-            // A whole round trip's latency is spent on the way in, so that one wait is enough for a request.
+            // The latency of the whole round trip is added on the way in, so that a request has to wait only once.
             inward.delay += Duration::from_nanos(own.latency_ns + if is_port { latency_ns } else { 0 });
             let rate = bandwidth_bytes_per_s.into_iter().chain(own.bandwidth_bytes_per_s).min();
             if let (Some(name), Some(rate)) = (name, rate) {
@@ -140,7 +143,7 @@ impl Emulator {
         Route { paths: [inward, outward], is_final: name.is_some() }
     }
 
-    /// Starts the agent on a thread of its own, since the caller has heartbeats to answer.
+    /// Starts the fault agent from a separate thread, so that the caller can keep answering heartbeats.
     pub(super) fn start_agent(&self) -> Receiver<AgentPort> {
         let ((sender, receiver), agent) = (mpsc::channel(), self.agent.clone());
         let answer = sender.clone();

@@ -1,4 +1,5 @@
-//! One direction of one link: a queue in which each frame waits out a delay, and then its turn on a shared wire.
+//! One direction of one emulated link. Each frame first waits for the link's latency, and then for its turn at a shared
+//! bandwidth meter.
 
 use fatewire_wire::{Identity, Time};
 use std::collections::VecDeque;
@@ -6,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-/// What a frame's length takes on a real link.
+/// The size of a frame's length prefix, which counts against the bandwidth.
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-/// A wire that carries one frame at a time.
+/// Limits bandwidth, by modelling a wire that carries one frame at a time.
 pub struct Meter {
     bytes_per_s: u64,
-    /// When the last frame that was booked will have passed.
+    /// The time at which the last booked frame finishes crossing the wire.
     free_at: AtomicU64,
 }
 
@@ -21,7 +22,8 @@ impl Meter {
         Self { bytes_per_s, free_at: AtomicU64::new(0) }
     }
 
-    /// Books the wire from `ready` or later, and returns when these bytes will have passed.
+    /// Reserves the wire for `bytes`, starting no earlier than `ready`. Returns the time at which they finish crossing
+    /// it.
     fn book(&self, ready: Time, bytes: usize) -> Time {
         let nanos = (bytes as u64 * 1_000_000_000).div_ceil(self.bytes_per_s);
         let end = |free_at: u64| free_at.max(ready.0) + nanos;
@@ -30,7 +32,7 @@ impl Meter {
     }
 }
 
-/// What lies between the two ends.
+/// The conditions in one direction of a link.
 #[derive(Clone, Default)]
 pub struct Path {
     pub delay: Duration,
@@ -39,7 +41,7 @@ pub struct Path {
 }
 
 impl Path {
-    /// Adds a delay, or with none a cut.
+    /// Adds `delay` to the path, or cuts the path if `delay` is `None`.
     pub fn impair(&mut self, delay: Option<Duration>) {
         self.delay = self.delay.saturating_add(delay.unwrap_or_default());
         self.is_cut |= delay.is_none();
@@ -61,19 +63,22 @@ impl Item {
 #[derive(Default)]
 pub struct Line {
     path: Path,
-    /// When the path last changed. Nothing can have used its wire before that.
+    /// When the path last changed. No booking of its meter may start earlier.
     changed: Time,
-    /// Each item, with when it entered.
+    /// The held items, each with the time at which it was queued.
     queue: VecDeque<(Time, Item)>,
     bytes: usize,
-    /// When the first item will have passed the wire. Only that one is booked, so busy links take turns frame by frame.
+    /// The time at which the first item finishes crossing the wire, once it is booked. Only the first item is booked,
+    /// so that busy links which share a meter alternate frame by frame.
     booked: Option<Time>,
 }
 
 impl Line {
-    /// The new path applies to the items that already wait, too.
+    /// Changes the path. The new conditions also apply to the items that are already queued.
     pub fn set_path(&mut self, now: Time, path: Path) {
-        (self.path, self.changed, self.booked) = (path, now, None);
+        self.path = path;
+        self.changed = now;
+        self.booked = None;
     }
 
     /// Whether a new item must go through the queue.
@@ -89,7 +94,7 @@ impl Line {
         self.bytes
     }
 
-    /// Whether the link is a dial that a cut has kept from arriving.
+    /// Whether a cut is still holding back the link's `Accepted` event.
     pub fn blocks_dial(&self) -> bool {
         self.path.is_cut && matches!(self.queue.front(), Some((_, Item::Accepted(_))))
     }
@@ -99,10 +104,11 @@ impl Line {
         self.queue.push_back((now, item));
     }
 
-    /// Drops the frames that wait, and keeps the start and the end of the link.
+    /// Drops the queued frames, but keeps the `Accepted` and `Closed` events.
     pub fn drop_frames(&mut self) {
         self.queue.retain(|(_, item)| !matches!(item, Item::Frame(_)));
-        (self.bytes, self.booked) = (0, None);
+        self.bytes = 0;
+        self.booked = None;
     }
 
     pub fn clear(&mut self) {
@@ -110,12 +116,13 @@ impl Line {
         self.queue.clear();
     }
 
-    /// When the first item may leave, or when that can next be told.
+    /// Returns the time at which the first item is due. While that item still waits for its latency, it returns the end
+    /// of that wait, and must be called again then.
     pub fn due(&mut self, now: Time) -> Time {
         let Some((entered, item)) = self.queue.front().filter(|_| !self.path.is_cut) else { return Time::NEVER };
         let ready = *entered + self.path.delay;
         match &self.path.meter {
-            // The booking may begin in the past, so that a thread that comes late loses no bandwidth.
+            // The booking may start in the past, so that a thread that runs late loses no bandwidth.
             Some(meter) if ready <= now => {
                 *self.booked.get_or_insert_with(|| meter.book(ready.max(self.changed), item.bytes()))
             }
@@ -129,7 +136,8 @@ impl Line {
             return None;
         }
         let (_, item) = self.queue.pop_front()?;
-        (self.bytes, self.booked) = (self.bytes - item.bytes(), None);
+        self.bytes -= item.bytes();
+        self.booked = None;
         Some(item)
     }
 }

@@ -1,4 +1,7 @@
-//! The links of one lane, and what is held back on each. Each `hold_` method says whether it kept what it was given.
+//! The links of one lane, and the events and frames that are held back on each.
+//!
+//! Each `hold_` method returns true if it has queued or dropped what it was given, in which case the caller must not
+//! pass that on.
 
 use super::conditions::{Emulator, Route};
 use super::line::{Item, Line};
@@ -10,12 +13,12 @@ use std::sync::Arc;
 
 struct Link {
     peer: Identity,
-    /// The version of the conditions that its paths are from.
+    /// The version of the conditions from which the link's paths were computed.
     routed: Option<u64>,
     input: Line,
     output: Line,
     is_waiting: bool,
-    /// The machine has closed it, and its output has yet to drain.
+    /// Whether the machine has closed the link while output was still held.
     is_closing: bool,
 }
 
@@ -25,7 +28,7 @@ pub struct Links {
     version: u64,
     has_conditions: bool,
     table: HashMap<LinkId, Link>,
-    /// The links that have had something in a queue since the last turn's end.
+    /// The links that may have something queued. Links with empty queues are removed at the end of each turn.
     waiting: Vec<LinkId>,
 }
 
@@ -60,12 +63,13 @@ impl Links {
             self.routed(now, id);
         }
         if self.carries_pages {
-            // By default the kernel may wake a thread 50 µs late, to serve several timers at once. Zero restores that.
+            // By default the kernel may wake a thread up to 50 µs late, to batch timers. Ask for 1 ns while there are
+            // conditions. Zero restores the default.
             let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(self.has_conditions.into()));
         }
     }
 
-    /// A link, with paths that are up to date.
+    /// Returns link `id`, after updating its paths if the conditions have changed.
     fn routed(&mut self, now: Time, id: LinkId) -> Option<&mut Link> {
         let link = self.table.get_mut(&id)?;
         if link.routed != Some(self.version) {
@@ -94,7 +98,7 @@ impl Links {
         self.table.get(&id).is_some_and(|link| link.peer == Identity::Operator)
     }
 
-    /// Queues an item in one direction, unless it may pass at once.
+    /// Queues an item in the direction that `line` selects, unless no condition delays it.
     fn hold(&mut self, now: Time, id: LinkId, line: fn(&mut Link) -> &mut Line, item: impl FnOnce() -> Item) -> bool {
         let Some(link) = self.routed(now, id) else { return false };
         if link.is_closing {
@@ -127,7 +131,7 @@ impl Links {
         is_held
     }
 
-    /// Ends a link that holds more than a driver would keep for a peer that does not read.
+    /// Closes a link that holds more bytes than a driver would queue for a peer that is not reading.
     fn enforce_limit<Mail>(&mut self, now: Time, id: LinkId, io: &mut impl Io<Mail>) {
         if let Some(link) = self.table.get_mut(&id)
             && link.input.bytes().max(link.output.bytes()) > Limits::dialled_by(&link.peer).output
@@ -143,7 +147,8 @@ impl Links {
     pub fn hold_closed(&mut self, now: Time, id: LinkId, refused: bool) -> bool {
         let Some(link) = self.table.get_mut(&id) else { return false };
         link.output.clear();
-        // In these two cases the machine knows of no such link.
+        // The machine must not be told of the close if it has closed the link itself, or if a cut has kept it from
+        // seeing the link at all.
         let is_unknown = link.is_closing || link.input.blocks_dial();
         if !is_unknown && self.is_active() && self.hold(now, id, |link| &mut link.input, || Item::Closed { refused }) {
             return true;
@@ -152,7 +157,7 @@ impl Links {
         is_unknown
     }
 
-    /// Puts off the machine's closing of a link until its output has left.
+    /// Postpones the machine's close of a link until its held output has been sent.
     pub fn hold_close(&mut self, id: LinkId) -> bool {
         if let Some(link) = self.table.get_mut(&id).filter(|link| !link.output.is_empty()) {
             link.is_closing = true;
@@ -181,7 +186,7 @@ impl Links {
         Some(item)
     }
 
-    /// Sends the frames that are due, and returns when anything next is, in either direction.
+    /// Sends the held frames that are due. Returns the time at which the next item is due, in either direction.
     pub fn release_output<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         let mut next = Time::NEVER;
         self.waiting.retain(|id| {

@@ -1,11 +1,11 @@
-//! Slow and cut links, emulated above whatever carries them.
+//! Emulates slow and cut links, in a layer above the transport.
 //!
-//! [`Emulated`] stands between a part's machine and its driver, and holds frames back until they are due. So shared
-//! rings, sockets and TLS all behave alike. Each part holds back what it *receives*. Tasks are not trusted to do that,
-//! so a switch also holds back what it sends to them.
+//! [`Emulated`] sits between a part's machine and its driver, and holds frames back until they are due. Rings, sockets
+//! and TLS therefore all behave alike. Each part delays the frames that it *receives*. Tasks are not trusted to do
+//! that, so a switch also delays the frames that it sends to them.
 //!
-//! The conditions come from two sources: the rack's [`Fabric`], which slows only pages, and [`LinkFault`]s, which apply
-//! to all traffic between parts. The links of the operator's and of tenants' commands are never touched.
+//! The conditions have two sources: the rack's [`Fabric`], which slows only page traffic, and [`LinkFault`]s, which
+//! apply to all traffic between parts. The links of the operator's and tenants' commands are never affected.
 
 mod conditions;
 mod line;
@@ -32,13 +32,16 @@ pub const START_AGENT: &[u8] = b"\xffstart the fault agent";
 /// The answer to [`START_AGENT`]: the port at which the agent listens, or why it did not start.
 pub type AgentPort = Result<u16, String>;
 
-/// Nothing wakes a lane when conditions change or the agent has started, so a lane that waits for either looks this often.
+/// How often a lane that holds frames, or waits for the agent to start, checks again. Nothing wakes it when the
+/// conditions change or the agent starts.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
-/// A sleeping thread wakes up to this late. So it wakes early, and polls for the rest of the time.
+/// How late a sleeping thread can wake. The lane asks to wake this much before a frame is due, and polls for the
+/// remaining time.
 const WAKE_LEAD: Duration = Duration::from_micros(80);
 
-/// A machine whose links are as slow as its [`Emulator`] says. With no conditions, it only passes events on.
+/// Wraps a machine, and applies the conditions of an [`Emulator`] to its links. With no conditions, it only passes
+/// events through.
 pub struct Emulated<M> {
     machine: M,
     links: Links,
@@ -72,7 +75,7 @@ impl<M> DerefMut for Emulated<M> {
 }
 
 impl<M: Machine> Emulated<M> {
-    /// Hands the machine whatever has come due.
+    /// Delivers to the machine all held input that is now due.
     fn release_input(&mut self, now: Time, io: &mut impl Io<M::Mail>) {
         for link in self.links.waiting() {
             while let Some(item) = self.links.next_input(now, link) {
@@ -86,7 +89,8 @@ impl<M: Machine> Emulated<M> {
         }
     }
 
-    /// Answers the requests whose agent has started or failed, and returns when to look again.
+    /// Answers each [`START_AGENT`] request whose agent has started or failed. Returns the time at which to check
+    /// again.
     fn answer_agent_requests(&mut self, now: Time, io: &mut impl Io<M::Mail>) -> Time {
         self.agent_requests.retain(|(link, started)| {
             let answer = started.try_recv().inspect(|port| io.say(*link, port));
@@ -147,14 +151,16 @@ impl<M: Machine> Machine for Emulated<M> {
     }
 
     #[inline]
-fn may_poll(&self, now: Time) -> bool { self.machine.may_poll(now) }
+    fn may_poll(&self, now: Time) -> bool {
+        self.machine.may_poll(now)
+    }
 
-fn exit(&self) -> Option<Exit> {
+    fn exit(&self) -> Option<Exit> {
         self.machine.exit()
     }
 }
 
-/// What the wrapped machine sees in place of its driver.
+/// The [`Io`] that the wrapped machine sees in place of its driver. It holds back output where the conditions require.
 struct Shaped<'a, I> {
     links: &'a mut Links,
     io: &'a mut I,

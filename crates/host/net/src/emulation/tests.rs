@@ -1,3 +1,5 @@
+//! Tests of [`Emulated`], on a simulated clock.
+
 use super::*;
 use fatewire_wire::fabric::{Fabric, Setting};
 use fatewire_wire::view::{Change, TaskRow, TaskState, Update};
@@ -10,7 +12,7 @@ const OPERATOR: LinkId = LinkId(3);
 /// [`Echo`] forbids its thread to poll before this time.
 const POLLS_FROM: Time = Time(1000);
 
-/// A machine that answers each frame with itself, and notes each event's link and time.
+/// A machine that echoes each frame, and records the kind, link and time of each event.
 #[derive(Default)]
 struct Echo(Vec<(&'static str, LinkId, Time)>);
 
@@ -41,7 +43,8 @@ impl Machine for Echo {
     }
 }
 
-/// What has left the lane, with when it did. A close has no frame.
+/// An [`Io`] that holds the current time, and records each frame that the lane sends, with its link and time. A close
+/// is recorded with no frame.
 #[derive(Default)]
 struct Wire(Time, Vec<(LinkId, Time, Option<Vec<u8>>)>);
 
@@ -87,7 +90,7 @@ impl Rig {
         self.lane.handle(self.wire.0, event, &mut self.wire);
     }
 
-    /// Ticks whenever the lane asks to, for this many microseconds.
+    /// Advances the time by `micros` microseconds, and ticks the lane whenever it asks.
     fn run(&mut self, micros: u64) {
         let end = self.wire.0 + Duration::from_micros(micros);
         while self.wire.0 < end {
@@ -95,7 +98,7 @@ impl Rig {
         }
     }
 
-    /// The microseconds at which things have left on a link.
+    /// Returns the times, in microseconds, at which the lane sent a frame on `link` or closed it.
     fn left(&self, link: LinkId) -> Vec<u64> {
         self.wire.1.iter().filter(|it| it.0 == link).map(|it| it.1.0 / 1000).collect()
     }
@@ -119,7 +122,9 @@ fn latencies_add_up_on_pages_and_spare_the_control_lane() {
     let fabric = Fabric { all: latency(5), parts: [("proc".into(), latency(9000)), ("mem".into(), latency(2))].into() };
     for (mut rig, wanted) in [(Rig::new(Emulated::data), [9005, 2, 0]), (Rig::new(Emulated::control), [0; 3])] {
         rig.set_fabric(&fabric);
-        [PORT, BLADE, OPERATOR].into_iter().for_each(|link| rig.event(Event::Frame(link, b"x")));
+        for link in [PORT, BLADE, OPERATOR] {
+            rig.event(Event::Frame(link, b"x"));
+        }
         rig.run(20_000);
         assert_eq!([PORT, BLADE, OPERATOR].map(|link| rig.left(link)), wanted.map(|micros| vec![micros]));
     }
@@ -131,8 +136,10 @@ fn a_blade_s_links_take_turns_on_its_bandwidth_in_each_direction() {
     rig.event(Event::Accepted(LinkId(4), Identity::Part("mem".into())));
     let all = Setting { latency_ns: 0, bandwidth_bytes_per_s: Some(1_000_000) };
     rig.set_fabric(&Fabric { all, ..Fabric::default() });
-    // With its length, each frame takes a millisecond.
-    [BLADE, BLADE, BLADE, LinkId(4), PORT].into_iter().for_each(|link| rig.event(Event::Frame(link, &[0; 996])));
+    // Including its length prefix, each frame takes one millisecond at this bandwidth.
+    for link in [BLADE, BLADE, BLADE, LinkId(4), PORT] {
+        rig.event(Event::Frame(link, &[0; 996]));
+    }
     rig.run(10_000);
     assert_eq!([BLADE, LinkId(4), PORT].map(|link| rig.left(link)), [vec![2000, 4000, 5000], vec![3000], vec![2000]]);
 }
