@@ -1,7 +1,7 @@
-//! How a command leaves a task behind, and returns once that task serves.
+//! Lets a command such as `export` leave its task running in the background, and return once the task is ready.
 //!
-//! The command runs itself again, with the same arguments and output. So whatever the second process prints before it
-//! is ready, an error included, is the command's own output.
+//! The command starts a copy of itself with the same arguments, stdout and stderr. So whatever that background process
+//! prints before it is ready, errors included, appears as the command's own output.
 
 use anyhow::Context;
 use std::fs::File;
@@ -9,21 +9,22 @@ use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
 
-/// Set in the process that stays behind. Its stdin is the *writing* end of a pipe to the one that waits.
-const MARK: &str = "FATEWIRE_IN_BACKGROUND";
+/// The environment variable that marks the background process. That process's stdin is the *writing* end of a pipe, on
+/// which it tells the waiting command that it is ready.
+const BACKGROUND_VARIABLE: &str = "FATEWIRE_IN_BACKGROUND";
 
-/// The means to let the waiting command return.
+/// The background process's handle on the command that waits for it.
 pub struct Caller(());
 
-/// Whether this is the process that stays behind.
-pub fn is_behind() -> bool {
-    std::env::var_os(MARK).is_some()
+/// Whether this is the background process.
+pub fn is_background_process() -> bool {
+    std::env::var_os(BACKGROUND_VARIABLE).is_some()
 }
 
-/// Runs `serve` in a process that outlives this command. If `serve` ends before it calls [`Caller::release`], the
-/// command ends as it did.
+/// Runs `serve` in a background process that outlives this command. If that process exits before it calls
+/// [`Caller::release`], the command exits with the same status.
 pub fn detach(serve: impl FnOnce(Caller) -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
-    if is_behind() {
+    if is_background_process() {
         return serve(Caller(())).map(|()| ExitCode::SUCCESS);
     }
     fatewire_sys::inherit::withhold_descriptors()?;
@@ -31,7 +32,7 @@ pub fn detach(serve: impl FnOnce(Caller) -> anyhow::Result<()>) -> anyhow::Resul
     let mut child = Command::new("/proc/self/exe")
         .arg0("fatewire")
         .args(std::env::args_os().skip(1))
-        .env(MARK, "1")
+        .env(BACKGROUND_VARIABLE, "1")
         .stdin(announcer)
         .process_group(0)
         .spawn()
@@ -45,7 +46,8 @@ pub fn detach(serve: impl FnOnce(Caller) -> anyhow::Result<()>) -> anyhow::Resul
 }
 
 impl Caller {
-    /// Lets go of the command's output and folder, and lets it return with success. This fails if it was interrupted.
+    /// Redirects this process's stdio to `/dev/null`, leaves the working folder, and lets the waiting command exit with
+    /// success. It fails if that command has been interrupted.
     pub fn release(self) -> anyhow::Result<()> {
         std::io::Write::flush(&mut std::io::stdout())?;
         std::env::set_current_dir("/")?;

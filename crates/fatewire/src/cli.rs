@@ -27,7 +27,7 @@ pub struct Global {
 }
 
 impl Global {
-    /// The cluster's description.
+    /// Loads the cluster's configuration from its folder.
     pub fn config(&self) -> anyhow::Result<Config> {
         Ok(Config::load(&self.dir)?)
     }
@@ -47,7 +47,7 @@ impl Global {
     }
 }
 
-/// The option of whatever makes a task, a region or a volume.
+/// The `--fate` option, which every command that creates a task, a region or a volume takes.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct FateArgs {
@@ -56,7 +56,7 @@ pub struct FateArgs {
     pub class: Option<String>,
 }
 
-/// The options of whatever makes a task.
+/// The options that every command that creates a task takes.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct TaskArgs {
@@ -74,7 +74,7 @@ pub struct TaskArgs {
 }
 
 impl TaskArgs {
-    /// How to open the task that these options describe.
+    /// Converts these flags into the client library's options for opening a task.
     pub fn options(&self, global: &Global, kind: TaskKind, maps: Vec<String>) -> Options {
         let Self { fate: FateArgs { class }, name, on, group } = self.clone();
         Options {
@@ -99,7 +99,7 @@ pub const CANNOT_START: u8 = 125;
 
 /// Prints an error and its causes as one line.
 pub fn report(error: &anyhow::Error) -> ExitCode {
-    // A reader such as `head` that has seen enough is no failure of ours.
+    // A broken pipe means that a reader such as `head` has closed stdout, which is not a failure of this command.
     if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
         && error.chain().count() == 1
     {
@@ -109,7 +109,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     failure(1)
 }
 
-/// Prints help as it is, and a mistake in the command line as one line.
+/// Handles an error from clap. Help and version text is printed unchanged, and a usage error is condensed to one line.
 pub fn report_usage(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
@@ -125,7 +125,7 @@ pub fn report_usage(error: &clap::Error) -> ExitCode {
     failure(USAGE)
 }
 
-/// Prints one line on stderr. Control characters are escaped, since the text may quote a user's.
+/// Prints one line on stderr. Control characters are escaped, since the text may quote a user's input.
 pub fn complain(text: &str) {
     let escape =
         |letter: char| if letter.is_control() { letter.escape_default().collect() } else { letter.to_string() };
@@ -133,12 +133,13 @@ pub fn complain(text: &str) {
     let _ = std::io::stderr().write_all(line.as_bytes());
 }
 
-/// The text of the last line that another `fatewire` process printed on stderr.
+/// Returns the last line of another `fatewire` process's stderr, without its `fatewire: ` prefix.
 pub fn complaint(stderr: &[u8]) -> String {
     String::from_utf8_lossy(stderr).lines().last().unwrap_or_default().trim_start_matches("fatewire: ").to_owned()
 }
 
-/// `run` passes on its program's status, so its own failures need one that programs leave alone.
+/// Returns `status` as the exit code, or [`CANNOT_START`] if the subcommand is `run`. `run` passes on its program's
+/// exit status, so its own failures need a code that programs rarely use.
 fn failure(status: u8) -> ExitCode {
     let matches = <crate::Cli as clap::CommandFactory>::command().ignore_errors(true).try_get_matches();
     ExitCode::from(if matches.is_ok_and(|found| found.subcommand_name() == Some("run")) {

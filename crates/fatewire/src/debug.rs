@@ -16,7 +16,7 @@ use std::process::Command;
   fatewire debug 4242
   fatewire debug 4242 -- -batch -ex 'thread apply all backtrace'")]
 pub struct Args {
-    /// The process; `fatewire status` shows each task's first
+    /// The process id. `fatewire status` shows the first process of each task
     pid: i32,
     /// Speak gdb's remote protocol on stdin, for `target remote | fatewire debug --remote PID`
     #[arg(long, conflicts_with = "options")]
@@ -31,12 +31,13 @@ pub fn run(_: &Global, Args { pid, remote, options }: Args) -> anyhow::Result<()
     if remote {
         return Ok(debuggee.serve(std::io::stdin().as_fd().try_clone_to_owned()?.into())?);
     }
-    // That was only to refuse in one line what gdb would refuse in many.
+    // The attachment above only checked for permission, so that a refusal is one clear line and not many from gdb.
     drop(debuggee);
     let error = Command::new("gdb")
         .env("FATEWIRE_PROGRAM", std::env::current_exe()?)
         .args(["-quiet", &format!("/proc/{pid}/exe"), "-iex", "set sysroot /"])
-        // A call would overwrite the vector registers that gdb is not shown.
+        // Calling a function in the debuggee would overwrite its vector registers, which gdb is not shown and so cannot
+        // restore.
         .args(["-iex", "set may-call-functions off"])
         .args(["-ex", &format!("target remote | exec \"$FATEWIRE_PROGRAM\" debug --remote {pid}")])
         .args(options)

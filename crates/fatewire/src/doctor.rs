@@ -13,7 +13,7 @@ use fatewire_wire::view::PartKind;
 use rustix::process::{Resource, getrlimit};
 use std::process::{Command, ExitCode};
 
-/// The first kernel with `epoll_pwait2`, on which every part waits.
+/// The first kernel with `epoll_pwait2`, which every part's event loop uses.
 const KERNEL_MIN: (u32, u32) = (5, 11);
 
 /// A switch has a descriptor for each port of each task, and a full rack has 10,000 tasks.
@@ -32,7 +32,7 @@ pub struct Args {}
 #[serde(rename_all = "lowercase")]
 enum Verdict {
     Ok,
-    /// Something works less well, or a lesser feature does not.
+    /// Fatewire works, but more slowly or without an optional feature.
     Warning,
     Failed,
 }
@@ -48,7 +48,7 @@ struct Check {
 
 pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
     let mut findings = vec![("kernel", kernel())];
-    // The other checks use those calls themselves.
+    // The other checks are skipped if the kernel check fails, because they use the system calls that it found missing.
     if findings[0].1.0 == Verdict::Ok {
         findings.extend(examine(global)?);
     }
@@ -95,7 +95,7 @@ fn sysctl(name: &str) -> Option<u64> {
     std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok()?.trim().parse().ok()
 }
 
-/// What `run` needs of the kernel.
+/// Checks the kernel features that `run` needs.
 fn paging() -> Finding {
     let failed = |why: &dyn ToString| (Verdict::Failed, why.to_string());
     if let Err(error) = require(&[PAGER_CALLS]) {
@@ -114,7 +114,7 @@ fn paging() -> Finding {
     }
 }
 
-/// Whether `run` would work, as far as that can be told without a cluster.
+/// Checks that this user may create a userfaultfd. This stands in for `trial` when no cluster is serving.
 fn privilege() -> Finding {
     match OwnPrivilege::new() {
         Ok(_) => (Verdict::Ok, "this user may open /dev/userfaultfd".into()),
@@ -122,7 +122,7 @@ fn privilege() -> Finding {
     }
 }
 
-/// Whether `run` does work.
+/// Checks `run` for real, by running `true` as a task.
 fn trial(global: &Global) -> anyhow::Result<Finding> {
     let mut command = Command::new("/proc/self/exe");
     command.arg("--dir").arg(&global.dir).args(global.tenant.iter().flat_map(|tenant| ["--tenant", tenant]));
@@ -168,7 +168,8 @@ fn priority() -> Finding {
     }
 }
 
-/// Blades are sparse, so they may promise more than the host has. That is harmless until tenants fill them.
+/// Checks whether this host's memory blades together offer more than its RAM. Blades allocate on demand, so that is
+/// harmless until tenants fill them.
 fn memory(config: &Config) -> Finding {
     let Some(ram) = fatewire_config::host_memory() else {
         return (Verdict::Warning, "cannot read /proc/meminfo".into());

@@ -4,7 +4,8 @@ use crate::Cli;
 use clap::{CommandFactory, Parser};
 use std::path::Path;
 
-/// The help texts of a command and of all below it, given that each shows an example.
+/// Collects the examples in the help of `command` and its subcommands, and asserts that every top-level subcommand has
+/// one.
 fn help_examples(command: &clap::Command, texts: &mut Vec<String>) {
     texts.extend(command.get_after_help().map(ToString::to_string));
     for inner in command.get_subcommands() {

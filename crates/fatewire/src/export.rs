@@ -45,13 +45,13 @@ pub struct Args {
 }
 
 /// Where clients connect.
-enum Place {
+enum Endpoint {
     /// The socket's file is removed when this is dropped.
     Unix(TempPath),
     Tcp(SocketAddr),
 }
 
-impl Place {
+impl Endpoint {
     fn open(args: &Args) -> anyhow::Result<(Self, OwnedFd)> {
         if let Some(address) = args.listen {
             let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -59,7 +59,8 @@ impl Place {
         }
         let usual = || std::env::temp_dir().join(format!("fatewire-{:016x}.nbd", rand::random::<u64>()));
         let path = std::path::absolute(args.socket.clone().unwrap_or_else(usual))?;
-        // A socket is born with the mode that the mask leaves, and this process makes no other file.
+        // A socket file gets its mode from the umask, so this makes it private from the start. The process creates no
+        // other file, so the mask need not be restored.
         rustix::process::umask(0o177.into());
         let listener = UnixListener::bind(&path);
         let listener =
@@ -94,7 +95,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
             signal_hook::low_level::pipe::register(signal, trigger.try_clone()?)?;
         }
         let config = global.config()?;
-        let (place, listener) = Place::open(&args)?;
+        let (place, listener) = Endpoint::open(&args)?;
         let task = Task::open_in(&config, &args.task.options(global, TaskKind::Export, args.names.clone()))?;
 
         let secret = args.listen.is_some();
@@ -109,7 +110,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         if args.task.name.is_none() && !global.json {
             cli::complain(&format!("serving until `fatewire stop {}`", task.name()));
         }
-        // With nobody to hear of the URIs, the task ends cleanly, since a crash would take its group along.
+        // If the URIs cannot be delivered, the task is closed. Just exiting would count as a crash, and fail the other
+        // tasks of its group.
         let announced = global.print(&result, || uris.join("\n")).and_then(|()| caller.release());
         announced.inspect_err(|_| drop(task.close(1)))?;
         Ok(fatewire_nbd::serve(&task, &catalog, listener, interrupt)?)

@@ -6,7 +6,8 @@ use std::time::Duration;
 /// The largest size, far beyond any rack and small enough that sums of sizes cannot overflow.
 const SIZE_MAX: u64 = 1 << 56;
 
-/// Bytes, from `4096`, `256MiB`, `1.5G` or `6 TB`. A lone letter is binary, as with `dd` and `qemu-img`.
+/// Parses a size such as `4096`, `256MiB`, `1.5G` or `6 TB` into bytes. A lone letter is a binary unit, as with `dd`
+/// and `qemu-img`.
 pub fn size(text: &str) -> Result<u64, String> {
     let lone_letter = text.ends_with(|letter: char| "KMGTP".contains(letter.to_ascii_uppercase()));
     match format!("{text}{}", if lone_letter { "iB" } else { "" }).parse() {
@@ -16,26 +17,28 @@ pub fn size(text: &str) -> Result<u64, String> {
     }
 }
 
-/// A span, from `50ms`, `2s` or `1h 30m`. A bare number is seconds.
+/// Parses a duration such as `50ms`, `2s` or `1h 30m`. A bare number is seconds.
 pub fn time(text: &str) -> Result<Duration, String> {
     let bare = text.ends_with(|letter: char| letter.is_ascii_digit());
     humantime::parse_duration(&format!("{text}{}", if bare { "s" } else { "" }))
         .map_err(|_| "write a time such as 50ms, 2s or 10m".to_owned())
 }
 
-/// A span where a bare number could as well be milliseconds or microseconds, so that only zero needs no unit.
+/// Parses a duration that must have a unit, unless it is zero. It is for options such as a latency, where a bare number
+/// would be ambiguous.
 pub fn time_with_unit(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(text).map_err(|_| "write a number and its unit, such as 20us, 50ms or 2s".to_owned())
 }
 
-/// Bytes a second, from bits as in `10Gbit/s`, `10Gbps` or `10Gb/s`, or from a size as in `500MB/s` or `1GiB`. No limit is zero.
+/// Parses a rate into bytes a second. It takes bits (`10Gbit/s`, `10Gbps`, `10Gb/s`) or a size (`500MB/s`, `1GiB`).
+/// `unlimited` gives zero.
 pub fn rate(text: &str) -> Result<u64, String> {
     if ["0", "unlimited", "none"].contains(&text) {
         return Ok(0);
     }
     let amount = ["/s", "ps"].iter().find_map(|ending| text.strip_suffix(ending)).unwrap_or(text);
     let bytes = match ["bits", "bit", "b"].iter().find_map(|ending| amount.strip_suffix(ending)) {
-        // A size that ends in `mb` is in bytes everywhere else, so here it could be either.
+        // A bare `100mb` is refused as ambiguous: other options read it as bytes, but in a rate `b` usually means bits.
         Some(_) if amount == text && text.ends_with('b') => {
             return Err("write bit/s for bits, or B/s for bytes".to_owned());
         }

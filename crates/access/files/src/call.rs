@@ -1,4 +1,4 @@
-//! The read or write system call that a thread is waiting in, as `/proc` shows it.
+//! Finds out from `/proc` which read or write system call a thread is blocked in, with its file range and buffers.
 
 use fatewire_sys::mount::device_number;
 use fatewire_sys::ptrace::Tracee;
@@ -7,13 +7,14 @@ use std::fs;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-/// A thread that has sent a request goes to sleep as soon as it has a core. This is how long that may take.
+/// How long to wait for a thread to block after it has sent a FUSE request. `/proc` shows its call only then, and on a
+/// busy host the thread may first have to wait for a core.
 const SLEEP_WAIT: Duration = Duration::from_secs(5);
 
 /// The kernel takes no more buffers than this in one call.
 const BUFFERS_MAX: usize = 1024;
 
-/// Who has sent a request, and for what.
+/// The thread that sent a FUSE request, with the request's file and direction.
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub thread: u32,
@@ -23,7 +24,8 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Whether the thread is in the task. This process may wait for exactly those, since it traces them.
+    /// Whether the thread belongs to the task. This process traces all of the task's threads and no others, so `waitid`
+    /// succeeds for exactly those.
     pub fn is_in_task(self) -> bool {
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         Pid::from_raw(self.thread.cast_signed()).is_some_and(|thread| waitid(WaitId::Pid(thread), only_look).is_ok())
@@ -65,14 +67,15 @@ struct Kind {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Call {
     thread: i32,
-    /// Where in the file it starts.
+    /// The file offset at which the call starts.
     start: u64,
     /// The address and length of each buffer.
     buffers: Vec<(u64, u64)>,
 }
 
 impl Call {
-    /// The call of a thread that waits for a reply from this process, if it is of that kind and may be looked at.
+    /// Returns the call in which `caller` is blocked. It is `None` if that is no read or write, or if this process may
+    /// not inspect the thread.
     ///
     /// After an asynchronous request the thread may be in any other call, so the file and the direction must match.
     pub fn of(caller: Caller) -> Option<Self> {
@@ -83,7 +86,8 @@ impl Call {
         let values: Vec<u64> =
             words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect::<Option<_>>()?;
         let [descriptor, address, count, position, position_high, _, stack, code] = values[..] else { return None };
-        // The line does not name the architecture, but the two have no number in common among these calls.
+        // `/proc` does not say whether the call is x86-64's or i386's. The numbers in `KINDS` are all distinct, so the
+        // number tells.
         let may_be_32_bit = (stack | code) >> 32 == 0;
         let (native, _, kind) = KINDS.iter().find(|it| it.0 == number || (may_be_32_bit && it.1 == number))?;
         let (word_bytes, position) =
@@ -100,12 +104,13 @@ impl Call {
         Some(Self { thread, start, buffers })
     }
 
-    /// The bytes of the file that it reads or writes.
+    /// The range of the file that the call reads or writes.
     pub fn range(&self) -> Range<u64> {
         self.start..self.buffers.iter().fold(self.start, |end, (_, length)| end.saturating_add(*length))
     }
 
-    /// What its buffers hold for these bytes of the file, unless some of that cannot be read.
+    /// Copies from the caller's buffers the data that belongs at the file range `wanted`. Returns `None` if any of it
+    /// cannot be read.
     pub fn data(&self, wanted: Range<u64>) -> Option<Vec<u8>> {
         let (mut data, mut start) = (Vec::new(), self.start);
         for &(address, length) in &self.buffers {
@@ -132,7 +137,8 @@ fn sleeping_call(thread: i32) -> Option<String> {
     None
 }
 
-/// The kernel moves a descriptor's position only when the call returns.
+/// Returns a descriptor's file position. The kernel advances it only when a call returns, so during a call it is where
+/// that call started.
 fn file_position(thread: i32, descriptor: u64) -> Option<u64> {
     let info = fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
     info.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()

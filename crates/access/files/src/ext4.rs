@@ -1,4 +1,4 @@
-//! ext4, on a loop device, on a FUSE file.
+//! Mounts ext4 on a volume. The volume is served as a FUSE file, and the kernel mounts that file through a loop device.
 
 use crate::fuse::{Users, show};
 use crate::{Device, Error, run};
@@ -22,14 +22,15 @@ const MAGIC: [u8; 2] = 0xEF53_u16.to_le_bytes();
 /// A file system that lives on a device for as long as this process serves it.
 #[derive(Debug)]
 pub struct Mounted {
-    place: Place,
+    place: MountPoint,
     server: JoinHandle<io::Result<()>>,
 }
 
 impl Mounted {
     /// Mounts the device's file system on a folder, which is made if need be. Only a blank device is formatted.
     ///
-    /// With `replace_dead`, it takes the place of a file system there whose device has failed.
+    /// With `replace_dead`, the new file system replaces one that is already mounted there, if that one's device has
+    /// failed.
     pub fn new(device: Arc<impl Device>, path: &Path, replace_dead: bool) -> Result<Self, Error> {
         if !rustix::process::geteuid().is_root() {
             return Err(Error::NotRoot);
@@ -39,7 +40,8 @@ impl Mounted {
             return Err(Error::Occupied(path));
         }
         let blank = needs_format(&*device)?;
-        // Keeps memory reclaim from waiting on the very process that must write the dirty pages. Containers may refuse.
+        // `PR_SET_IO_FLUSHER` keeps this process's allocations from waiting for dirty pages that it must write itself,
+        // which would deadlock. Containers may refuse the call, so the error is ignored.
         let _ = rustix::process::configure_io_flusher_behavior(true);
 
         let private = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir();
@@ -52,19 +54,20 @@ impl Mounted {
             let (staging, _) = mount_point(&private.path().join("staging"))?;
             format_and_mount(&image, blank, &staging).and_then(|()| replace(&staging, &path))
         };
-        // The loop device holds the file open, so it needs no name from here on.
+        // The loop device holds the FUSE file open, so the file's own mount can be detached now.
         unmount(&image, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
         mounted?;
         let device_number = fs::metadata(&path).map_err(|error| Error::Path(path.clone(), error))?.dev();
-        Ok(Self { place: Place { path, device_number }, server })
+        Ok(Self { place: MountPoint { path, device_number }, server })
     }
 
-    /// Whether somebody has unmounted it, and its last write has ended.
+    /// Whether the file system has been unmounted by someone else, and the kernel has closed the FUSE file after its
+    /// last write.
     pub fn is_released(&self) -> bool {
         self.server.is_finished()
     }
 
-    /// Writes all that is cached, and unmounts it. Programs that still use it get I/O errors from then on.
+    /// Flushes the file system and unmounts it. Programs that still use it get I/O errors from then on.
     pub fn unmount(self) -> Result<(), Error> {
         let place = &self.place;
         if place.root().is_none() {
@@ -80,23 +83,24 @@ impl Mounted {
         synced.and(unmounted)
     }
 
-    /// Where it is.
-    pub fn place(&self) -> &Place {
+    /// Returns where the file system is mounted.
+    pub fn place(&self) -> &MountPoint {
         &self.place
     }
 }
 
-/// Names a mounted file system to any process.
+/// Identifies a mounted file system in a form that can be passed to another process.
 #[derive(Clone, Debug)]
-pub struct Place {
-    /// Its folder, as an absolute path.
+pub struct MountPoint {
+    /// The mount point, as an absolute path.
     pub path: PathBuf,
-    /// Tells it from whatever is mounted there later.
+    /// The file system's device number, which tells it apart from one that is mounted on the same folder later.
     pub device_number: u64,
 }
 
-impl Place {
-    /// Makes every call on it fail. It stays mounted, so that no program writes to the folder beneath by mistake.
+impl MountPoint {
+    /// Shuts the file system down, so that every call on it fails. It stays mounted, so that no program writes to the
+    /// folder beneath by mistake.
     pub fn fail(&self) -> Result<(), Error> {
         self.shut_down(Cached::Drop)
     }
@@ -159,13 +163,13 @@ fn needs_format(device: &impl Device) -> Result<bool, Error> {
     if magic == MAGIC {
         return Ok(false);
     }
-    // Zeros where a superblock belongs prove nothing about the rest.
+    // A device without an ext4 superblock may still hold other data, so it is formatted only if it is entirely blank.
     if device.is_blank().map_err(Error::Device)? { Ok(true) } else { Err(Error::Foreign) }
 }
 
 fn format_and_mount(image: &Path, blank: bool, path: &Path) -> Result<(), Error> {
     if blank {
-        // A block is a page, so that no block can be torn.
+        // The block size is the page size, because the rack writes a page atomically and so no block can be torn.
         run(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096", "-m", "0"]).arg(image))?;
     }
     let options = "loop,discard,nosuid,nodev,errors=remount-ro";

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
-/// Calls that one file serves at a time. The kernel queues the rest.
+/// How many requests one file serves at a time. The kernel queues the rest.
 const THREADS_PER_FILE: usize = 4;
 
 const BLOCK_BYTES: u32 = 4096;
@@ -29,14 +29,15 @@ const BLOCK_BYTES: u32 = 4096;
 pub enum Users {
     /// A task's programs, each of whose calls must be atomic within a page.
     Programs,
-    /// One file system, which shares the device with nobody.
+    /// A loop device under a mounted file system. Nothing else uses the volume, so a page's pieces need not be written
+    /// atomically.
     FileSystem,
 }
 
 /// Shows the device at `path`, in this process's mount namespace, until it is unmounted or the process ends.
 ///
-/// A file that is there is covered and left unchanged. If there is none, an empty one is made, and stays.
-/// The thread that is returned ends once the file is unmounted and closed.
+/// An existing file at `path` is covered by the mount and left unchanged. Otherwise an empty file is created as the
+/// mount point, and is not removed later. The returned thread ends once the file has been unmounted and closed.
 pub fn show(device: Arc<impl Device>, path: &Path, users: Users) -> Result<JoinHandle<io::Result<()>>, Error> {
     match File::create_new(path) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(Error::Path(path.into(), error)),
@@ -49,7 +50,8 @@ pub fn show(device: Arc<impl Device>, path: &Path, users: Users) -> Result<JoinH
 fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<JoinHandle<io::Result<()>>> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse")?;
     let (fd, user, group) = (fuse.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
-    // Whoever can reach the path may use the file, since a program may change its user after it starts.
+    // `allow_other` lets any user who can reach the path use the file, since a program may change its user after it
+    // starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
     mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
     let file = OneFile(device, WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?));
@@ -62,7 +64,8 @@ fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<Join
 struct OneFile<D>(Arc<D>, WholePages);
 
 impl<D: Device> OneFile<D> {
-    /// Another task may write at any moment, so the file always looks just changed.
+    /// Replies with the current time as the file's modification time, because another task may write to the device at
+    /// any moment.
     fn reply_attributes(&self, reply: ReplyAttr) {
         let (now, size) = (SystemTime::now(), self.0.bytes());
         let attributes = FileAttr {
@@ -85,7 +88,7 @@ impl<D: Device> OneFile<D> {
         reply.attr(&Duration::ZERO, &attributes);
     }
 
-    /// How many of these bytes lie within the file.
+    /// Returns how many of the `bytes` at `offset` lie within the file.
     fn fit(&self, offset: u64, bytes: usize) -> usize {
         usize::try_from(self.0.bytes().saturating_sub(offset)).map_or(bytes, |room| room.min(bytes))
     }

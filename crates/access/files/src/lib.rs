@@ -11,7 +11,7 @@ mod remote;
 mod users;
 mod whole_pages;
 
-pub use ext4::{Mounted, Place, VOLUME_BYTES_MIN};
+pub use ext4::{MountPoint, Mounted, VOLUME_BYTES_MIN};
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use remote::Remote;
 pub use users::OpenWatcher;
@@ -20,9 +20,9 @@ use std::io;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-/// Bytes of a fixed length. Ranges lie within it, and need no alignment.
+/// A byte-addressed device of a fixed size. Callers pass only ranges that lie within it, and those need no alignment.
 pub trait Device: Send + Sync + 'static {
-    /// Its length.
+    /// Returns the device's size in bytes.
     fn bytes(&self) -> u64;
 
     /// Fills `into`.
@@ -77,8 +77,9 @@ pub enum Error {
     Tool(String, String),
 }
 
-/// Runs a tool. Work that waits for one of our own files belongs in a child: a thread of this process that was waiting
-/// when the process is killed would keep the FUSE connection open, and so wait for ever.
+/// Runs an external command, and turns its failure into an error. Any work that blocks on a FUSE file of this process
+/// must be done this way, in a child. If one of this process's own threads were blocked on that file when the process
+/// is killed, it would keep the FUSE connection open, and so never exit.
 fn run(command: &mut Command) -> Result<(), Error> {
     let tool = command.get_program().to_string_lossy().into_owned();
     let output = command.stdin(Stdio::null()).output().map_err(|error| Error::NoTool(tool.clone(), error))?;

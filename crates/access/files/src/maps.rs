@@ -8,10 +8,12 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
 
-/// Mapped files of one task. With a port for each of their threads, they take at most half of its ports.
+/// The most files that one task may map. Each file's threads need a port each, so this many use at most half of the
+/// task's ports.
 pub const MAPS_MAX: usize = 8;
 
-/// The first kernel whose FUSE pins the buffer of a read or write. The pager leaves only pinned pages in place.
+/// The first kernel in which FUSE pins the buffer of a read or write. The pager may evict any page that is not pinned,
+/// so on an older kernel it could evict a buffer while a read fills it.
 const KERNEL_MIN: (u32, u32) = (6, 9);
 
 /// A region or volume, and where to show it. It is written `NAME:PATH`.
@@ -32,12 +34,13 @@ impl FromStr for Map {
     }
 }
 
-/// Maps that this process is ready to show, to itself and to the programs that it starts.
+/// Validated `--map` options, for which this process has entered its own mount namespace. Its children inherit the
+/// namespace.
 #[derive(Debug)]
 pub struct Maps(Vec<Map>);
 
 impl Maps {
-    /// Moves the process to a mount namespace of its own, if there are any maps. It must have only one thread.
+    /// Moves the process into a new mount namespace, if there are any maps. The process must still be single-threaded.
     pub fn prepare(maps: &[Map]) -> Result<Self, Error> {
         if maps.len() > MAPS_MAX {
             return Err(Error::TooMany);
@@ -54,7 +57,7 @@ impl Maps {
         if fatewire_sys::kernel::is_at_least(KERNEL_MIN) { Ok(()) } else { Err(Error::OldKernel) }
     }
 
-    /// What the task must map, in order.
+    /// Returns the names of the regions and volumes that the task must map, in order.
     pub fn names(&self) -> Vec<String> {
         self.0.iter().map(|map| map.name.clone()).collect()
     }
@@ -64,7 +67,8 @@ impl Maps {
         let mut devices = Vec::new();
         for (map, mapping) in self.0.iter().zip(task.maps()) {
             show(Remote::new(task, mapping), &map.path, Users::Programs)?;
-            // Until somebody asks, the kernel takes the owner for root, whom a user namespace lacks, and refuses writes.
+            // Until the first `stat`, the kernel assumes that root owns the file. Root is not mapped in an ordinary
+            // user's namespace, so writes would be refused. `test -e` makes that first `stat`.
             if !rustix::process::geteuid().is_root() {
                 run(Command::new("test").arg("-e").arg(&map.path))?;
             }

@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 pub struct Remote {
     task: Task,
     attachment: Attachment,
-    /// Made as calls need them, so there are never more than calls at one time.
+    /// Ports that no call is using. A port is opened only when none is idle, so their number never exceeds the peak of
+    /// concurrent calls.
     idle: Mutex<Vec<Port>>,
 }
 

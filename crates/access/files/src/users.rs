@@ -1,9 +1,10 @@
 //! Finding the programs that use a mounted file system.
 //!
-//! The kernel asks before each open there. A program under `fatewire run` is traced, so its first open is held back
-//! until its tracer has been reported and accepted. Every other open goes ahead at once.
+//! With fanotify's permission events, the kernel asks this process before each `open` on the file system. A program
+//! under `fatewire run` is recognised by its tracer, which is the `run` process. Its first `open` waits until the
+//! caller has recorded that the task depends on the mount. Every other `open` is allowed at once.
 
-use crate::{Error, Place};
+use crate::{Error, MountPoint};
 use nix::errno::Errno;
 use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags, Response};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -12,23 +13,23 @@ use std::collections::HashMap;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Mutex, PoisonError};
 
-/// The opens on one file system.
+/// Receives and answers the fanotify permission events of one file system.
 ///
-/// The kernel opens each file for this process too, which may need the device. So the process that serves the device
-/// must not be the one that has this.
+/// For each event the kernel also opens the file for the watching process, which may read from the device. To avoid a
+/// deadlock, the watcher must not live in the process that serves the device.
 #[derive(Debug)]
 pub struct OpenWatcher {
     group: Fanotify,
-    /// By the id of the thread that traces.
+    /// The tracers seen so far, keyed by the `TracerPid` of the programs that they trace.
     tracers: Mutex<HashMap<u32, Tracer>>,
 }
 
 #[derive(Debug)]
 struct Tracer {
     pid: u32,
-    /// Tells it from a later process with the same id.
+    /// A pidfd, which tells this tracer apart from a later process with the same id.
     process: OwnedFd,
-    /// The opens that are held back, until it has been accepted.
+    /// The opens that wait for [`OpenWatcher::answer`]. It is `None` once the tracer has been accepted.
     waiting: Option<Vec<FanotifyEvent>>,
 }
 
@@ -39,7 +40,7 @@ impl Tracer {
         Some(Self { pid, process, waiting: Some(Vec::new()) })
     }
 
-    /// Whether it still runs, or is still owed an answer.
+    /// Whether the entry must be kept: the tracer is still running, or some opens still wait for its answer.
     fn is_current(&self) -> bool {
         self.waiting.is_some()
             || poll(&mut [PollFd::new(&self.process, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
@@ -53,7 +54,7 @@ fn status_field(pid: u32, name: &str) -> Option<u32> {
 
 impl OpenWatcher {
     /// Makes every open on the file system wait for [`OpenWatcher::serve`].
-    pub fn watch(place: &Place) -> Result<Self, Error> {
+    pub fn watch(place: &MountPoint) -> Result<Self, Error> {
         let watch = || {
             let flags = InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC | InitFlags::FAN_UNLIMITED_QUEUE;
             let group = Fanotify::init(flags, EventFFlags::O_CLOEXEC | EventFFlags::O_NONBLOCK)?;
@@ -67,24 +68,33 @@ impl OpenWatcher {
         watch().map_err(|error: Errno| Error::Watch(error.into()))
     }
 
-    /// Answers opens for ever. `report` gets the process id of each new tracer,
-    /// and [`OpenWatcher::answer`] must follow.
+    /// Handles permission events for ever. `report` is called with the process id of each new tracer, and the caller
+    /// must then call [`OpenWatcher::answer`] with that id.
     pub fn serve(&self, report: impl Fn(u32)) -> ! {
         loop {
-            // An error means that the kernel has refused one open, whose file it could not open for this process.
+            // An error here means that the kernel could not open an event's file for this process. It has then denied
+            // that one `open` itself.
             let opens = self.group.read_events().unwrap_or_default();
-            opens.into_iter().filter_map(|open| self.screen(open)).for_each(&report);
+            for open in opens {
+                if let Some(new_tracer) = self.screen(open) {
+                    report(new_tracer);
+                }
+            }
         }
     }
 
-    /// Answers an open or holds it back, and returns its tracer if that is new.
+    /// Allows an `open`, or queues it until its tracer is accepted. Returns the tracer's process id if it has not been
+    /// seen before.
     fn screen(&self, open: FanotifyEvent) -> Option<u32> {
         let thread = status_field(open.pid().cast_unsigned(), "TracerPid:").filter(|thread| *thread != 0);
         let mut tracers = self.tracers.lock().unwrap_or_else(PoisonError::into_inner);
         let mut new = None;
         if let Some(thread) = thread.filter(|thread| !tracers.get(thread).is_some_and(Tracer::is_current)) {
             tracers.retain(|_, tracer| tracer.is_current());
-            tracers.extend(Tracer::find(thread).inspect(|tracer| new = Some(tracer.pid)).map(|it| (thread, it)));
+            if let Some(tracer) = Tracer::find(thread) {
+                new = Some(tracer.pid);
+                tracers.insert(thread, tracer);
+            }
         }
         match thread.and_then(|thread| tracers.get_mut(&thread)?.waiting.as_mut()) {
             Some(waiting) => waiting.push(open),
@@ -93,20 +103,24 @@ impl OpenWatcher {
         new
     }
 
-    /// Lets the opens of a reported tracer's program go ahead, or fails those that wait.
+    /// Allows or denies the queued opens of the programs that process `pid` traces. A denied tracer is forgotten, so
+    /// its next `open` is reported again.
     pub fn answer(&self, pid: u32, accepted: bool) {
         let response = if accepted { Response::FAN_ALLOW } else { Response::FAN_DENY };
         self.tracers.lock().unwrap_or_else(PoisonError::into_inner).retain(|_, tracer| {
             let Some(waiting) = tracer.waiting.take_if(|_| tracer.pid == pid) else { return true };
-            waiting.into_iter().for_each(|open| self.respond(open, response));
+            for open in waiting {
+                self.respond(open, response);
+            }
             accepted
         });
     }
 
     fn respond(&self, open: FanotifyEvent, response: Response) {
         let Some(number) = open.fd().map(|file| file.as_raw_fd()) else { return };
-        // This process's copy of the file is closed first, or it could make the opener's next `umount` fail.
-        // If the number is reused meanwhile, the kernel takes the answer for the older open.
+        // The event's descriptor is closed before the response is sent, since it could otherwise make the opener's next
+        // `umount` fail as busy. If a newer event reuses the descriptor's number meanwhile, the kernel applies the
+        // response to the older event, which is the right one.
         drop(open);
         let _ = rustix::io::write(&self.group, [number.to_ne_bytes(), response.bits().to_ne_bytes()].as_flattened());
     }

@@ -1,11 +1,13 @@
 //! Keeps each page of a read or write atomic when the kernel cuts the call into several requests.
 //!
-//! FUSE cuts a call after 256 pages of the caller's memory, which may be anywhere in a page of the file, and a request
-//! does not say whether another follows. So when one ends within a page, this looks at the caller's system call. If
-//! that goes on, the rest of the page is read or written at once, and the next requests use the result.
+//! FUSE splits a system call after every 256 pages of the caller's memory. The split can fall in the middle of a page
+//! of the file, and a request does not say whether another one follows. So when a request ends in mid-page, this module
+//! inspects the caller's system call. If the call extends further, the whole page is read or written in one operation,
+//! and the following requests are answered from the saved result.
 //!
-//! That needs a caller that waits in its call and may be inspected. A request that may have been cut within a page is
-//! refused if its call cannot be seen. The pager refuses the task's asynchronous calls before they come to that.
+//! This works only if the caller is blocked in its call and may be inspected. Otherwise a request that may have been
+//! split in mid-page is refused. The task's own asynchronous calls never get that far, because the pager refuses them
+//! if they are unaligned.
 
 use crate::Device;
 use crate::call::{Call, Caller};
@@ -17,12 +19,13 @@ use std::sync::{Mutex, MutexGuard};
 
 const PAGE: u64 = PAGE_SIZE as u64;
 
-/// The pages of the caller's memory in a full request. Each holds at least one byte of it.
+/// How many pages of the caller's memory a full FUSE request covers. Each page supplies at least one byte, so a request
+/// with fewer bytes than this cannot be full.
 const REQUEST_PAGES: usize = 256;
 
 /// Why a request was not served.
 pub enum Unserved {
-    /// It may be a piece of a page, and its call cannot be seen.
+    /// The request may be only a piece of a page, and the system call that it came from cannot be inspected.
     MayTear,
     /// The region or volume failed.
     Device,
@@ -34,7 +37,7 @@ impl From<io::Error> for Unserved {
     }
 }
 
-/// The end of a page, which was read or written ahead of the request for it.
+/// The rest of a page, which was already read or written together with the previous request of the same call.
 struct Ahead {
     call: Call,
     offset: u64,
@@ -43,7 +46,7 @@ struct Ahead {
 
 /// Serves the reads and writes of one file.
 pub struct WholePages {
-    /// The device number of the file, unless its pages need not stay whole.
+    /// The device number of the file. It is `None` for a file whose pages need not be atomic.
     file: Option<u64>,
     ahead: Mutex<BTreeMap<u32, Ahead>>,
 }
@@ -79,7 +82,8 @@ impl WholePages {
             return Ok(());
         }
         let start = offset + done as u64;
-        // If the rest cannot be read, the kernel cannot read it either, and the call ends with this request.
+        // If the rest of the caller's buffer cannot be read, the kernel cannot read it either, so this request is the
+        // call's last.
         if let Some((call, range)) = rest_of_page(device, caller, offset, data.len())?
             && let Some(rest) = call.data(range.clone())
         {
@@ -98,7 +102,8 @@ impl WholePages {
         self.threads().insert(thread, ahead);
     }
 
-    /// Takes up to `bytes` that were handled ahead of this request, if it continues the same call.
+    /// If this request continues the call for which an [`Ahead`] was saved, removes and returns up to `bytes` of the
+    /// saved data.
     fn take(&self, caller: Option<Caller>, offset: u64, bytes: usize) -> Vec<u8> {
         let Some(caller) = caller else { return Vec::new() };
         let ahead = self.threads().remove(&caller.thread);
@@ -111,7 +116,8 @@ impl WholePages {
     }
 }
 
-/// If a request's call goes on within the request's last page, returns that call and those bytes.
+/// If the system call continues past the end of this request and within the same page, returns the call and the range
+/// of the file that it still covers in that page.
 fn rest_of_page(
     device: &impl Device,
     caller: Option<Caller>,
@@ -122,8 +128,8 @@ fn rest_of_page(
     let end = offset + bytes as u64;
     let page_end = end.next_multiple_of(PAGE).min(device.bytes());
     let (ends_within, starts_within) = (end < page_end, caller.writes && !offset.is_multiple_of(PAGE));
-    // From outside the task a call may be asynchronous or a splice. Its pieces then have any length, and each is sent
-    // even if the one before it is refused.
+    // A process outside the task may use asynchronous I/O or `splice`. The requests of those can have any length, and
+    // each is sent even if the previous one was refused. So any unaligned request from outside must be checked.
     let may_be_cut =
         (ends_within && bytes >= REQUEST_PAGES) || ((ends_within || starts_within) && !caller.is_in_task());
     if !may_be_cut {

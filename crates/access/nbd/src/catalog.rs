@@ -1,15 +1,16 @@
-//! What a server offers.
+//! The list of exports that an NBD server offers.
 
 use fatewire_wire::command::Attachment;
 
 /// A region or a volume, under the name that clients ask for.
 #[derive(Clone, Debug)]
 pub struct Export {
-    /// The name.
+    /// The name that a client gives to select this export.
     pub name: String,
-    /// The task's mapping of it.
+    /// The task's mapping of the region or volume.
     pub attachment: Attachment,
-    /// The core of its pipeline, if it has only one, and that runs on this host.
+    /// The core of the switch pipeline that serves this export. It is `None` if several pipelines serve it, or if the
+    /// switch is on another host.
     pub core: Option<usize>,
 }
 
@@ -18,12 +19,13 @@ pub struct Export {
 pub struct Catalog {
     /// The exports.
     pub exports: Vec<Export>,
-    /// Anyone may connect, so the names are the only keys: none is listed, and there is no default export.
+    /// Set when the server listens on TCP. Anyone can connect then, so the random export names act as passwords: the
+    /// server does not list them, and has no default export.
     pub secret: bool,
 }
 
 impl Catalog {
-    /// The index of the export that a client means by `name`. The empty name means the first.
+    /// Returns the index of the export called `name`. The empty name selects the first export, unless `secret` is set.
     pub(crate) fn find(&self, name: &[u8]) -> Option<usize> {
         self.exports.iter().position(|export| export.name.as_bytes() == name || (name.is_empty() && !self.secret))
     }

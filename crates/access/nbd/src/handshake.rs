@@ -1,4 +1,4 @@
-//! Fixed newstyle negotiation.
+//! The server's side of NBD's "fixed newstyle" handshake, in which a client sends options and selects an export.
 
 use crate::catalog::Catalog;
 use crate::protocol::{
@@ -15,21 +15,21 @@ pub const OPTION_BYTES_MAX: usize = 64 << 10;
 pub struct Terms {
     /// The index of the export.
     pub export: usize,
-    /// Replies may be structured.
+    /// The client negotiated structured replies.
     pub structured: bool,
-    /// Block status may be asked for.
+    /// The client selected the `base:allocation` context, so it may send `BLOCK_STATUS` commands.
     pub allocation: bool,
 }
 
 /// What follows a step of the handshake.
 pub enum Step {
     /// The input does not hold a whole message yet.
-    Starved,
-    /// Another message.
+    NeedsInput,
+    /// The handshake goes on with the client's next message.
     Continue,
-    /// Commands.
+    /// The handshake is complete, and the client will now send commands.
     Transmit(Terms),
-    /// Nothing: the client left, or broke the protocol.
+    /// The connection must close, because the client aborted or broke the protocol.
     Close,
 }
 
@@ -58,20 +58,21 @@ impl Handshake {
     /// Takes one message off the front of `input`, and answers it.
     pub fn step(&mut self, catalog: &Catalog, input: &mut &[u8], output: &mut Vec<u8>) -> Step {
         let Some(client_flags) = self.client_flags else {
-            let Ok(flags) = take(input).map(u32::from_be_bytes) else { return Step::Starved };
+            let Ok(flags) = take(input).map(u32::from_be_bytes) else { return Step::NeedsInput };
             self.client_flags = Some(flags);
             let known = u32::from(greeting::FIXED_NEWSTYLE | greeting::NO_ZEROES);
             return if flags & !known == 0 { Step::Continue } else { Step::Close };
         };
-        let Ok((head, rest)) = OptionHead::read_from_prefix(input) else { return Step::Starved };
+        let Ok((head, rest)) = OptionHead::read_from_prefix(input) else { return Step::NeedsInput };
         let (option, length) = (head.option.get(), head.length.get() as usize);
         if head.magic != magic::OPTION || length > OPTION_BYTES_MAX {
             return Step::Close;
         }
-        let Some((data, rest)) = rest.split_at_checked(length) else { return Step::Starved };
+        let Some((data, rest)) = rest.split_at_checked(length) else { return Step::NeedsInput };
         *input = rest;
 
-        // The oldest option has a reply of its own, and no way to refuse but to hang up.
+        // `EXPORT_NAME` is the oldest option and has its own reply format. It has no error reply, so the server refuses
+        // it by closing the connection.
         if option == option::EXPORT_NAME {
             let Some(export) = catalog.find(data) else { return Step::Close };
             output.extend(self.size_and_flags(catalog, export));
@@ -93,7 +94,8 @@ impl Handshake {
         }
     }
 
-    /// Says every reply to an option but the last.
+    /// Handles one option, and sends its informational replies through `say`. The caller sends the final `ACK` or
+    /// error.
     fn answer(
         &mut self,
         catalog: &Catalog,
@@ -153,7 +155,8 @@ impl Handshake {
         Ok(Step::Continue)
     }
 
-    /// Nothing is cached here, so what one connection writes or flushes holds for all: that is "multi-conn".
+    /// Encodes an export's size and transmission flags. `MULTI_CONN` is always set: the server caches nothing, so a
+    /// write or flush on one connection is visible on all the others.
     fn size_and_flags(&self, catalog: &Catalog, export: usize) -> Vec<u8> {
         let always = can::HAS_FLAGS | can::FLUSH | can::FUA | can::TRIM | can::WRITE_ZEROES | can::FAST_ZERO;
         let flags = always | can::MULTI_CONN | if self.structured { can::DF } else { 0 };
@@ -165,7 +168,7 @@ impl Handshake {
     }
 }
 
-/// The export and the queries of an option about metadata contexts.
+/// Parses the data of a `LIST_META_CONTEXT` or `SET_META_CONTEXT` option into an export's index and the queries.
 fn context_queries<'a>(catalog: &Catalog, mut data: &'a [u8]) -> Result<(usize, Vec<&'a [u8]>), Refusal> {
     let name = take_string(&mut data)?;
     let count = u32::from_be_bytes(take(&mut data)?);

@@ -1,4 +1,4 @@
-//! One command, as the page requests that carry it out.
+//! Splits one NBD command into page requests to the switch, and builds its reply from their answers.
 
 use crate::protocol::{Errno, Reply, allocation};
 use fatewire_port::{Error, Op};
@@ -10,7 +10,7 @@ use fatewire_wire::{MapId, PAGE_SIZE, Page, Time};
 const PAGE: u64 = PAGE_SIZE as u64;
 static ZEROS: Page = [0; PAGE_SIZE];
 
-/// Names a page request within its session.
+/// Identifies a page request within its session: the job that sent it, and its offset in that job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tag {
     pub(crate) job: u16,
@@ -20,8 +20,8 @@ pub struct Tag {
 
 /// Where a session sends its page requests. Each answer comes back through [`crate::Session::answer`].
 pub trait Pages {
-    /// Takes a request of a command that came at `arrived`. After [`Error::Full`] it is offered again later, and any
-    /// other error fails its command.
+    /// Submits one page request of a command that arrived at `arrived`. If this returns [`Error::Full`], the session
+    /// submits the request again later. Any other error fails the command.
     fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error>;
 }
 
@@ -46,7 +46,7 @@ pub enum Work {
 /// Why a job cannot send its next page request now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blocked {
-    /// It needs more of its payload.
+    /// The job is a write, and the next part of its payload has not arrived yet.
     Input,
     /// The port has no free slot.
     Room,
@@ -57,14 +57,14 @@ pub struct Job {
     pub cookie: u64,
     pub arrived: Time,
     pub work: Work,
-    /// Once its writes have been acknowledged, it flushes them.
+    /// The command has the FUA flag, so the job flushes its range once its writes have been acknowledged.
     pub then_flush: bool,
     start: u64,
     /// The first byte for which no request has been sent.
     next: u64,
     end: u64,
     unanswered: u32,
-    /// What a read of several pages has gathered.
+    /// The buffer in which a read of several pages is assembled. It is empty for every other job.
     gathered: Vec<u8>,
     failure: Option<String>,
 }
@@ -81,7 +81,7 @@ impl Job {
         Self { cookie, arrived, work, then_flush, start, next: start, end, unanswered: 0, gathered, failure: None }
     }
 
-    /// The memory that it holds.
+    /// Returns the size of the job's read buffer, which counts against the connection's backlog.
     pub fn held_bytes(&self) -> usize {
         self.gathered.len()
     }
@@ -116,7 +116,8 @@ impl Job {
                 }
             };
             let tag = Tag { job, at: if self.work == Work::Read { narrow(self.next - self.start) } else { 0 } };
-            // After a failure the rest is not sent, though a payload must still be read past.
+            // Once one request has failed, the rest are not sent. The loop goes on, because a write's payload must
+            // still be consumed from `input`.
             if self.failure.is_none() {
                 match to.submit(self.arrived, tag, export.mapping, op) {
                     Ok(()) => self.unanswered += 1,
@@ -146,11 +147,11 @@ impl Job {
     }
 
     /// Whether every request has been sent and answered.
-    pub fn is_settled(&self) -> bool {
+    pub fn is_finished(&self) -> bool {
         self.next == self.end && self.unanswered == 0
     }
 
-    /// Turns a settled job that must still be made durable into a flush of the same range, and says whether it did.
+    /// If this finished job is a successful FUA write, turns it into a flush of the same range and returns true.
     pub fn begin_flush(&mut self) -> bool {
         let flushes = std::mem::take(&mut self.then_flush) && self.failure.is_none();
         if flushes {
@@ -159,7 +160,8 @@ impl Job {
         flushes
     }
 
-    /// Appends the reply of a settled job, whose last answer had this body.
+    /// Appends the reply of a finished job to `output`. `last` is the body of the last answer, which holds the data of
+    /// a one-page read or the bitmap of a probe.
     pub fn reply(&self, last: &[u8], output: &mut Vec<u8>, structured: bool) {
         let mut put = |reply: Reply<'_>| reply.put(output, self.cookie, structured);
         match (&self.failure, self.work) {
@@ -173,13 +175,14 @@ impl Job {
         }
     }
 
-    /// The wanted bytes, from offset `from` in the export, of the page that holds it. An empty page is a hole.
+    /// Returns the part of `page` that the command asked for, starting at export offset `from`. An empty `page` stands
+    /// for a hole, and reads as zeros.
     fn piece<'a>(&self, from: u64, page: &'a [u8]) -> &'a [u8] {
         let rest = &(if page.is_empty() { &ZEROS } else { page })[narrow(from % PAGE)..];
         &rest[..rest.len().min(narrow(self.end - from))]
     }
 
-    /// The runs of data and of holes in a probe's bitmap.
+    /// Encodes a probe's bitmap as block status descriptors, one for each run of data or of holes.
     fn descriptors(&self, bitmap: &[u8], only_one: bool) -> Vec<u8> {
         let first = self.start / PAGE;
         let is_hole = |page: u64| {

@@ -1,17 +1,18 @@
-//! Which core a worker runs on.
+//! Chooses the core on which a worker thread runs.
 //!
-//! A hop to a pipeline is cheapest from that pipeline's own core, but several workers there would starve it. So a
-//! worker moves there only while its one connection is the only one to its export.
+//! A request reaches a switch pipeline fastest from the pipeline's own core, but several workers on that core would
+//! starve the pipeline. So a worker pins itself there only while it has one connection, and no other connection uses
+//! the same export.
 
 use crate::Catalog;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// The calling thread's place.
+/// The CPU affinity of the calling worker thread.
 pub struct Placement<'a> {
     catalog: &'a Catalog,
     /// For each export, how many connections all the workers have to it.
-    crowds: &'a [AtomicUsize],
+    connection_counts: &'a [AtomicUsize],
     /// The exports of this worker's connections.
     counted: Vec<usize>,
     allowed: CpuSet,
@@ -19,27 +20,34 @@ pub struct Placement<'a> {
 }
 
 impl<'a> Placement<'a> {
-    pub fn new(catalog: &'a Catalog, crowds: &'a [AtomicUsize]) -> Self {
-        // If the call is refused, no core is allowed, and the thread never moves.
+    pub fn new(catalog: &'a Catalog, connection_counts: &'a [AtomicUsize]) -> Self {
+        // If `sched_getaffinity` fails, `allowed` is empty, so the thread is never pinned.
         let allowed = sched_getaffinity(None).unwrap_or_default();
-        Self { catalog, crowds, counted: Vec::new(), allowed, core: None }
+        Self { catalog, connection_counts, counted: Vec::new(), allowed, core: None }
     }
 
-    /// Moves the thread if need be, given the exports that its connections have chosen.
+    /// Pins or unpins the thread as needed. `exports` has the export of each of this worker's connections.
     pub fn follow(&mut self, exports: impl Iterator<Item = usize> + Clone) {
         if exports.clone().ne(self.counted.iter().copied()) {
-            self.counted.drain(..).for_each(|export| _ = self.crowds[export].fetch_sub(1, Relaxed));
-            self.counted.extend(exports.inspect(|&export| _ = self.crowds[export].fetch_add(1, Relaxed)));
+            for export in self.counted.drain(..) {
+                self.connection_counts[export].fetch_sub(1, Relaxed);
+            }
+            for export in exports {
+                self.connection_counts[export].fetch_add(1, Relaxed);
+                self.counted.push(export);
+            }
         }
         let wanted = match self.counted[..] {
-            [only] if self.crowds[only].load(Relaxed) == 1 => self.catalog.exports[only].core,
+            [only] if self.connection_counts[only].load(Relaxed) == 1 => self.catalog.exports[only].core,
             _ => None,
         };
         let wanted = wanted.filter(|&core| core < CpuSet::MAX_CPU && self.allowed.is_set(core));
         if std::mem::replace(&mut self.core, wanted) != wanted {
             let mut home = CpuSet::new();
-            wanted.into_iter().for_each(|core| home.set(core));
-            // A refusal costs speed and nothing else.
+            if let Some(core) = wanted {
+                home.set(core);
+            }
+            // The error is ignored, because an unpinned worker is only slower.
             let _ = sched_setaffinity(None, if wanted.is_some() { &home } else { &self.allowed });
         }
     }

@@ -3,10 +3,10 @@
 use zerocopy::big_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-/// The longest read or write, which is the most that every client may count on.
+/// The longest read or write. The specification lets every client assume this limit without asking.
 pub const PAYLOAD_BYTES_MAX: u32 = 32 << 20;
 
-/// The longest string.
+/// The longest string that the specification allows in a message.
 const STRING_BYTES_MAX: usize = 4096;
 
 pub mod magic {
@@ -85,7 +85,7 @@ pub mod flag {
     pub const FAST_ZERO: u16 = 1 << 4;
 }
 
-/// The one metadata context.
+/// `base:allocation`, the only metadata context that this server supports.
 pub mod allocation {
     pub const NAME: &[u8] = b"base:allocation";
     pub const ID: u32 = 1;
@@ -131,7 +131,9 @@ const _: () = assert!(size_of::<OptionHead>() == 16 && size_of::<RequestHead>() 
 fn put_counted(output: &mut Vec<u8>, fields: &[&[u8]]) {
     let length = u32::try_from(fields.iter().map(|field| field.len()).sum::<usize>()).expect("replies are bounded");
     output.extend_from_slice(&length.to_be_bytes());
-    fields.iter().for_each(|field| output.extend_from_slice(field));
+    for field in fields {
+        output.extend_from_slice(field);
+    }
 }
 
 /// Appends a reply to an option.
@@ -144,13 +146,13 @@ pub fn put_option_reply(output: &mut Vec<u8>, option: u32, reply: u32, fields: &
 
 /// How a command ended.
 pub enum Reply<'a> {
-    /// It succeeded, with nothing to return.
+    /// The command succeeded, and returns no data.
     Done,
-    /// The bytes at this offset.
+    /// A read succeeded, and returns these bytes from this offset.
     Data(u64, &'a [u8]),
-    /// Descriptors of the allocation context.
+    /// A block status command succeeded, and returns these encoded descriptors.
     Status(&'a [u8]),
-    /// It failed, for this reason.
+    /// The command failed with this error number and message.
     Error(Errno, &'a str),
 }
 

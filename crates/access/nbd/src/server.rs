@@ -1,7 +1,7 @@
-//! Accepting connections, and sharing them among workers.
+//! Accepts NBD connections, and spreads them over worker threads.
 
 use crate::Catalog;
-use crate::worker::{self, Arrival, CONNECTIONS_MAX};
+use crate::worker::{self, Accepted, CONNECTIONS_MAX};
 use fatewire_client::{Error, Event, Task};
 use fatewire_net::Mailbox;
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
@@ -15,18 +15,19 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::Scope;
 use std::time::Duration;
 
-/// A worker has a port, so there can be no more of them than a task has ports.
+/// Each worker needs a port of its own, so the limit on a task's ports also limits the workers.
 const WORKERS_MAX: usize = PORTS_PER_TASK_MAX as usize;
 
 /// The pause after an `accept` fails for want of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Room for a deep queue of replies, so that a batch leaves in one call. The kernel caps it.
+/// The send buffer of a Unix socket. It is large so that a deep queue of replies leaves in one system call. The kernel
+/// may grant less.
 const SEND_BUFFER_BYTES: usize = 4 << 20;
 
-/// The server's end of a worker. Dropping it makes the worker close its connections and end.
+/// The accepting thread's handle on a worker thread. Dropping it makes the worker close its connections and exit.
 struct Worker {
-    arrivals: Option<mpsc::Sender<Arrival>>,
+    accepted: Option<mpsc::Sender<Accepted>>,
     waker: Mailbox<()>,
     token: Arc<()>,
     thread: Arc<OnceLock<Pid>>,
@@ -37,19 +38,19 @@ impl Worker {
         scope: &'a Scope<'a, '_>,
         task: &'a Task,
         catalog: &'a Catalog,
-        crowds: &'a [AtomicUsize],
+        connection_counts: &'a [AtomicUsize],
     ) -> Result<Self, Error> {
         let mut port = task.port()?;
         catalog.exports.iter().try_for_each(|export| port.pipelined().attach(&export.attachment))?;
-        let (waker, (arrivals, queue)) = (port.pipelined().waker(), mpsc::channel());
+        let (waker, (accepted, queue)) = (port.pipelined().waker(), mpsc::channel());
         let thread = Arc::new(OnceLock::new());
         let own = thread.clone();
         let work = move || {
             own.get_or_init(rustix::thread::gettid);
-            worker::work(port.pipelined(), task.control_page(), catalog, crowds, &queue);
+            worker::work(port.pipelined(), task.control_page(), catalog, connection_counts, &queue);
         };
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
-        Ok(Self { arrivals: Some(arrivals), waker, token: Arc::default(), thread })
+        Ok(Self { accepted: Some(accepted), waker, token: Arc::default(), thread })
     }
 
     fn connections(&self) -> usize {
@@ -57,39 +58,41 @@ impl Worker {
     }
 
     fn give(&self, socket: Socket) {
-        self.arrivals.iter().zip([socket]).for_each(|(queue, socket)| drop(queue.send((socket, self.token.clone()))));
+        if let Some(queue) = &self.accepted {
+            let _ = queue.send((socket, self.token.clone()));
+        }
         self.waker.wake();
     }
 }
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        self.arrivals = None;
+        self.accepted = None;
         self.waker.wake();
     }
 }
 
-/// Serves `catalog` on a listening socket, until the task fails, is asked to stop, or `interrupt` becomes readable.
+/// Serves `catalog` on a listening socket, until the task fails or is asked to stop, or `interrupt` becomes readable.
 ///
 /// At a stop it finishes the commands in progress, flushes the volumes and closes the task.
 pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl AsFd) -> Result<(), Error> {
     let (listener, mut events) = (Socket::from(listener), task.events()?);
     listener.set_nonblocking(true)?;
-    let crowds: Vec<_> = catalog.exports.iter().map(|_| AtomicUsize::new(0)).collect();
+    let connection_counts: Vec<_> = catalog.exports.iter().map(|_| AtomicUsize::new(0)).collect();
     std::thread::scope(|scope| {
-        // One worker always exists, so that a connection has a place even if no other can be started.
-        let mut workers = vec![Worker::start(scope, task, catalog, &crowds)?];
+        // The first worker starts at once, so that a connection can be served even if starting more workers fails.
+        let mut workers = vec![Worker::start(scope, task, catalog, &connection_counts)?];
         let listener = listener;
         fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
         loop {
             while let Some(event) = events.try_next() {
                 match event {
                     Event::Failed(cause) => {
-                        // The workers give the notice, and on a busy machine each might wait long for a core.
-                        workers
-                            .iter()
-                            .filter_map(|worker| worker.thread.get().copied())
-                            .for_each(fatewire_sys::scheduling::prioritize_notices);
+                        // The workers must now fail their clients' commands. Their priority is raised, since on a busy
+                        // machine each could otherwise wait long for a core.
+                        for thread in workers.iter().filter_map(|worker| worker.thread.get()) {
+                            fatewire_sys::scheduling::prioritize_notices(*thread);
+                        }
                         fatewire_sys::scheduling::run_ordinarily();
                         return Err(Error::Failed(cause));
                     }
@@ -106,10 +109,13 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
             }
             match accept(&listener) {
                 Ok(socket) => {
-                    if workers.len() < WORKERS_MAX && workers.iter().all(|worker| worker.connections() > 0) {
-                        workers.extend(Worker::start(scope, task, catalog, &crowds));
+                    if workers.len() < WORKERS_MAX
+                        && workers.iter().all(|worker| worker.connections() > 0)
+                        && let Ok(worker) = Worker::start(scope, task, catalog, &connection_counts)
+                    {
+                        workers.push(worker);
                     }
-                    // With every seat taken, the client sees its connection close.
+                    // If every worker is full, `socket` is dropped, and the client sees its connection close.
                     let idlest = workers.iter().min_by_key(|worker| worker.connections());
                     if let Some(worker) = idlest.filter(|worker| worker.connections() < CONNECTIONS_MAX) {
                         worker.give(socket);

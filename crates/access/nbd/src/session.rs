@@ -1,4 +1,4 @@
-//! One connection from greeting to close, with its two buffers.
+//! The state machine of one NBD connection, from the greeting to the close, with its input and output buffers.
 
 use crate::arrivals::Arrivals;
 use crate::catalog::Catalog;
@@ -9,16 +9,18 @@ use crate::transmission::{BACKLOG_BYTES_MAX, Pause, STOPPING, Transmission};
 use fatewire_port::Error;
 use fatewire_wire::Time;
 
-/// Holds the longest option, and a deep queue of one-page writes. A longer write streams through it.
+/// The usual size of the input buffer. It holds the longest option, or a deep queue of one-page writes. A longer write
+/// streams through it.
 const INPUT_BYTES: usize = 4 * OPTION_BYTES_MAX;
 
-/// What is read ahead while the rack does not answer. A command's deadline cannot count until it has been read.
+/// The size of the input buffer while the rack is not answering. A command's deadline starts only once the command has
+/// been read from the socket, so reading further ahead lets queued commands time out together.
 const STALLED_INPUT_BYTES: usize = 32 << 20;
 
 enum Phase {
     Handshake(Handshake),
     Transmission(Transmission),
-    /// Only the output is left.
+    /// No more input is processed. The session ends once its remaining output has been sent.
     Over,
 }
 
@@ -64,12 +66,14 @@ impl Default for Session {
 }
 
 impl Session {
-    /// Where the next bytes from the client go. It is empty while the session cannot take any.
+    /// Returns the free part of the input buffer, for the next read from the socket. It is empty while the session
+    /// cannot take more input.
     pub fn room(&mut self) -> &mut [u8] {
         if self.input_ended || matches!(self.phase, Phase::Over) {
             return &mut [];
         }
-        // Moving a long backlog for a little room would copy each byte many times.
+        // The buffer is compacted only once it is at most half full. Compacting a fuller one would copy each byte many
+        // times, and gain little room each time.
         if self.unread.start > 0 && self.unread.len() <= INPUT_BYTES / 2 {
             self.input.copy_within(self.unread.clone(), 0);
             self.unread = 0..self.unread.len();
@@ -80,7 +84,8 @@ impl Session {
         &mut self.input[self.unread.end..]
     }
 
-    /// Makes more [`Session::room`], for while the rack does not answer. It is given back once it has been used up.
+    /// Enlarges a full input buffer while the rack is not answering. [`Session::room`] shrinks it again once the
+    /// backlog has been processed.
     pub fn read_ahead(&mut self) {
         if self.unread.end == self.input.len()
             && (INPUT_BYTES / 2..STALLED_INPUT_BYTES / 2).contains(&self.unread.len())
@@ -101,7 +106,7 @@ impl Session {
         self.input_ended |= bytes == 0;
     }
 
-    /// Does all that the input and the room in `pages` allow.
+    /// Processes as much input as possible, until the input runs out or `pages` or the output buffer is full.
     pub fn advance(&mut self, catalog: &Catalog, pages: &mut impl Pages) {
         let mut input = &self.input[self.unread.clone()];
         while let Phase::Handshake(handshake) = &mut self.phase
@@ -109,8 +114,8 @@ impl Session {
         {
             match handshake.step(catalog, &mut input, &mut self.output) {
                 Step::Continue => {}
-                Step::Starved if !self.input_ended && !self.closing => break,
-                Step::Starved | Step::Close => self.phase = Phase::Over,
+                Step::NeedsInput if !self.input_ended && !self.closing => break,
+                Step::NeedsInput | Step::Close => self.phase = Phase::Over,
                 Step::Transmit(terms) => {
                     let export = catalog.exports[terms.export].attachment.clone();
                     self.phase = Phase::Transmission(Transmission::new(export, terms));
@@ -118,12 +123,13 @@ impl Session {
             }
         }
         if let Phase::Transmission(transmission) = &mut self.phase {
-            // A client that has gone cannot hear of a refusal, so all that it sent is carried out.
+            // A stopping server refuses new commands, unless the client has disconnected. Such a client could not learn
+            // of the refusal, so everything that it sent is carried out.
             let admit = !self.closing || self.output_ended;
             let pause = transmission.advance(admit, &self.arrivals, &mut input, &mut self.output, pages);
-            let starved = pause == Pause::Starved && self.input_ended;
-            let idle = pause == Pause::Starved && !admit && input.is_empty() && transmission.is_between_commands();
-            if (starved || idle || pause == Pause::Ended) && !transmission.is_busy(starved) {
+            let needs_input = pause == Pause::NeedsInput && self.input_ended;
+            let idle = pause == Pause::NeedsInput && !admit && input.is_empty() && transmission.is_between_commands();
+            if (needs_input || idle || pause == Pause::Ended) && !transmission.is_busy(needs_input) {
                 self.phase = Phase::Over;
             }
         }
@@ -143,7 +149,8 @@ impl Session {
         &self.output[self.sent..]
     }
 
-    /// Whether [`Session::output`] may tell of a command's success, and so must not leave while the task is held.
+    /// Whether [`Session::output`] may contain a successful reply. Such output must not be sent while the task is held,
+    /// because the task may be about to be declared dead.
     pub fn acknowledges(&self) -> bool {
         self.acknowledges
     }
@@ -175,20 +182,22 @@ impl Session {
 
     /// Ends at once, with an error for each command in progress.
     ///
-    /// Output that has not gone may hold acknowledgements, which must not arrive after a failure. It may also begin
-    /// in the middle of a reply, so then nothing more is sent at all.
+    /// Unsent output is discarded, because it may hold successful replies, and none may reach the client after the task
+    /// has failed. If there was any, the client may have received part of a reply, so no error replies are sent either.
     pub fn fail(&mut self, why: &str) {
         self.abort(Errno::Io, why);
     }
 
-    /// The same, because the server is stopping.
+    /// Like [`Session::fail`], but with `ESHUTDOWN`, because the server is stopping.
     pub fn shut_down(&mut self) {
         self.abort(Errno::Shutdown, STOPPING);
     }
 
     fn abort(&mut self, errno: Errno, why: &str) {
         let between_replies = self.output().is_empty();
-        (self.output, self.sent, self.acknowledges) = (Vec::new(), 0, false);
+        self.output = Vec::new();
+        self.sent = 0;
+        self.acknowledges = false;
         if let (Phase::Transmission(transmission), true) =
             (std::mem::replace(&mut self.phase, Phase::Over), between_replies)
         {

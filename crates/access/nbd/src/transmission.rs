@@ -1,4 +1,5 @@
-//! The commands of one connection: checking them, bounding them and replying in the order in which they end.
+//! The transmission phase of one connection: validates its commands, limits how many are in progress, and replies to
+//! each as it completes.
 
 use crate::arrivals::Arrivals;
 use crate::handshake::Terms;
@@ -10,21 +11,21 @@ use fatewire_wire::command::Attachment;
 use std::collections::VecDeque;
 use zerocopy::FromBytes;
 
-/// Commands in progress on one connection. Further ones wait in its socket.
+/// The most commands that one connection may have in progress. Further commands are left unread.
 const JOBS_MAX: usize = 1024;
 
-/// Once a connection's unsent replies and gathered reads hold this much, its further commands wait in its socket.
+/// A connection's further commands are left unread once its unsent replies and read buffers add up to this size.
 pub const BACKLOG_BYTES_MAX: usize = 8 << 20;
 
-/// What a command is told when the server stops before carrying it out.
+/// The error message for a command that the server refuses because it is stopping.
 pub const STOPPING: &str = "the export is stopping";
 
-/// Why no more can be done now.
+/// Why [`Transmission::advance`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pause {
-    /// The input does not hold the next thing.
-    Starved,
-    /// Answers or the socket must make room first.
+    /// More input is needed: the next command's header, or more of a write's payload.
+    NeedsInput,
+    /// The port has no free slot, or the connection has reached `JOBS_MAX` or `BACKLOG_BYTES_MAX`.
     Full,
     /// The client disconnected, or broke the protocol. Commands in progress still get their replies.
     Ended,
@@ -38,7 +39,8 @@ pub struct Transmission {
     free: Vec<u16>,
     /// Jobs with requests to send. Only the last can be a write, since the next command lies behind its payload.
     unsent: VecDeque<u16>,
-    /// A write that was refused: the bytes of its payload still to be read past, and its reply.
+    /// A command that was refused: how many bytes of its payload must still be skipped, and the error reply to send
+    /// after that.
     refused: Option<(usize, Vec<u8>)>,
     held_bytes: usize,
 }
@@ -54,12 +56,12 @@ impl Transmission {
     }
 
     /// Whether any command awaits its reply, other than a write that still lacks some of its payload.
-    pub fn is_busy(&self, starved: bool) -> bool {
-        let half_sent = usize::from(starved && !self.unsent.is_empty());
+    pub fn is_busy(&self, needs_input: bool) -> bool {
+        let half_sent = usize::from(needs_input && !self.unsent.is_empty());
         self.jobs.len() - self.free.len() > half_sent
     }
 
-    /// Whether the input has stopped between two commands, given that it is starved.
+    /// Whether no command is partly received. This is meaningful only after `advance` has returned [`Pause::NeedsInput`].
     pub fn is_between_commands(&self) -> bool {
         self.unsent.is_empty() && self.refused.is_none()
     }
@@ -78,17 +80,17 @@ impl Transmission {
             while let Some(&index) = self.unsent.front() {
                 let job = self.jobs[usize::from(index)].as_mut().expect("an unsent job is in progress");
                 match job.issue(index, &self.export, input, pages) {
-                    Err(Blocked::Input) => return Pause::Starved,
+                    Err(Blocked::Input) => return Pause::NeedsInput,
                     Err(Blocked::Room) => return Pause::Full,
                     Ok(()) => self.unsent.pop_front(),
                 };
-                self.settle(index, &[], output);
+                self.finish_if_answered(index, &[], output);
             }
             if let Some((left, reply)) = &mut self.refused {
                 let skipped = input.len().min(*left);
                 (*input, *left) = (&input[skipped..], *left - skipped);
                 if *left > 0 {
-                    return Pause::Starved;
+                    return Pause::NeedsInput;
                 }
                 output.append(reply);
                 self.refused = None;
@@ -96,7 +98,7 @@ impl Transmission {
             if self.jobs.len() - self.free.len() == JOBS_MAX || self.held_bytes + output.len() >= BACKLOG_BYTES_MAX {
                 return Pause::Full;
             }
-            let Ok((head, rest)) = RequestHead::read_from_prefix(input) else { return Pause::Starved };
+            let Ok((head, rest)) = RequestHead::read_from_prefix(input) else { return Pause::NeedsInput };
             if head.magic.get() != magic::REQUEST || head.command.get() == command::DISC {
                 return Pause::Ended;
             }
@@ -115,7 +117,7 @@ impl Transmission {
         }
     }
 
-    /// The job for a command, or the error that the specification gives for it.
+    /// Validates a command's header. Returns its job, or the error that the NBD specification prescribes.
     fn check(&self, head: &RequestHead, arrived: Time) -> Result<Job, (Errno, &'static str)> {
         let (command, flags, offset, length) =
             (head.command.get(), head.flags.get(), head.offset.get(), head.length.get());
@@ -172,13 +174,14 @@ impl Transmission {
     /// Takes the answer to one page request.
     pub fn answer(&mut self, tag: Tag, answer: Result<&[u8], &Error>, output: &mut Vec<u8>) {
         self.jobs[usize::from(tag.job)].as_mut().expect("a job outlives its requests").answer(tag, answer);
-        self.settle(tag.job, answer.unwrap_or_default(), output);
+        self.finish_if_answered(tag.job, answer.unwrap_or_default(), output);
     }
 
-    /// Replies to a job that has all of its answers, or starts the flush that it still needs.
-    fn settle(&mut self, index: u16, last: &[u8], output: &mut Vec<u8>) {
+    /// If the job has all of its answers, replies to it and frees its slot. A FUA write is queued again first, as a
+    /// flush.
+    fn finish_if_answered(&mut self, index: u16, last: &[u8], output: &mut Vec<u8>) {
         let slot = &mut self.jobs[usize::from(index)];
-        let Some(job) = slot.as_mut().filter(|job| job.is_settled()) else { return };
+        let Some(job) = slot.as_mut().filter(|job| job.is_finished()) else { return };
         if job.begin_flush() {
             self.unsent.push_front(index);
             return;

@@ -16,45 +16,48 @@ use std::time::Duration;
 /// The most connections of one worker.
 pub const CONNECTIONS_MAX: usize = 16;
 
-/// How long a client may take to choose an export, so that idle strangers cannot use up the connections.
+/// How long a client may take to choose an export. Without a limit, idle connections could use up every slot.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(30);
 
-/// How long acknowledgements may wait for a hold to end. No error can pass them, so then their connection is dropped.
+/// How long successful replies may wait while the task is held. After that the connection is dropped, because an error
+/// reply cannot overtake them in the stream.
 const WITHHOLDING_TIME: Duration = Duration::from_secs(30);
 
 /// How long commands in progress may take once the server is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
-/// A client's socket, and a token whose count of clones is the worker's count of connections.
-pub type Arrival = (Socket, Arc<()>);
+/// A newly accepted socket, and a clone of the worker's token. The server counts the token's clones to know how many
+/// connections the worker has.
+pub type Accepted = (Socket, Arc<()>);
 
 struct Connection {
     socket: Socket,
     session: Session,
     interest: Option<Interest>,
     readable: bool,
-    /// It is dropped then, unless it has chosen an export and its output is free to leave.
+    /// When to drop the connection: the end of `HANDSHAKE_TIME` or of `WITHHOLDING_TIME`, or never if neither applies.
     drop_at: Time,
 }
 
-/// A place for a connection. It stays taken after that has gone, until the last of its requests has been answered.
+/// One entry of a worker's table of connections. It stays taken after its connection has closed, until all of that
+/// connection's page requests have been answered.
 #[derive(Default)]
-struct Seat {
+struct ConnectionSlot {
     connection: Option<Connection>,
     unanswered: usize,
     taken: Option<Arc<()>>,
 }
 
-/// The port, as one seat's session sees it.
+/// Submits one session's page requests to the worker's port, with the index of its slot in each token.
 struct Submitter<'a> {
     port: &'a mut Port,
-    seat: usize,
+    slot: usize,
     unanswered: &'a mut usize,
 }
 
 impl Pages for Submitter<'_> {
     fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
-        let token = (self.seat as u64) << 48 | u64::from(tag.job) << 32 | u64::from(tag.at);
+        let token = (self.slot as u64) << 48 | u64::from(tag.job) << 32 | u64::from(tag.at);
         self.port.submit_queued(arrived, token, mapping, op).map(|()| *self.unanswered += 1)
     }
 }
@@ -64,26 +67,27 @@ fn unpack(token: u64) -> (usize, Tag) {
     ((token >> 48) as usize, Tag { job: (token >> 32) as u16, at: token as u32 })
 }
 
-/// Serves whatever arrives, until the task is over, or `arrivals` has closed and so have the connections.
+/// The worker thread's loop. It serves the connections that come through `accepted`, and returns once that channel has
+/// closed and the connections have ended or `CLOSING_TIME` has passed.
 pub fn work(
     port: &mut Port,
     control_page: &ControlPage,
     catalog: &Catalog,
-    crowds: &[AtomicUsize],
-    arrivals: &Receiver<Arrival>,
+    connection_counts: &[AtomicUsize],
+    accepted: &Receiver<Accepted>,
 ) {
-    let mut seats: [Seat; CONNECTIONS_MAX] = Default::default();
+    let mut slots: [ConnectionSlot; CONNECTIONS_MAX] = Default::default();
     let mut stop_at = Time::NEVER;
-    let mut placement = Placement::new(catalog, crowds);
+    let mut placement = Placement::new(catalog, connection_counts);
     for turn in 0_usize.. {
         let time = now();
         loop {
-            match arrivals.try_recv() {
+            match accepted.try_recv() {
                 Ok((socket, token)) => {
-                    let seat = seats.iter_mut().find(|seat| seat.taken.is_none()).expect("the server counts seats");
+                    let slot = slots.iter_mut().find(|slot| slot.taken.is_none()).expect("the server counts slots");
                     let (session, drop_at) = (Session::default(), time + HANDSHAKE_TIME);
-                    seat.connection = Some(Connection { socket, session, interest: None, readable: false, drop_at });
-                    seat.taken = Some(token);
+                    slot.connection = Some(Connection { socket, session, interest: None, readable: false, drop_at });
+                    slot.taken = Some(token);
                 }
                 Err(TryRecvError::Disconnected) => break stop_at = stop_at.min(time + CLOSING_TIME),
                 Err(TryRecvError::Empty) => break,
@@ -91,44 +95,50 @@ pub fn work(
         }
 
         let mut wake_at = stop_at;
-        // Each connection in turn gets the first pick of the port's free slots.
+        // The starting index rotates, so that each connection in turn gets the first pick of the port's free request
+        // slots.
         for index in (0..CONNECTIONS_MAX).map(|offset| (turn + offset) % CONNECTIONS_MAX) {
-            let Seat { connection: place, unanswered, taken } = &mut seats[index];
+            let ConnectionSlot { connection: place, unanswered, taken } = &mut slots[index];
             if let Some(connection) = place {
                 if stop_at != Time::NEVER {
                     connection.close();
                 }
-                let open = connection.turn(control_page, catalog, &mut Submitter { port, seat: index, unanswered });
+                let open = connection.turn(control_page, catalog, &mut Submitter { port, slot: index, unanswered });
                 if !open.unwrap_or(false) || connection.drop_at <= time {
                     *place = None;
                 } else {
                     wake_at = wake_at.min(connection.drop_at);
                 }
             }
-            taken.take_if(|_| place.is_none() && *unanswered == 0);
+            if place.is_none() && *unanswered == 0 {
+                *taken = None;
+            }
         }
-        if stop_at != Time::NEVER && (stop_at <= time || seats.iter().all(|seat| seat.taken.is_none())) {
-            for connection in seats.iter_mut().filter_map(|seat| seat.connection.as_mut()) {
+        if stop_at != Time::NEVER && (stop_at <= time || slots.iter().all(|slot| slot.taken.is_none())) {
+            for connection in slots.iter_mut().filter_map(|slot| slot.connection.as_mut()) {
                 connection.session.shut_down();
                 let _ = connection.socket.send(connection.session.output());
             }
             return;
         }
 
-        placement.follow(seats.iter().filter_map(|seat| seat.connection.as_ref()?.session.export()));
+        placement.follow(slots.iter().filter_map(|slot| slot.connection.as_ref()?.session.export()));
         port.poll(wake_at, |completion| {
             let (index, tag) = unpack(completion.token);
-            seats[index].unanswered -= 1;
-            // A task that is over fails all its commands at once, in the connection's next turn.
-            if let Some(connection) = &mut seats[index].connection
+            slots[index].unanswered -= 1;
+            // Errors that mean that the task has failed or ended are skipped here. `Connection::write` fails all of the
+            // connection's commands together in its next turn.
+            if let Some(connection) = &mut slots[index].connection
                 && !matches!(completion.result, Err(Error::Failed(_) | Error::Ended))
             {
                 connection.session.answer(tag, completion.result.as_ref().copied());
             }
         });
         for ready in port.take_ready() {
-            let seat = usize::try_from(ready.token).ok().and_then(|index| seats[index].connection.as_mut());
-            seat.into_iter().for_each(|connection| connection.readable |= ready.readable);
+            let slot = usize::try_from(ready.token).ok().and_then(|index| slots[index].connection.as_mut());
+            if let Some(connection) = slot {
+                connection.readable |= ready.readable;
+            }
         }
     }
 }
@@ -137,14 +147,14 @@ impl Connection {
     /// Starts to end the connection, because the server is stopping.
     fn close(&mut self) {
         self.session.close();
-        // Commands that wait in the socket get an answer too.
+        // Reading once more lets the commands that are still in the socket get an `ESHUTDOWN` reply.
         self.readable = true;
         if self.socket.send(&[]).is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
             self.session.drop_output();
         }
     }
 
-    /// Moves bytes both ways, and says whether the connection goes on.
+    /// Writes to the socket, reads from it and advances the session. Returns false once the connection should close.
     fn turn(&mut self, control_page: &ControlPage, catalog: &Catalog, pages: &mut Submitter<'_>) -> io::Result<bool> {
         self.write(control_page)?;
         if pages.port.waiting().is_some() {
@@ -152,7 +162,8 @@ impl Connection {
         }
         let room = self.session.room();
         if !room.is_empty() && std::mem::take(&mut self.readable) {
-            // The kernel reports a reset only after all the input, so an error is the input's end.
+            // The kernel reports a reset only after all earlier input has been read, so an error is treated as end of
+            // file.
             if let Some(bytes) = unless_blocked((&self.socket).read(room)).unwrap_or(Some(0)) {
                 self.session.received(now(), bytes);
             }
@@ -169,19 +180,21 @@ impl Connection {
         let interest = match (self.session.room().is_empty(), self.session.output().is_empty()) {
             (false, true) => Interest::Read,
             (false, false) if !withheld => Interest::ReadWrite,
-            // Input that cannot be taken, or room that cannot be used, would otherwise be reported without end.
+            // The input buffer is full or the output is withheld. A level-triggered interest would then wake the worker
+            // in a busy loop.
             _ => Interest::Changes,
         };
         if self.interest.replace(interest) != Some(interest) {
-            pages.port.watch(&self.socket, pages.seat as u64, interest)?;
+            pages.port.watch(&self.socket, pages.slot as u64, interest)?;
         }
         Ok(!self.session.is_over())
     }
 
-    /// Sends what the socket takes, and says whether any output has gone.
+    /// Sends as much output as the socket accepts, and returns whether any output was consumed.
     ///
-    /// Replies may have waited here since the port checked the control page, so it is checked again just before they leave.
-    /// A hold stops only acknowledgements: it may last for as long as the controller has no majority.
+    /// The task may have been held or failed since these replies were queued, so its control page is checked again just
+    /// before they are sent. A hold withholds only successful replies. Errors still go out, because a hold can last for
+    /// as long as the controller has no majority.
     fn write(&mut self, control_page: &ControlPage) -> io::Result<bool> {
         match control_page.state() {
             State::Open | State::Held(_) if self.session.output().is_empty() => return Ok(false),

@@ -117,7 +117,7 @@ fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Res
     if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
         return Err(refusal);
     }
-    let cost = domain::foresee_part(global, &part.name)?;
+    let cost = domain::what_if_part(global, &part.name)?;
     match cost.regions.first().or(cost.tasks.first()) {
         Some(first) => bail!("{refusal}; or add --force, though {} would not survive", first.name),
         None => Ok(()),

@@ -80,18 +80,22 @@ fn rack_of_all(session: &mut Session, global: &Global, parts: &[String]) -> anyh
 struct Forecast {
     /// The parts that were named, and then those of the hosts.
     parts: Vec<String>,
-    /// The rack that they are in. It is none if the hosts have parts of several, or of none.
+    /// The rack of those parts. It is `None` if they are in several racks, or in none.
     rack: Option<RackId>,
-    told: Description,
+    description: Description,
     outages: Vec<String>,
 }
 
-/// Who would die with one part.
-pub fn foresee_part(global: &Global, part: &str) -> anyhow::Result<Description> {
-    Ok(foresee(global, WhatIf { parts: vec![part.to_owned()], hosts: Vec::new(), tasks: Vec::new() })?.told)
+/// Returns who would die if `part` died now.
+pub fn what_if_part(global: &Global, part: &str) -> anyhow::Result<Description> {
+    Ok(make_forecast(global, WhatIf { parts: vec![part.to_owned()], hosts: Vec::new(), tasks: Vec::new() })?
+        .description)
 }
 
-fn foresee(global: &Global, WhatIf { mut parts, hosts: mut host_names, tasks }: WhatIf) -> anyhow::Result<Forecast> {
+fn make_forecast(
+    global: &Global,
+    WhatIf { mut parts, hosts: mut host_names, tasks }: WhatIf,
+) -> anyhow::Result<Forecast> {
     let mut session = Session::open(global)?;
     let fleet = session.status(false)?;
     host_names.extend(hosts::take_hosts(&session.config, &fleet, &mut parts));
@@ -103,34 +107,34 @@ fn foresee(global: &Global, WhatIf { mut parts, hosts: mut host_names, tasks }: 
         racks.entry(rack).or_default().extend_from_slice(&parts);
     }
     // No domain leaves its rack, so each rack answers for its own parts.
-    let mut told = Description::default();
+    let mut description = Description::default();
     for (rack, dying) in &racks {
         let crashing = if named_rack == Some(*rack) { &tasks[..] } else { &[] };
         let status = session.client.status(&[*rack], !crashing.is_empty())?;
-        told.append(session.client.what_if(*rack, seeds(global, &status, dying, crashing)?)?);
+        description.append(session.client.what_if(*rack, seeds(global, &status, dying, crashing)?)?);
     }
     parts.extend(hosted.iter().map(|part| part.name.clone()));
     let rack = racks.keys().next().copied().filter(|_| racks.len() == 1);
-    Ok(Forecast { outages: hosts::outages(&fleet, &parts), parts, rack, told })
+    Ok(Forecast { outages: hosts::outages(&fleet, &parts), parts, rack, description })
 }
 
 pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
-    let Forecast { parts, rack, told, outages } = foresee(global, args)?;
+    let Forecast { parts, rack, description, outages } = make_forecast(global, args)?;
     let names = |casualties: &[Casualty]| casualties.iter().map(|it| it.name.clone()).collect::<Vec<_>>();
     let value = json!({
-        "parts": parts, "rack": rack, "tasks": names(&told.tasks), "regions": names(&told.regions),
-        "hurt": names(&told.hurt), "private": names(&told.private), "unavailable": names(&told.unavailable),
-        "outages": outages, "details": told,
+        "parts": parts, "rack": rack, "tasks": names(&description.tasks), "regions": names(&description.regions),
+        "hurt": names(&description.hurt), "private": names(&description.private), "unavailable": names(&description.unavailable),
+        "outages": outages, "details": description,
     });
-    global.print(&value, || sections([forecast(&told), outages.join("\n")]))
+    global.print(&value, || sections([forecast(&description), outages.join("\n")]))
 }
 
-fn forecast(told: &Description) -> String {
-    let Description { tasks, regions, private, unavailable, .. } = told;
+fn forecast(description: &Description) -> String {
+    let Description { tasks, regions, private, unavailable, .. } = description;
     let rows = |header: &str, casualties: &[Casualty]| {
         table(&format!("{header},TENANT,CAUSE"), casualties.iter().cloned().map(|it| [it.name, it.tenant, it.cause]))
     };
-    let hurt = [&told.hurt_but_available()[..], private].concat();
+    let hurt = [&description.hurt_but_available()[..], private].concat();
     let (failing, breaking, hurting) = (tasks.len(), regions.len(), hurt.len());
     let mut totals = format!(
         "tasks that would fail: {failing}; regions that would break: {breaking}; that would lose a copy: {hurting}"

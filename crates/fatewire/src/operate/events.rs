@@ -7,7 +7,7 @@ use fatewire_control_state::query::{Answer, Event, Query};
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-/// Names that one line spells out. JSON has them all.
+/// The most names that one line of text lists. The JSON output lists them all.
 const NAMES_MAX: usize = 8;
 
 /// Show recent declarations, notices, rejoins and rebuilds, one a line
@@ -27,7 +27,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut events = Vec::new();
     for answer in session.ask_all(&Query::Events { after: 0 })? {
         let Answer::Events(more) = answer else { continue };
-        seen.extend(more.last().map(|event| (event.rack, event.seq)));
+        if let Some(last) = more.last() {
+            seen.insert(last.rack, last.seq);
+        }
         events.extend(more);
     }
     loop {
@@ -39,7 +41,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Orders several racks' events by time. Each rack's keep their own order, even if a clock was set back.
+/// Merges several racks' events by time. The events of one rack keep their order, even if its clock was set back.
 fn interleave(events: Vec<Event>) -> Vec<Event> {
     let mut latest = BTreeMap::new();
     let stamp = |event: Event| {

@@ -17,7 +17,7 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-/// Far more than the largest class table needs.
+/// The size limit of a specification file. It is far more than the largest valid one needs.
 const FILE_BYTES_MAX: u64 = 1 << 20;
 
 /// Check, install and inspect the specification of who dies together
@@ -74,14 +74,15 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The file's specification, or `None` once its mistakes have been shown.
+/// Reads and parses a specification. If it has mistakes, this prints them and returns `None`.
 fn load(global: &Global, path: &Path) -> anyhow::Result<Option<Spec>> {
     let mut text = String::new();
     let read = std::fs::File::open(path).and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_string(&mut text));
     if read.with_context(|| format!("cannot read {path:?}"))? as u64 > FILE_BYTES_MAX {
         bail!("{path:?} is over 1 MiB, which no specification is; check the file's name");
     }
-    // Applying it would drop every class but the built-in ones, which is more often a failed copy than a wish.
+    // Applying an empty file would drop every class but the built-in ones. That is more likely a failed copy than
+    // intended, so it is refused.
     if text.trim().is_empty() {
         bail!("{path:?} is empty; for the built-in classes alone, write `version = 1`");
     }
@@ -95,7 +96,7 @@ fn load(global: &Global, path: &Path) -> anyhow::Result<Option<Spec>> {
     global.print(&value, String::new).map(|()| None)
 }
 
-/// Every rack is asked before any is changed, so that a refusal leaves the fleet on one specification.
+/// Installs `spec` in every rack. All racks get a dry run first, so that a refusal by one changes none of them.
 fn apply(global: &Global, spec: &Spec, dry_run: bool) -> anyhow::Result<()> {
     let mut session = Session::open(global)?;
     let racks = session.racks.clone();
@@ -131,7 +132,8 @@ fn class_table(spec: &Spec) -> String {
     table(&format!("CLASS,{}", keys.collect::<Vec<_>>().join(",")), spec.classes.iter().map(row))
 }
 
-/// What the switch matches for a task and a region of this class, and what it then does.
+/// Describes the rules that a class compiles to, as pairs of a match and an action, for a task and a region that both
+/// have that class.
 fn match_actions(class: &Class) -> Vec<(String, &'static str)> {
     let rule = compile::shared(class, class, false);
     let bits = [(Edge::MAPPED, "mapped"), (Edge::READ, "read"), (Edge::WROTE, "wrote")];
@@ -163,7 +165,7 @@ fn rules(global: &Global) -> anyhow::Result<()> {
     global.print(&json!({ "racks": racks.iter().map(entry).collect::<Vec<_>>() }), || show_rules(&racks))
 }
 
-/// Racks that have the same specification share its tables of classes and rules.
+/// Formats the output of `fate rules`. Consecutive racks with the same specification are shown in one table.
 fn show_rules(racks: &[Rules]) -> String {
     let mut text = Vec::new();
     for same in racks.chunk_by(|a, b| a.spec == b.spec) {

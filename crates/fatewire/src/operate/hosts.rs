@@ -7,13 +7,13 @@ use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Takes the hosts out of a list of names. A name that both a part and a host have means the part.
+/// Removes the host names from `names`, and returns them. A name that both a part and a host have means the part.
 pub fn take_hosts(config: &Config, status: &Status, names: &mut Vec<String>) -> Vec<String> {
     let is_part = |name: &str| config.part(name).is_ok() || status.parts.iter().any(|part| part.name == name);
     names.extract_if(.., |name| !is_part(name) && status.parts.iter().any(|part| part.host == *name)).collect()
 }
 
-/// The parts of these hosts that can still die.
+/// Returns the parts on these hosts that have joined and are not dead already.
 pub fn parts_on<'s>(status: &'s Status, hosts: &[String]) -> anyhow::Result<Vec<&'s PartStatus>> {
     let mut parts = Vec::new();
     for host in hosts {
@@ -39,7 +39,8 @@ pub fn by_rack(parts: &[&PartStatus]) -> BTreeMap<RackId, Vec<String>> {
     racks
 }
 
-/// A sentence for each service that would stop until one of the `dying` parts is back.
+/// Returns a sentence for each outage that losing the `dying` parts would cause: a lost controller majority, or a rack
+/// without a switch.
 pub fn outages(status: &Status, dying: &[String]) -> Vec<String> {
     let dies = |part: &&PartStatus| dying.contains(&part.name);
     let stays = |part: &&PartStatus| part.state == PartHealth::Live && !dies(part);

@@ -54,7 +54,7 @@ impl Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
-    if !background::is_behind() && class_restarts(global, &args.task)? {
+    if !background::is_background_process() && class_restarts(global, &args.task)? {
         return start_service(global, &args);
     }
     background::detach(|caller| {
@@ -72,7 +72,7 @@ fn class_restarts(global: &Global, task: &TaskArgs) -> anyhow::Result<bool> {
     Ok(class.is_some_and(|class| class.mitigation.restart))
 }
 
-/// Has a processor blade of this host keep the mount, and start it again when it fails.
+/// Starts the mount as a service, so that a processor blade of this host restarts it when it fails.
 fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     let Ok(placed) = crate::tasks::detach::launch(global, &args.options(global))? else { return Ok(ExitCode::FAILURE) };
     let device = |path: PathBuf| fatewire_sys::mount::device_number(path).ok();
@@ -85,7 +85,7 @@ fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     args.announce(global, &placed.name).map(|()| ExitCode::SUCCESS)
 }
 
-/// Makes one attempt of a mount that runs as a service.
+/// The entry point of the process that a processor blade launches for each start of a mount that is a service.
 pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> anyhow::Result<()> {
     let args = Args { task: TaskArgs { name: Some(name), on: Some(processor), ..args.task }, ..args };
     keep(global, &args, true, |task| {
@@ -96,7 +96,8 @@ pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> 
     })
 }
 
-/// Keeps the file system until the task ends. `ready` is called once programs can use it.
+/// Opens the task, and serves the file system until the task ends. `ready` is called once programs can use the file
+/// system.
 fn keep(
     global: &Global,
     args: &Args,
@@ -138,8 +139,11 @@ fn serve(
         }
         match events.next(Some(LOOK_INTERVAL)) {
             Some(Event::Stop) => {
-                // Without a controller majority, it must still write what it has cached.
-                let _ = is_service.then(|| task.set_mounted(false));
+                // The error is ignored, because the file system must be flushed and unmounted even if the controller
+                // has no majority.
+                if is_service {
+                    let _ = task.set_mounted(false);
+                }
                 break;
             }
             Some(Event::Failed(_) | Event::Ended) => return Ok(mounted.place().fail()?),

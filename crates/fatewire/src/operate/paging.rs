@@ -1,4 +1,4 @@
-//! How a task's paging is put to people, in `status`, in `top` and at the end of `run`.
+//! Formats a task's paging statistics for `status`, `top` and `run --summary`.
 
 use super::table::{cell, table};
 use crate::units::show_size;
@@ -16,7 +16,7 @@ pub fn cap(task: &TaskStatus) -> String {
     show_size(task.local_limit_bytes) + &budget.unwrap_or_default()
 }
 
-/// What is local and why, largest first.
+/// Lists a task's local memory by the reason why it is local, largest first.
 pub fn reasons(local: &LocalMemory) -> String {
     let mut reasons: Vec<_> = local.by_reason().into_iter().filter(|(_, bytes)| *bytes > 0).collect();
     reasons.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
@@ -31,7 +31,7 @@ pub fn by_stall(tasks: &[TaskStatus]) -> Vec<&TaskStatus> {
     paged
 }
 
-/// The table of `status`.
+/// Formats the table of paged tasks that `status` shows.
 pub fn paging_table(tasks: Vec<&&TaskStatus>) -> String {
     let row = |task: &&TaskStatus| {
         let [faults, remote_faults] = [task.faults, task.remote_faults].map(|count| count.to_string());

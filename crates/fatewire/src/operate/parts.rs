@@ -54,7 +54,8 @@ pub struct DeclareDead {
     part: String,
 }
 
-/// Waits for as long as `look` lacks something, and fails once that has stayed the same for a minute.
+/// Polls `look` until it returns `None`. Until then `look` describes what is still missing, and the wait fails if that
+/// description stays the same for a minute.
 pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Lack>) -> anyhow::Result<()> {
     let mut last = (Instant::now(), None);
     let progress = || {
@@ -74,7 +75,8 @@ pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Lack>) -> anyhow::Re
     ready::wait(Duration::MAX, progress).map(drop)
 }
 
-/// Waits on a rack's status. The order has been committed, so a controller election is only one more thing to wait for.
+/// Polls a rack's status until `lack` finds nothing missing. The command has already been committed, so a failure to
+/// get the status, as during an election, only prolongs the wait.
 fn wait_on(
     session: &mut Session,
     rack: RackId,
@@ -95,7 +97,7 @@ fn racks_of(session: &mut Session, part: &str) -> anyhow::Result<Vec<RackId>> {
     }
 }
 
-/// What a drained part still holds.
+/// Describes the data or role that a draining part still has, or returns `None` once it has none.
 fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Lack> {
     let part = find_part(status, name)?;
     let copied: u64 = status.racks.iter().map(|rack| rack.copied_bytes).sum();

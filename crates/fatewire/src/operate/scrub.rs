@@ -80,7 +80,8 @@ fn owners(status: &Status) -> BTreeMap<GroupId, String> {
     groups.collect()
 }
 
-/// A scrub takes as long as the data needs, so the wait ends only if the switch stops serving.
+/// Waits for the switch's scrub results. There is no timeout, since a scrub's time grows with the data, but the wait
+/// fails if the switch stops serving.
 fn results(session: &mut Session, rack: RackId, mut link: Connection) -> anyhow::Result<Vec<Scrubbed>> {
     let start = Instant::now();
     loop {

@@ -12,13 +12,14 @@ use fatewire_control_state::status::{
 use fatewire_net::now;
 use std::time::Duration;
 
-/// How long the controller and the switches have to answer. With the processor blades' share, it stays under a second.
+/// The timeout for the controller and the switches. Together with `PROCESSOR_PATIENCE` it keeps `status` under a
+/// second.
 const CONTROLLER_PATIENCE: Duration = Duration::from_millis(630);
-/// How long processor blades have to tell of their tasks. They also get the time that the controller did not need.
+/// The timeout for processor blades to report their tasks' usage. Time that the controller did not use is added to it.
 const PROCESSOR_PATIENCE: Duration = Duration::from_millis(170);
-/// Rows of one table without `--all`.
+/// The most rows that one table shows without `--all`.
 const ROWS_MAX: usize = 64;
-/// Tasks that have ended, without `--all`.
+/// The most ended tasks that are shown without `--all`.
 const ENDED_MAX: usize = 10;
 
 /// Show parts, tasks, regions and volumes, and their health

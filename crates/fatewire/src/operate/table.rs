@@ -1,4 +1,4 @@
-//! Columns for people.
+//! Formats the text tables that commands print.
 
 use std::io::Write;
 

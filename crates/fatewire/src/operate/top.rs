@@ -12,7 +12,7 @@ use std::io::{IsTerminal, Write};
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
-/// Each listing asks every processor blade, so they come no faster than this.
+/// The shortest `--interval`. It has a minimum because each listing queries every processor blade.
 const INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The terminal's codes to go to the top left, to erase the rest of a line, and to erase the rest of the screen.
 const HOME: &str = "\x1b[H";
@@ -102,7 +102,8 @@ pub fn run(global: &Global, Args { interval, count, follow }: Args) -> anyhow::R
                 let listing = std::mem::replace(&mut counts, Counts::of(&status)).listing(&status);
                 if is_live { draw(&show(&listing))? } else { global.print(&listing, || show(&listing))? }
             }
-            // Whoever watches a rack wants to go on watching through its trouble.
+            // On a terminal an error is shown and `top` keeps running, since users watch it most when a rack is in
+            // trouble.
             Err(error) if is_live => draw(&format!("{error:#}"))?,
             Err(error) => return Err(error),
         }

@@ -41,7 +41,7 @@ fn local(text: &str) -> Result<Cap, String> {
     }
 }
 
-/// The sign is required, since a bare 0.5 could mean either half or half a percent.
+/// Parses `--stall`. The percent sign is required, since a bare 0.5 could mean either half or half a percent.
 fn stall(text: &str) -> Result<Share, String> {
     match text.strip_suffix('%').and_then(|number| number.trim().parse().ok()) {
         Some(percent @ STALL_MIN..=STALL_MAX) => Ok(Share::of(percent / 100.0)),

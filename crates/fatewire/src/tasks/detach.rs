@@ -2,7 +2,7 @@
 
 mod reaper;
 
-use super::Survey;
+use super::ClusterSnapshot;
 use super::logs::HostLog;
 use crate::cli::{self, Global};
 use anyhow::{Context, bail, ensure};
@@ -43,15 +43,16 @@ pub fn launch(global: &Global, options: &Options) -> anyhow::Result<Result<Place
     let config = global.config()?;
     let Placed { service, name, processor } = fatewire_client::detach(&config, options, launch)?;
 
-    let survey = Survey::take(&Global { rack: Some(config.part(&processor)?.rack), ..global.clone() }, false)?;
-    let (mut link, start) = (survey.dial(&processor)?, Instant::now());
+    let snapshot =
+        ClusterSnapshot::take(&Global { rack: Some(config.part(&processor)?.rack), ..global.clone() }, false)?;
+    let (mut link, start) = (snapshot.dial(&processor)?, Instant::now());
     loop {
         match link.ask(&Question::Progress(service))? {
             Answer::Progress(Progress::Starting) => std::thread::sleep(START_POLL),
             Answer::Progress(Progress::Unstarted(status)) => {
-                let parts = survey.status.parts.iter().filter(|part| part.name == processor).collect();
+                let parts = snapshot.status.parts.iter().filter(|part| part.name == processor).collect();
                 let range = LogRange { tenant: config.tenant(global.tenant.as_deref())?.0, name, from: 0 };
-                let output = HostLog::new(&survey, parts, range).next(service)?;
+                let output = HostLog::new(&snapshot, parts, range).next(service)?;
                 std::io::stderr()
                     .write_all(&output.with_context(|| format!("it could not start; see {processor}'s log"))?)?;
                 return Ok(Err(u8::try_from(status).unwrap_or(cli::CANNOT_START)));

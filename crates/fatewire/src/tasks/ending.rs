@@ -1,4 +1,5 @@
-//! Having the rack record how a program ended. Until it has, the task can still fail and taint what it wrote.
+//! Reports the end of `run`'s program to the rack, and waits until the controller has committed it. Until then the task
+//! can still fail, and taint what it wrote.
 
 use crate::cli::{self, Global};
 use anyhow::bail;
@@ -10,13 +11,14 @@ use std::time::{Duration, Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// The longest wait for the declaration of a failure that is certain already.
+/// How long `run` waits for the failure notice of a task whose program is already known to have failed.
 const NOTICE_WAIT: Duration = Duration::from_secs(3);
 
 /// Ends `task` as its program ended, and returns the end that the rack has recorded.
 ///
-/// It waits, and says why, for as long as the processor blade keeps trying. Without that blade it asks the controller,
-/// and fails if that too says nothing within the deadline of a request.
+/// While the processor blade answers but cannot commit the end, this retries without limit and says why on stderr. If
+/// the blade is gone, this asks the controller what it recorded, and fails if it has no answer within the request
+/// deadline.
 pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<Ending> {
     let status = match &ending {
         Ending::Fate(_) => return Ok(ending),
@@ -35,7 +37,8 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
                 cli::complain(&format!("task {name} failed: {}", await_notice(task).unwrap_or(cause)));
                 return Ok(ending);
             }
-            // It was in a domain, whatever its program made of its last moments.
+            // The task was declared failed with a domain before its end was committed. That overrides the program's own
+            // exit status.
             Err(Error::Failed(cause)) => return Ok(Ending::Fate(cause)),
             Err(obstacle) => obstacle,
         };
@@ -72,7 +75,8 @@ fn await_notice(task: &Task) -> Option<String> {
     }
 }
 
-/// What the controller has committed of a task that is over. Even a replica without a majority knows that for good.
+/// Returns the task's status if the controller has committed its end or failure. A committed end never changes, so even
+/// a replica without a majority can be believed.
 fn recorded_end(global: &Global, task: &Task) -> Option<TaskStatus> {
     let config = global.config().ok()?;
     let (_, credentials) = config.tenant(global.tenant.as_deref()).ok()?;

@@ -1,6 +1,6 @@
 //! `fatewire logs`.
 
-use super::{Processor, Survey};
+use super::{ClusterSnapshot, Processor};
 use crate::cli::{self, Global};
 use anyhow::{bail, ensure};
 use fatewire_control_state::status::{PartHealth, PartStatus};
@@ -31,10 +31,10 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let survey = Survey::take(global, true)?;
-    let target = survey.find(global, &args.name)?;
+    let snapshot = ClusterSnapshot::take(global, true)?;
+    let target = snapshot.find(global, &args.name)?;
     let processors =
-        || survey.status.parts.iter().filter(|it| it.kind == PartKind::Processor && it.rack == target.rack);
+        || snapshot.status.parts.iter().filter(|it| it.kind == PartKind::Processor && it.rack == target.rack);
     let latest = processors().find(|part| target.task.as_ref().is_some_and(|task| task.processor == part.name));
     let mut hosts = BTreeMap::<_, Vec<_>>::new();
     for part in processors().filter(|part| part.state == PartHealth::Live) {
@@ -42,7 +42,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
     ensure!(!hosts.is_empty(), "rack {} has no live processor blade to read the log; start one", target.rack);
     let range = LogRange { tenant: target.tenant, name: args.name.clone(), from: 0 };
-    let mut logs: Vec<_> = hosts.into_values().map(|parts| HostLog::new(&survey, parts, range.clone())).collect();
+    let mut logs: Vec<_> = hosts.into_values().map(|parts| HostLog::new(&snapshot, parts, range.clone())).collect();
 
     let newest = logs.iter_mut().filter_map(|log| log.service().inspect_err(complain).ok()?).max();
     let Some(newest) = newest else {
@@ -73,20 +73,20 @@ fn show(global: &Global, bytes: &[u8]) -> anyhow::Result<()> {
     Ok(stdout.write_all(bytes).and_then(|()| stdout.flush())?)
 }
 
-/// One host's share of a log, through whichever of its processor blades answers.
+/// Reads the part of a service's log that one host stores, through whichever of that host's processor blades answers.
 pub(super) struct HostLog<'a> {
-    survey: &'a Survey,
+    snapshot: &'a ClusterSnapshot,
     untried: Vec<&'a PartStatus>,
     link: Option<Processor>,
     range: LogRange,
 }
 
 impl<'a> HostLog<'a> {
-    pub fn new(survey: &'a Survey, processors: Vec<&'a PartStatus>, range: LogRange) -> Self {
-        Self { survey, untried: processors, link: None, range }
+    pub fn new(snapshot: &'a ClusterSnapshot, processors: Vec<&'a PartStatus>, range: LogRange) -> Self {
+        Self { snapshot, untried: processors, link: None, range }
     }
 
-    /// The latest service of that name to have run on the host.
+    /// Returns the id of the latest service with the wanted name that has run on this host.
     fn service(&mut self) -> anyhow::Result<Option<ServiceId>> {
         Ok(self.fetch()?.map(|output| output.service))
     }
@@ -104,7 +104,7 @@ impl<'a> HostLog<'a> {
         loop {
             if self.link.is_none() {
                 self.link =
-                    self.untried.pop().map(|part| Processor::dial(&self.survey.credentials, part)).transpose()?;
+                    self.untried.pop().map(|part| Processor::dial(&self.snapshot.credentials, part)).transpose()?;
             }
             let Some(link) = &mut self.link else { return Ok(None) };
             match link.ask(&Question::Log(self.range.clone())) {

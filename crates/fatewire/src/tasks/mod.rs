@@ -1,4 +1,5 @@
-//! Commands about tasks that run by themselves: `run --detach`, `logs`, `resize` and `stop`.
+//! Commands and helpers for individual tasks: `run --detach`, `logs`, `resize` and `stop`, and `run`'s cap, summary and
+//! exit.
 
 pub mod cap;
 pub mod detach;
@@ -18,7 +19,7 @@ use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};
 use std::time::{Duration, Instant};
 
-/// How long a processor blade may take over a question that waits for nothing.
+/// The timeout for a question that a processor blade can answer immediately.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const LOOKUP_RETRY: Duration = Duration::from_millis(50);
 
@@ -34,7 +35,7 @@ impl Processor {
         Ok(Self { name: part.name.clone(), link: Connection::open(credentials, &endpoint)? })
     }
 
-    /// Asks something that takes no time.
+    /// Asks a question that the processor blade can answer immediately.
     pub fn ask(&mut self, question: &Question) -> anyhow::Result<Answer> {
         self.ask_and_wait(question, Duration::ZERO)
     }
@@ -48,8 +49,8 @@ impl Processor {
     }
 }
 
-/// What the caller may see of the cluster.
-struct Survey {
+/// The cluster's status as the caller may see it, with the credentials to ask further questions.
+struct ClusterSnapshot {
     config: Config,
     credentials: Credentials,
     client: Client,
@@ -64,7 +65,7 @@ struct Target {
     task: Option<TaskStatus>,
 }
 
-impl Survey {
+impl ClusterSnapshot {
     fn take(global: &Global, tasks: bool) -> anyhow::Result<Self> {
         let config = global.config()?;
         let credentials = config.caller(global.tenant.as_deref())?;
@@ -74,19 +75,19 @@ impl Survey {
         Ok(Self { config, credentials, client, status })
     }
 
-    /// Takes a survey and looks `name` up in it.
+    /// Fetches the cluster's status, and finds the task called `name` in it.
     ///
     /// Replicas that are still catching up list no tasks, so only a status that a majority confirms shows that there is
     /// no such task. This asks again until the command deadline, and then fails with the reason.
     fn locate(global: &Global, name: &str) -> anyhow::Result<(Self, Target)> {
         let start = Instant::now();
         loop {
-            let survey = Self::take(global, true)?;
-            let target = survey.find(global, name)?;
-            let stale = survey.status.racks.iter().find_map(|rack| rack.stale.as_ref());
+            let snapshot = Self::take(global, true)?;
+            let target = snapshot.find(global, name)?;
+            let stale = snapshot.status.racks.iter().find_map(|rack| rack.stale.as_ref());
             match stale.filter(|_| target.task.is_none()) {
-                None => return Ok((survey, target)),
-                Some(why) if start.elapsed() > survey.config.timing.command_deadline() => {
+                None => return Ok((snapshot, target)),
+                Some(why) if start.elapsed() > snapshot.config.timing.command_deadline() => {
                     bail!("cannot look up a task named {name:?}: {why}")
                 }
                 Some(_) => std::thread::sleep(LOOKUP_RETRY),
@@ -94,7 +95,8 @@ impl Survey {
         }
     }
 
-    /// A running task goes before one that has ended. Several that run under one name are the caller's to tell apart.
+    /// Finds the task called `name`, and prefers a running one to one that has ended. If several are running, this
+    /// fails and asks for `--tenant` or `--rack`.
     fn find(&self, global: &Global, name: &str) -> anyhow::Result<Target> {
         let named = || self.status.tasks.iter().filter(|task| task.name == name);
         let running: Vec<_> = named().filter(|task| task.state == TaskHealth::Running).collect();

@@ -1,6 +1,6 @@
 //! `fatewire resize`.
 
-use super::Survey;
+use super::ClusterSnapshot;
 use super::cap::CapArgs;
 use crate::cli::Global;
 use crate::operate::paging::percent;
@@ -28,15 +28,15 @@ pub struct Args {
 
 pub fn run(global: &Global, Args { name, cap }: Args) -> anyhow::Result<()> {
     let cap = cap.cap()?;
-    let (survey, target) = Survey::locate(global, &name)?;
+    let (snapshot, target) = ClusterSnapshot::locate(global, &name)?;
     let task = match target.task {
         Some(task) if task.state == TaskHealth::Running => task,
         Some(_) => bail!("{name} has ended, and only a running task can be resized"),
         None => bail!("there is no task named {name:?}; `fatewire status` lists them"),
     };
     // One earlier change may be ahead of this one.
-    let patience = survey.config.timing.command_deadline() * 2;
-    survey.dial(&task.processor)?.ask_and_wait(&Question::Resize(task.id, cap), patience)?;
+    let patience = snapshot.config.timing.command_deadline() * 2;
+    snapshot.dial(&task.processor)?.ask_and_wait(&Question::Resize(task.id, cap), patience)?;
     let (bytes, budget, text) = match cap {
         Cap::Fixed(bytes) => (Some(bytes), None, format!("{name} may have {} of local memory", show_size(bytes))),
         Cap::Auto(budget) => {

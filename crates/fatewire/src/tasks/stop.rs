@@ -1,6 +1,6 @@
 //! `fatewire stop`.
 
-use super::Survey;
+use super::ClusterSnapshot;
 use crate::cli::Global;
 use anyhow::bail;
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
@@ -43,21 +43,21 @@ fn timeout(text: &str) -> Result<Duration, String> {
 }
 
 pub fn run(global: &Global, Args { name, limit }: Args) -> anyhow::Result<()> {
-    let (mut survey, mut target) = Survey::locate(global, &name)?;
+    let (mut snapshot, mut target) = ClusterSnapshot::locate(global, &name)?;
     let was_running = target.task.as_ref().is_some_and(|task| task.state == TaskHealth::Running);
     let removal = Command::RemoveService { tenant: target.tenant.clone(), name: name.clone() };
-    let detached = match survey.client.propose(target.rack, removal) {
+    let detached = match snapshot.client.propose(target.rack, removal) {
         Ok(_) => true,
         Err(Refusal::Invalid(_)) => false,
         Err(refusal) => return Err(refusal.into()),
     };
     if detached {
         // It may have been started again meanwhile.
-        (survey, target) = Survey::locate(global, &name)?;
+        (snapshot, target) = ClusterSnapshot::locate(global, &name)?;
     }
     let (killed, text) = match &target.task {
         Some(task) if task.state == TaskHealth::Running => {
-            (stop(global, &survey, task, limit.timeout)?, format!("stopped {name}"))
+            (stop(global, &snapshot, task, limit.timeout)?, format!("stopped {name}"))
         }
         Some(task) if detached && was_running => (task.cause.clone(), format!("stopped {name}")),
         _ if detached => (None, format!("stopped {name}")),
@@ -77,20 +77,20 @@ pub fn run(global: &Global, Args { name, limit }: Args) -> anyhow::Result<()> {
 /// Waits for a running task to stop, and returns the cause if it did not end by itself.
 fn stop(
     global: &Global,
-    survey: &Survey,
+    snapshot: &ClusterSnapshot,
     task: &TaskStatus,
     timeout: Option<Duration>,
 ) -> anyhow::Result<Option<String>> {
-    let mut processor = survey.dial(&task.processor)?;
+    let mut processor = snapshot.dial(&task.processor)?;
     let mut answer = processor.ask(&Question::Stop(task.id, timeout))?;
     while let Answer::Stopping(left) = answer {
-        let longest = left + END_WAIT + survey.config.timing.command_deadline();
+        let longest = left + END_WAIT + snapshot.config.timing.command_deadline();
         answer = processor.ask_and_wait(&Question::AwaitStop(task.id), longest)?;
     }
     if let Answer::Killed(cause) = answer {
         return Ok(Some(cause));
     }
     // A task that ended before it was asked about is known only to the controller.
-    let tasks = Survey::take(global, true)?.status.tasks;
+    let tasks = ClusterSnapshot::take(global, true)?.status.tasks;
     Ok(tasks.into_iter().find(|it| (it.rack, it.id) == (task.rack, task.id)).and_then(|it| it.cause))
 }

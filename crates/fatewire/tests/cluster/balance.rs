@@ -13,7 +13,7 @@ fn load(cluster: &Cluster) -> Background {
 #[test]
 fn two_busy_tenants_are_parted_from_one_pipeline_and_its_blades_with_every_read_right() {
     let cluster = Cluster::up_with(&["--pipelines", "2", "--busy-rate", "10"]);
-    // Regions take the pipelines in turn, so the first and the third meet.
+    // Regions are assigned to the two pipelines in turn, so the first and the third region share one.
     let first = load(&cluster);
     cluster.ok(&["bench", "pages", "--size=1MiB", "--clients=1", "--warm-up=0", "--seconds=1ms"]);
     let loads = [first, load(&cluster)];

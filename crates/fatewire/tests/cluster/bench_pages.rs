@@ -58,7 +58,7 @@ fn stay_fresh_through_deaths(links: &str) {
         cluster.kill(&part);
         cluster.wait_part(&part, PartHealth::Dead);
     }
-    // A second load shows that the rack serves again, and gives the first time to be measured.
+    // A second run shows that the rack serves again, and gives the first run time to complete some measured operations.
     assert_clean(&cluster.json(&[&SMALL, &["--seconds", "1"][..]].concat()));
     crate::harness::signal(bench.pid(), rustix::process::Signal::INT);
     assert_clean(&serde_json::from_str(&bench.finish().ok()).unwrap());

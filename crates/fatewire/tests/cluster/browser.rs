@@ -6,14 +6,16 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdout, Stdio};
 
-/// The sandbox refuses root, as whom the tests may run. No name resolves, so the browser reaches only the cluster.
+/// The command that starts Chromium. Its sandbox is off because it refuses to run as root. Name resolution is disabled,
+/// so the browser can reach only the cluster.
 const LAUNCH: &str = "exec chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage --no-first-run \
     --no-proxy-server --disable-background-networking --disable-component-update --window-size=1440,1200 \
     --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' --user-data-dir=browser --remote-debugging-pipe \
     3<&0 4>&1 >/dev/null 2>&1";
 
-/// Brings an element into view and returns its middle. From then on, `missed` says whether the mouse was pressed or
-/// released anywhere else. That goes by the selector, so an element that was replaced in between does not count as missed.
+/// JavaScript that scrolls an element into view and returns its centre. From then on, `missed` records whether the
+/// mouse was pressed or released outside it. The check uses the selector, so a redraw that replaces the element does
+/// not count as a miss.
 const AIM: &str = "selector => {
     const target = document.querySelector(selector);
     target.scrollIntoView({ block: 'center' });
@@ -50,7 +52,9 @@ impl Browser {
     fn call(&mut self, method: &str, params: Value) -> Value {
         self.serial += 1;
         let mut request = json!({ "id": self.serial, "method": method, "params": params });
-        self.tab.iter().for_each(|tab| request["sessionId"] = tab.clone());
+        for tab in self.tab.iter() {
+            request["sessionId"] = tab.clone();
+        }
         let sent = write!(self.child.stdin.as_ref().unwrap(), "{request}\0");
         loop {
             let mut bytes = Vec::new();
@@ -113,7 +117,7 @@ impl Browser {
         self.click_slowly(selector, |_| ());
     }
 
-    /// The same, and runs `meanwhile` while the button is down.
+    /// Like `click`, but runs `meanwhile` while the mouse button is down.
     ///
     /// The page is live, so the element may move from under the mouse. Such a click is swallowed, and made again.
     #[track_caller]

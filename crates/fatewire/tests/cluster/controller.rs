@@ -1,4 +1,5 @@
-//! The controller's replicas die, pause, forget and come back, under tenants that check what they read.
+//! Controller replicas are killed, paused, given stale disks and restarted, while tenants check everything that they
+//! read.
 
 use crate::harness::{Cluster, PATIENCE, wait_for, wait_until};
 use fatewire_client::{Event, Options, Task};
@@ -74,7 +75,7 @@ fn client(cluster: &Cluster) -> Client {
     Client::new(&config, &config.authority().unwrap().operator()).unwrap()
 }
 
-/// A replica's share in the first rack's group, if it answers.
+/// Returns a replica's report on the first rack's Raft group, or `None` if it does not answer.
 fn report(cluster: &Cluster, replica: &str) -> Option<RackReport> {
     client(cluster).reports().remove(replica)?.ok()?.racks.into_iter().next()
 }
@@ -139,7 +140,7 @@ fn lose_the_leader(step: Step, for_good: bool) {
 
     match step {
         Step::BeforeTheDeath => lose(),
-        // A frozen leader takes the proposal and cannot commit it, which keeps the hold in place.
+        // A paused leader receives the declaration but cannot commit it, so the switch keeps the domain held.
         Step::BetweenHoldAndNotice => cluster.pause(&leader),
         Step::AfterTheNotice => {}
     }
@@ -239,7 +240,8 @@ fn no_switch_takes_over_without_a_majority() {
     tenant.carries_on();
 }
 
-/// Two replicas commit a region, and one of them forgets it. With the third, that one must not form a majority.
+/// Two replicas commit a region, and then one of them loses that entry. That replica must not form a majority with the
+/// third, which never had the entry.
 fn forget(old_copy: bool) {
     let cluster = Cluster::up();
     let [keeper, forgetful, absent] = three(&cluster);
@@ -290,7 +292,9 @@ fn in_a_cold_start_the_best_log_wins_over_two_old_ones() {
     create(&cluster, "latest");
     cluster.kill_all(&names[..2]);
     tenant.carries_on();
-    copies.into_iter().for_each(|(log, copy)| std::fs::write(log, copy).unwrap());
+    for (log, copy) in copies {
+        std::fs::write(log, copy).unwrap();
+    }
     cluster.ok(&["start", &names[1], &names[2], "--no-wait"]);
     cluster.run(&["region", "create", "latest", "--size", "2MiB"]).refused(NO_MAJORITY);
     cluster.ok(&["up", "--detach"]);
@@ -348,7 +352,7 @@ fn a_damaged_log_stops_its_replica_and_replace_brings_it_back() {
 /// Copies of two replicas' disks, which hold all that has been committed so far.
 fn back_up_followers(cluster: &Cluster) -> Vec<(String, Vec<u8>)> {
     let [leader, second, third] = three(cluster);
-    // Two commits on, a replica that has applied the last one has flushed what came before them.
+    // After two more commits, a replica that has applied the last of them has flushed every earlier entry to its disk.
     for name in ["filler-1", "filler-2"] {
         create(cluster, name);
         let applied = report(cluster, &leader).unwrap().applied;
@@ -359,7 +363,8 @@ fn back_up_followers(cluster: &Cluster) -> Vec<(String, Vec<u8>)> {
     [second, third].map(|name| (name.clone(), back_up(cluster, &name))).into()
 }
 
-/// Kills every replica, starts two from those copies, and names the one that stays missing.
+/// Kills every replica, restarts two of them from the old disks in `copies`, and returns the name of the one that stays
+/// down.
 fn lose_the_tail(cluster: &Cluster, copies: Vec<(String, Vec<u8>)>) -> String {
     let mut names = replicas(cluster);
     cluster.kill_all(&names);
@@ -457,7 +462,9 @@ fn a_compacted_log_refills_a_follower_and_survives_a_cold_start() {
     // Only the replica that took a snapshot in place of the entries keeps its disk.
     let names = three(&cluster);
     cluster.kill_all(&names);
-    names.iter().filter(|it| **it != laggard).for_each(|it| std::fs::remove_file(log_of(&cluster, it)).unwrap());
+    for it in names.iter().filter(|it| **it != laggard) {
+        std::fs::remove_file(log_of(&cluster, it)).unwrap();
+    }
     cluster.ok(&["up", "--detach"]);
     assert!(has_region(&cluster, "steady") && has_region(&cluster, "after"));
     tenant.carries_on();

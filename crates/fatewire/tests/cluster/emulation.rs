@@ -1,4 +1,5 @@
-//! `fatewire fabric` and `fatewire inject`. A delay is only ever checked from below, since a busy machine adds its own.
+//! Tests of `fatewire fabric` and `fatewire inject`. They assert only lower bounds on delays, since a busy machine adds
+//! delay of its own.
 
 use crate::harness::{Background, Cluster, PATIENCE, output, process_state, signal, wait_until};
 use crate::tenant::{self, SMALL};
@@ -177,7 +178,9 @@ fn a_plan_reaches_the_parts_of_other_hosts_while_a_program_checks_its_memory() {
     let up = |(number, host): (u8, &Cluster)| {
         host.spawn(&["up", "--topology", file, "--host", &format!("h{number}"), "--detach", "--wait", "100s"])
     };
-    (1..).zip(&hosts).map(up).collect::<Vec<_>>().into_iter().for_each(|up| drop(up.finish().ok()));
+    for up in (1..).zip(&hosts).map(up).collect::<Vec<_>>() {
+        up.finish().ok();
+    }
     let mut program = tenant::start_churn(a, &tenant::build(a, "churn", &[]), "churn", &[]);
 
     // The standby still hears the processor, so it takes over and nobody dies.

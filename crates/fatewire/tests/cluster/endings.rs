@@ -1,4 +1,4 @@
-//! The end that a client is told of is the one that the rack records, also while no majority can record any.
+//! A client is told only of an end that the rack has recorded, even while the controller has no majority to record one.
 
 use crate::harness::{Background, Cluster, signal, wait_until};
 use fatewire_client::{Error, Options, Refusal, Task};
@@ -10,7 +10,9 @@ use std::process::Stdio;
 fn lose_majority(cluster: &Cluster) -> Vec<&'static str> {
     let leader = cluster.with_role(Role::Leader).name;
     let followers: Vec<_> = ["ctl0", "ctl1", "ctl2"].into_iter().filter(|name| *name != leader).collect();
-    followers.iter().for_each(|name| cluster.pause(name));
+    for name in followers.iter() {
+        cluster.pause(name);
+    }
     wait_until("the leader to miss them", || cluster.run(&["status", "--json"]).stdout.contains("\"stale\":true"));
     followers
 }
@@ -34,7 +36,9 @@ fn run_gives_its_programs_status_only_once_that_is_recorded() {
     let cluster = Cluster::up();
     let (run, followers) = exited_in_a_minority(&cluster);
     cluster.wait_task("job", |task| task.waiting.as_ref().is_some_and(|why| why.contains("majority")));
-    followers.iter().for_each(|name| cluster.resume(name));
+    for name in followers.iter() {
+        cluster.resume(name);
+    }
     assert_eq!(run.finish().status.code(), Some(7));
     assert_eq!(cluster.status().tasks[0].exit_status, Some(7));
 }
@@ -44,7 +48,9 @@ fn run_reports_a_fate_that_overtakes_its_programs_exit() {
     let cluster = Cluster::up();
     let (run, followers) = exited_in_a_minority(&cluster);
     cluster.kill("r0-proc0");
-    followers.iter().for_each(|name| cluster.resume(name));
+    for name in followers.iter() {
+        cluster.resume(name);
+    }
     let ended = run.finish();
     assert_eq!(ended.status.code(), Some(123), "{ended:?}");
     assert!(ended.stderr.contains("task job was ended") && ended.stderr.contains("r0-proc0"), "{ended:?}");
@@ -57,7 +63,9 @@ fn a_signal_ends_the_wait_and_the_end_is_still_recorded() {
     let (run, followers) = exited_in_a_minority(&cluster);
     signal(run.pid(), Signal::TERM);
     assert_eq!(run.finish().status.code(), None);
-    followers.iter().for_each(|name| cluster.resume(name));
+    for name in followers.iter() {
+        cluster.resume(name);
+    }
     assert_eq!(cluster.wait_task("job", |task| task.state != TaskHealth::Running).exit_status, Some(7));
 }
 
@@ -69,7 +77,9 @@ fn a_close_says_whether_it_was_recorded() {
     let followers = lose_majority(&cluster);
     let refused = task.close(3);
     assert!(matches!(refused, Err(Error::Refused(Refusal::NoMajority(_)))), "{refused:?}");
-    followers.iter().for_each(|name| cluster.resume(name));
+    for name in followers.iter() {
+        cluster.resume(name);
+    }
     wait_until("a later close to succeed", || task.close(3).is_ok());
     assert_eq!(cluster.status().tasks[0].exit_status, Some(3));
 }

@@ -1,4 +1,5 @@
-//! The three failures that bite, forced on real processes, and a short run of `fatewire chaos`.
+//! Forces failures at the hardest moments on real processes, such as between a hold and its notices, and runs `fatewire
+//! chaos` briefly.
 
 use crate::harness::{Cluster, PATIENCE, alone, output, wait_for, wait_until};
 use crate::witness::Witness;
@@ -26,7 +27,8 @@ fn a_core_that_is_taken_away_for_two_seconds_kills_none_of_the_parts_that_slept_
     alone(|| {
         let cluster = Cluster::up();
         let core = fatewire_config::allowed_cores().pop().unwrap().to_string();
-        // A thread would leave a core that is merely busy, and cannot leave one that a hypervisor has taken.
+        // The parts are pinned to one core to imitate a hypervisor that takes that core away. Unpinned threads would
+        // just migrate off a core that is merely busy.
         for part in ["r0-proc0", "r0-mem0", &cluster.with_role(Role::Standby).name] {
             output(Command::new("taskset").args(["-cp", &core, &cluster.pid(part).unwrap().to_string()])).ok();
         }
@@ -69,7 +71,8 @@ enum Then {
 fn processor_dies_between_two_replicas(then: Then) {
     const PATIENT: Class = Class { name: "patient", ..Class::MIRRORED };
     let (cluster, witness) = (Cluster::up(), Arc::new(Witness::default()));
-    // The second replica can so be stopped for as long as the test needs, and not be taken for dead.
+    // These long timeouts let the test pause the second replica for as long as it needs, without the replica being
+    // declared dead.
     let spec = cluster.scratch("fate.toml");
     std::fs::write(&spec, "version = 1\n[class.patient]\nsilence = \"10m\"\nlast_copy_grace = \"10m\"\n").unwrap();
     cluster.ok(&["fate", "apply", spec.to_str().unwrap()]);
@@ -106,7 +109,7 @@ fn processor_dies_between_two_replicas(then: Then) {
     let (seen, mut reader) = reading.join().unwrap();
     assert!(Action::Write(seen) == write || then == Then::TheReplicaThatHasItDies, "the switch finishes what it began");
 
-    // Each copy in turn becomes the source of the next.
+    // Each round takes away one replica, so that each copy in turn is the source of a rebuild.
     for _ in 0..2 {
         let blade = cluster.wait_region("r0", RegionHealth::Healthy).blades.remove(0);
         cluster.ok(&["scrub"]);
@@ -228,9 +231,11 @@ fn a_paused_processor_s_task_keeps_writing_after_its_domain_is_torn_down() {
 fn lose_between_hold_and_notice(role: Role, killed: bool) {
     let cluster = Cluster::up();
     let (chain, victim) = (Chain::start(&cluster, ["r0-mem0", "r0-mem1"]), cluster.with_role(role).name);
-    // While these are stopped nothing commits, so the hold stays for as long as the test needs.
+    // While these controller replicas are paused nothing can commit, so the hold stays for as long as the test needs.
     let stopped: Vec<_> = cluster.parts(PartKind::Controller).into_iter().filter(|name| *name != victim).collect();
-    stopped.iter().for_each(|replica| cluster.pause(replica));
+    for replica in stopped.iter() {
+        cluster.pause(replica);
+    }
     cluster.kill("r0-mem0");
     wait_until("the end of the chain to be held", || matches!(chain.last_control_page.state(), State::Held(_)));
     if killed {
@@ -239,7 +244,9 @@ fn lose_between_hold_and_notice(role: Role, killed: bool) {
         cluster.pause(&victim)
     }
     assert!(matches!(chain.last_control_page.state(), State::Held(_)), "a notice got ahead of the fault");
-    stopped.iter().for_each(|replica| cluster.resume(replica));
+    for replica in stopped.iter() {
+        cluster.resume(replica);
+    }
 
     wait_until("the last notice", || chain.last_control_page.state() == State::Failed);
     cluster.wait_region("r0", RegionHealth::Healthy);
@@ -280,7 +287,8 @@ fn kept(report: &str) -> Vec<u64> {
     promises.filter(|it| it["verdict"] == "kept").map(|it| it["promise"].as_u64().unwrap()).collect()
 }
 
-/// How soon a notice comes is for a benchmark to say, on a machine with cores to spare.
+/// Builds a `chaos` command line with a generous limit on notices. Their latency is measured by a benchmark, on a
+/// machine with cores to spare.
 fn chaos(options: &str) -> Vec<String> {
     format!("chaos --json --notice-within {}s {options}", PATIENCE.as_secs()).split(' ').map(String::from).collect()
 }

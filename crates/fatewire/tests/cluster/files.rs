@@ -54,7 +54,7 @@ fn with(kind: &str, size: &str) -> Cluster {
     cluster
 }
 
-/// The volume `data` on `mnt`, as the task `mount`. It leaves no mount behind.
+/// The volume `data`, mounted on `mnt` by a task named `mount`. Dropping this unmounts it.
 struct Mount(PathBuf);
 
 impl Mount {
@@ -99,7 +99,9 @@ fn ext4_holds_a_build_and_a_database_through_kills_and_pauses_of_blades_and_the_
     let mount = Mount::new(&cluster);
     let mut programs = [BUILD, INSERT].map(|script| start_shell(&cluster, script));
     for (kill, switch) in [(true, false), (false, false), (true, true), (false, true), (true, false)] {
-        programs.iter_mut().for_each(|program| await_lines(program, 2));
+        for program in programs.iter_mut() {
+            await_lines(program, 2);
+        }
         let blade = cluster.wait_region("data", RegionHealth::Healthy).blades.swap_remove(0);
         cluster.with_role(Role::Standby);
         let part = if switch { cluster.with_role(Role::Active).name } else { blade };
@@ -109,7 +111,9 @@ fn ext4_holds_a_build_and_a_database_through_kills_and_pauses_of_blades_and_the_
             cluster.pause(&part);
             std::thread::sleep(Duration::from_secs(2));
         }
-        programs.iter_mut().for_each(|program| await_lines(program, 2));
+        for program in programs.iter_mut() {
+            await_lines(program, 2);
+        }
         if kill {
             cluster.start(&part)
         } else {
@@ -235,7 +239,7 @@ fn an_ordinary_user_can_map_a_file() {
     if output(cluster.program("sh").args(["-c", may_open]).uid(NOBODY).gid(NOBODY)).status.success() {
         assert_eq!(ended.ok(), "65534\n");
     } else {
-        // Some machines keep the device for root. The user must then be told what to ask for.
+        // On some machines only root may open `/dev/fuse`. The error must then tell the user what access to ask for.
         assert_eq!(ended.status.code(), Some(125), "{ended:?}");
         ended.refused("let this user open that device");
     }
@@ -258,7 +262,9 @@ for number in range(side, 200, 2):
         pass
     os.pwrite(fd, bytes([number + 1]), 5000)";
     let sides = ["0", "1"].map(|side| start_mapped(&cluster, &["--map", "data:file"], &["python3", "-c", rally, side]));
-    sides.into_iter().for_each(|side| drop(side.finish().ok()));
+    for side in sides {
+        side.finish().ok();
+    }
 }
 
 #[test]
@@ -346,7 +352,8 @@ fn a_32_bit_program_keeps_the_pages_of_a_mapped_file_whole() {
 fn a_call_that_could_tear_a_page_is_refused_if_its_process_forbids_inspection() {
     let cluster = with("region", "4MiB");
     let program = crate::tenant::build(&cluster, "unseen", &[]);
-    // Without this capability root can see no more of the program than any user.
+    // Without `CAP_SYS_PTRACE`, a `run` started by root cannot inspect the program any more than an ordinary user's
+    // could.
     let run = ["--bounding-set", "-sys_ptrace", FATEWIRE, "run", "--local", "16MiB", "--map", "data:file", "--"];
     assert_eq!(output(cluster.program("setpriv").args(run).args([&program, "file"])).ok(), "right\n");
 }

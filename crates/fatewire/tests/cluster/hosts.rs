@@ -11,7 +11,8 @@ fn a_program_and_a_volume_outlive_one_host_s_reboot_and_then_the_other_s_loss() 
     assert!(said.ends_with("ok   the program ends cleanly\n"), "{said}");
 }
 
-/// Plays the scenes of the controller's script that match, each of which ends with a check of its load.
+/// Runs the scenarios of `scripts/check-controller.py` that match `pattern`. Each ends by checking the results of its
+/// workload.
 fn play_controller_scenes(pattern: &str, scenes: usize) {
     let place = Cluster::unstarted("unused");
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-controller.py");
@@ -89,7 +90,8 @@ fn a_part_that_starts_waits_for_its_last_process_to_give_up_its_port() {
     cluster.kill("ctl0");
     wait_until("the port to be free", || std::net::TcpListener::bind(part.address).is_ok());
 
-    // The real moment between the lock's release and the port's is too short to aim at, so a stand-in prolongs it.
+    // A dying part releases its lock slightly before its port. That window is too short to hit, so a stand-in process
+    // holds the port for longer.
     let port = part.address.port().to_string();
     let last = Background::spawn(cluster.program("python3").args(["-c", SLOW_TO_EXIT, &port]));
     wait_until("its first thread to exit", || process_state(last.pid()).is_none());

@@ -105,7 +105,8 @@ fn a_part_that_cannot_start_does_not_keep_the_others_down() {
     assert_eq!(serde_json::from_str::<Value>(&up.ok()).unwrap()["failed"], json!(["r0-mem0"]));
     assert_eq!(read(&cluster, "disk", 4), b"kept");
 
-    // A cold start needs every replica, or the operator's word, which the others must be running to hear.
+    // A cold start needs either every replica or the operator's `controller replace`, and the other replicas must be
+    // running to receive that command.
     cluster.ok(&["down"]);
     spoil(&folders[1]);
     let up = cluster.run(&["up", "--detach"]);
@@ -179,7 +180,7 @@ fn a_foreground_up_ends_with_its_cluster() {
     for interrupt in [true, false] {
         let up = Background::spawn(cluster.program(cluster.scratch("fatewire")).args(["up", "--respawn"]));
         wait_until("the cluster to serve", || up.stdout().contains("serving"));
-        // An upgrade replaces the binary under it.
+        // Replace the binary under the running `up`, as an upgrade would.
         install();
         let first = cluster.pid("r0-mem0").unwrap();
         signal(first, Signal::KILL);
@@ -208,7 +209,7 @@ fn a_service_says_when_it_serves_and_starts_every_part_itself() {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid("r0-mem0").unwrap())).unwrap();
     assert!(status.contains(&format!("PPid:\t{}\n", up.pid())), "{status}");
 
-    // With nothing left running, only `down` is a reason to end.
+    // `up` must keep running even when all of its parts are dead. Only `down` ends it.
     let names: Vec<_> = cluster.status().parts.into_iter().map(|part| part.name).collect();
     signal(up.pid(), Signal::STOP);
     wait_until("the service to stand still", || process_state(up.pid()) == Some('T'));
@@ -268,7 +269,8 @@ fn a_rolling_restart_under_load_ends_only_the_tasks_of_restarted_processors() {
             new.state == PartHealth::Live && !new.drained && (old.pid == new.pid) == (old.name == "r0-proc0");
         assert!(old.name == new.name && as_expected, "{new:?}");
     }
-    // Every copy is whole at once, though a volume is unavailable for as long as a slow disk keeps it waiting.
+    // No copy may be missing right after the restart. This counts copies and not health, because a volume stays
+    // unavailable while a slow disk reopens it.
     let copies: Vec<_> = after.regions.iter().chain(&after.volumes).map(|region| region.blades.len()).collect();
     assert_eq!((copies, after.racks[0].degraded_groups, after.racks[0].rebuilding_groups), (vec![1, 2], 0, 0));
     assert_eq!(after.regions[0].state, RegionHealth::Healthy);
@@ -295,7 +297,7 @@ fn a_restart_that_would_cost_data_is_refused() {
 #[test]
 fn a_rack_spans_hosts_and_outlives_one() {
     let hosts = ["a", "b", "c"].map(|name| (name, Cluster::unstarted("cluster")));
-    // Loopback addresses of its own leave every port free for this test.
+    // The test uses a random loopback subnet, so that the topology's fixed ports cannot collide with another test's.
     let network = format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>());
     let text = include_str!("../../../../packaging/topology.toml").replace("192.0.2.", &network);
     let (a, b) = (&hosts[0].1, &hosts[1].1);

@@ -16,7 +16,7 @@ fn tool(cluster: &Cluster, line: &[&str]) -> Output {
 /// libnbd's shell, running a Python script in which `h` is connected to `uri`.
 fn nbdsh(cluster: &Cluster, uri: &str, script: &str) -> Command {
     let mut command = cluster.program("nbdsh");
-    // It runs the first python3 on the path, and only the system's own has its module.
+    // `nbdsh` runs the first `python3` on the path, and only the system's own Python has the `nbd` module.
     command.env("PATH", "/usr/bin:/bin").args(["--base-allocation", "-u", uri, "-c", script]);
     command
 }
@@ -211,7 +211,8 @@ fn commands_behind_a_full_port_fail_together_with_those_that_fill_it() {
     let uri = export(&cluster, "region", "16MiB", &[]);
     cluster.kill_all(&["ctl0", "ctl1"]);
     cluster.kill_all(&cluster.parts(fatewire_wire::view::PartKind::Switch));
-    // Each fills the port, so one after another they would take twelve deadlines.
+    // Each command fills all of the port's slots. If each one's deadline started only when it got the port, they would
+    // take twelve deadlines in all.
     let script = "
 import time
 failed = []

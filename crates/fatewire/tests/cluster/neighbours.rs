@@ -37,8 +37,8 @@ impl Scene {
         PacketSocket::connect(&self.cluster.dir().join("sockets").join(PROCESSOR)).unwrap()
     }
 
-    /// Has `send` pass on a socket whose last close blocks for as long as the returned listener lives. The processor
-    /// stands still meanwhile, so that the last close is not this test's.
+    /// Calls `send` with a socket whose final `close` blocks for as long as the returned listener lives. The processor
+    /// blade is paused meanwhile, so that the final `close` falls to it and not to this test.
     fn pass_lingering_socket(&self, send: impl FnOnce(BorrowedFd<'_>) -> bool) -> TcpListener {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -106,7 +106,9 @@ fn a_flood_of_questions_costs_a_processor_few_threads_and_no_other_tenant_its_tu
         // Half of the links wait for each answer, and the others do not.
         for count in [1, 500].repeat(32) {
             let link = driver.dial(&endpoint);
-            (0..count).for_each(|_| driver.say(link, &question));
+            for _ in 0..count {
+                driver.say(link, &question);
+            }
         }
         let mut answers = 0;
         wait_until("a thousand answers", || {
@@ -148,7 +150,9 @@ fn clients_that_ask_for_a_task_and_hang_up_leave_a_bounded_backlog() {
     let leader = scene.cluster.with_role(Role::Leader).name;
     let followers = ["ctl0", "ctl1", "ctl2"].into_iter().filter(|name| *name != leader);
 
-    followers.clone().for_each(|name| scene.cluster.pause(name));
+    for name in followers.clone() {
+        scene.cluster.pause(name);
+    }
     wait_until("the processor to refuse more", || {
         for _ in 0..300 {
             scene.connect().send(&open, None).unwrap();
@@ -158,7 +162,9 @@ fn clients_that_ask_for_a_task_and_hang_up_leave_a_bounded_backlog() {
         wait_until("an answer", || !matches!(last.receive(&mut buffer), Received::Nothing));
         String::from_utf8_lossy(&buffer).contains("r0-proc0 is already starting 256 tasks")
     });
-    followers.for_each(|name| scene.cluster.resume(name));
+    for name in followers {
+        scene.cluster.resume(name);
+    }
     scene.cluster.wait_for("a majority", |status| status.racks[0].serving.then_some(()));
     scene.assert_unharmed();
 }

@@ -66,7 +66,7 @@ fn under_load(cluster: &Cluster, maps: &[&str], work: impl FnOnce()) {
             self.0.store(true, SeqCst);
         }
     }
-    // Of all classes, this one is the first to die.
+    // The class `complete` dies most readily, so this task detects any failure that `work` causes.
     let task = open(cluster, "load", "complete", maps);
     let (stop, rounds) = (AtomicBool::new(false), AtomicU64::new(0));
     let load = || {
@@ -450,7 +450,9 @@ fn each_mistake_gets_one_line() {
         ("fate check binary", "UTF-8"),
         ("fate apply /dev/null", "is empty"),
     ];
-    mistakes.into_iter().for_each(|(line, text)| refused(&cluster, line, text));
+    for (line, text) in mistakes {
+        refused(&cluster, line, text);
+    }
     ok(&cluster, "down");
     refused(&cluster, "status", "fatewire up");
 }

@@ -10,7 +10,7 @@ use fatewire_config::Config;
 use serde_json::Value;
 use std::io::{Read, Write};
 
-/// Markup that would show, if any were parsed.
+/// HTML that changes the page's title if it is ever parsed as markup and not shown as text.
 const MARKUP: &str = "<img src=x onerror=document.title='parsed'>";
 
 /// A task that has mapped a region, and perhaps written it.

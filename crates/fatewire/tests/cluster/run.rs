@@ -1,4 +1,4 @@
-//! `fatewire run` stands in for its program as `env` does.
+//! `fatewire run` passes on its program's stdio, signals and exit status, as `env` does.
 
 use crate::harness::{Background, Cluster, FATEWIRE, output, process_state, signal, wait_until};
 use crate::tenant::{SMALL, await_pass, build, start_churn};

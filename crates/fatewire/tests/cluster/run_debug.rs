@@ -64,7 +64,7 @@ except ConnectionError:
 fn a_core_dump_has_the_pages_that_were_remote() {
     let pattern = std::fs::read_to_string("/proc/sys/kernel/core_pattern").unwrap();
     if pattern.contains(['/', '|', '@']) {
-        // The harness does not capture this, so the line shows.
+        // The note is written to stderr directly, because the test harness would capture `eprintln!`.
         let note = format!("skipped: this machine sends core dumps to {pattern}");
         return std::io::Write::write_all(&mut std::io::stderr(), note.as_bytes()).unwrap();
     }

@@ -34,7 +34,7 @@ fn it_goes_on_paging_while_a_blade_is_silent_and_not_yet_declared_dead() {
     std::fs::write(&patient, "[class.mirrored]\nsilence = '600s'\nlast_copy_grace = '600s'").unwrap();
     cluster.ok(&["fate", "apply", patient.to_str().unwrap()]);
     let mut run = start_churn(&cluster, &build(&cluster, "churn", &[]), "survivor", &[]);
-    // It has only its first extent when the first of these goes silent.
+    // The task has only its first extent when the first of these blades is paused.
     for blade in cluster.wait_task("survivor", |_| true).blades {
         cluster.pause(&blade);
         await_pass(&mut run);
@@ -85,7 +85,8 @@ fn killing_its_pager_never_gives_a_wrong_read() {
     }
 }
 
-/// A kill seldom lands in the instant that would show a missing anchor, so this looks at the anchor itself.
+/// The program must hold its own reference to its userfaultfd, or it would read zeros between the pager's death and its
+/// own. A kill seldom hits that window, so this test checks for the reference directly.
 #[test]
 fn the_tenants_own_memory_holds_its_userfaultfd_open() {
     let cluster = Cluster::up_with(SMALL);
@@ -107,7 +108,8 @@ fn killing_its_evictors_never_gives_a_wrong_read() {
     for round in 0..kills() {
         let run = start_churn(&cluster, &churn, &format!("round{round}"), &[]);
         wait_a_moment(round);
-        // A child's evictor may leave between the listing and the kill, and the first process's is the oldest.
+        // The oldest evictor is the first process's. A child's evictor is not chosen, because it could exit between the
+        // listing and the kill.
         let evictor = processes_of(&churn).into_iter().filter(is_evictor).min_by_key(|pid| started(*pid));
         signal(evictor.unwrap(), Signal::KILL);
         assert_fate(&run.finish(), "evictor");

@@ -87,7 +87,8 @@ fn a_class_restarts_its_task_elsewhere_after_each_kind_of_failure_until_it_is_st
     assert!(cluster.ok(&["logs", "web"]).contains("its processor blade r0-proc0 died"));
 
     cluster.ok(&["stop", "web"]);
-    // The names are free only if neither service is waiting to start again.
+    // Reusing the names shows that neither service is waiting to be restarted, since such a service would still hold
+    // its name.
     for name in ["--name web", "--name once"] {
         cluster.ok(&detach(name, "true"));
     }
@@ -138,7 +139,9 @@ fn a_task_moves_to_another_host_as_its_tenants_user_and_only_if_there_is_one() {
     let up = |(name, host): &(&str, Cluster)| {
         host.spawn(&["up", "--topology", file, "--host", name, "--detach", "--wait", "100s"])
     };
-    hosts.each_ref().map(up).into_iter().for_each(|starting| drop(starting.finish().ok()));
+    for starting in hosts.each_ref().map(up) {
+        starting.finish().ok();
+    }
     apply_restarting_class(a);
 
     let script = "echo alive as $(id -un); exec sleep 1000";

@@ -74,7 +74,8 @@ fn stalls_show_in_status_top_and_the_summary_and_end_with_a_larger_cap() {
 #[test]
 fn a_lower_cap_is_reached_whatever_the_program_is_doing() {
     let cluster = Cluster::up_with(SMALL);
-    // Under the larger cap it is a small process, or with a thread it has no evictor.
+    // Under the larger cap the program starts as a small process, which is not paged. With a second thread it is paged,
+    // but has no evictor yet.
     for (cap, mode) in
         [("64MiB", &["wait"][..]), ("1GiB", &["wait"]), ("1GiB", &["spin"]), ("1GiB", &["spin", "thread"])]
     {
@@ -159,7 +160,7 @@ fn an_automatic_cap_grows_as_far_as_the_quota_allows_and_gives_up_what_is_cold()
     cluster.wait_task("job", |task| task.local_bytes >= 52 * MIB);
     set_hot_mib(&mut run, 0);
     cluster.wait_task("job", |task| task.local_bytes <= 44 * MIB);
-    // What it has given up is the tenant's to use again.
+    // The memory that the task has given up must return to its tenant's quota.
     wait_until("room in the quota", || cluster.run(&["run", "--local", "76MiB", "--", "true"]).status.success());
     assert_eq!(run.finish().ok(), "filled\nright\n");
 }

@@ -78,7 +78,9 @@ fn a_crash_taints_what_it_wrote_and_a_close_or_a_stop_harms_nobody() {
     let [closer, stopped, crasher, reader, unmapper] = ["closer", "stopped", "crasher", "reader", "unmapper"]
         .map(|name| open(&cluster, options(name, "tainted", &["shared"])));
     let outsider = open(&cluster, options("outsider", "independent", &["shared"]));
-    [&closer, &stopped, &crasher, &reader, &unmapper, &outsider].into_iter().for_each(|task| write(task).unwrap());
+    for task in [&closer, &stopped, &crasher, &reader, &unmapper, &outsider] {
+        write(task).unwrap();
+    }
 
     closer.close(0).unwrap();
     cluster.ok(&["stop", "stopped"]);
@@ -94,7 +96,9 @@ fn a_crash_taints_what_it_wrote_and_a_close_or_a_stop_harms_nobody() {
         matches!(outsider.events().unwrap().next(Some(PATIENCE)), Some(Event::Advice(text)) if text.contains("shared"))
     );
     assert!(matches!(write(&outsider), Err(Error::Broken(_))));
-    [outsider, unmapper].iter().for_each(|task| task.close(0).unwrap());
+    for task in [outsider, unmapper].iter() {
+        task.close(0).unwrap();
+    }
     cluster.run(&["stop", "nobody"]).refused("no task named");
 }
 
@@ -187,14 +191,19 @@ fn without_a_majority_new_tasks_are_refused_and_old_ones_go_on() {
     let old = open(&cluster, options("old", "mirrored", &["data"]));
     let leader = cluster.with_role(Role::Leader).name;
     let followers = ["ctl0", "ctl1", "ctl2"].into_iter().filter(|name| *name != leader);
-    followers.clone().for_each(|name| cluster.pause(name));
+    for name in followers.clone() {
+        cluster.pause(name);
+    }
 
     let refusal = Task::open(cluster.dir(), &options("new", "mirrored", &["data"]));
     assert!(matches!(refusal, Err(Error::Refused(Refusal::NoMajority(_)))));
     write(&old).unwrap();
 
-    // The leader may have had the admission in its log, and commit it now.
-    followers.for_each(|name| cluster.resume(name));
+    // The leader may have appended the refused task's admission to its log, and may commit it now. The name must still
+    // become free.
+    for name in followers {
+        cluster.resume(name);
+    }
     wait_for("the refused name to be free", || Task::open(cluster.dir(), &options("new", "mirrored", &["data"])).ok());
     write(&old).unwrap();
 }

@@ -1,13 +1,15 @@
-//! A mount's second process. It tells the mount which programs use the file system, and fails that if the mount is
-//! killed. Otherwise ext4 would go on answering from its cache.
+//! The guard, a helper process that each mount starts. It tells the mount which programs use the file system. It also
+//! shuts the file system down if the mount's process is killed, since ext4 would otherwise go on answering from its
+//! cache.
 //!
-//! The guard prints an empty line once it is watching, and then the process id of each new user's `run`. The mount
-//! answers each id with a line that has the id and `true` or `false`.
+//! The two talk over the guard's stdin and stdout. The guard prints an empty line once it is watching. After that it
+//! prints the process id of each `fatewire run` whose program opens its first file there. The mount answers with a line
+//! that has the same id and `true` to allow the open, or `false` to deny it.
 
 use crate::cli;
 use anyhow::{Context, bail};
 use fatewire_client::{Error, Refusal, Task};
-use fatewire_files::{OpenWatcher, Place};
+use fatewire_files::{MountPoint, OpenWatcher};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -20,13 +22,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The running guard. Dropping this kills it, and leaves the file system as it is.
 pub struct Guard {
     process: Child,
-    /// The guard fails the file system when the last copy of this closes.
+    /// The guard's stdin. The guard shuts the file system down when this pipe closes, as it does when the mount's
+    /// process dies.
     _answers: Arc<std::process::ChildStdin>,
 }
 
 impl Guard {
-    /// Returns once every program that opens a file there will come to depend on `task`.
-    pub fn start(place: &Place, task: &Task) -> anyhow::Result<Self> {
+    /// Starts the guard, and returns once it is watching. From then on, a `run` task that opens a file on the file
+    /// system depends on `task`.
+    pub fn start(place: &MountPoint, task: &Task) -> anyhow::Result<Self> {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("fatewire").args(["volume", "guard"]).arg(&place.path).arg(place.device_number.to_string());
         command.current_dir("/").process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
@@ -59,7 +63,9 @@ impl Drop for Guard {
     }
 }
 
-/// Says whether the program may use the file system. It waits for a controller majority, and while the mount is failing.
+/// Records at the controller that the task of the `run` process `pid` depends on this mount, and returns whether its
+/// `open` may proceed. It keeps retrying while the controller has no majority, or while the mount's own task is
+/// failing.
 fn add_user(task: &Task, pid: u32) -> bool {
     let accepted = loop {
         match task.add_mount_user(pid) {
@@ -87,8 +93,8 @@ pub struct Args {
 }
 
 pub fn run(Args { path, device_number }: Args) -> anyhow::Result<()> {
-    let (place, say) = (Place { path, device_number }, |line: String| drop(writeln!(std::io::stdout(), "{line}")));
-    // Each open that waits, and each user, takes a descriptor.
+    let (place, say) = (MountPoint { path, device_number }, |line: String| drop(writeln!(std::io::stdout(), "{line}")));
+    // The watcher needs a descriptor for each waiting `open`, and one for each task that uses the file system.
     fatewire_net::raise_descriptor_limit();
     let users = Arc::new(OpenWatcher::watch(&place).inspect_err(|error| say(error.to_string()))?);
     say(String::new());

@@ -1,4 +1,4 @@
-//! What `what-if` says of things that live on.
+//! `what-if` reports what would survive but be degraded: lost copies and unavailable volumes.
 
 use crate::harness::Cluster;
 use fatewire_client::{Options, Task};

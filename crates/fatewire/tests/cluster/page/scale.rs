@@ -41,7 +41,7 @@ fn browse_a_full_rack() {
     browser.click("#page-Next");
     browser.wait_text("#tasks nav", "11 to 20");
 
-    // The last of these is also a part of 1,110 other names.
+    // The last filter, `job-5`, is also a substring of 1,110 other task names.
     for (filter, name, processor) in [("job-9731", "job-9731", 3), ("zoë+X@", "Zoë+x@y", 0), ("job-5", "job-5", 1)] {
         browser.type_into("#filter", filter);
         wait_until(name, || browser.text("#tasks tbody b") == name);

@@ -43,7 +43,8 @@ fn health_is_that_of_status_and_unknown_without_the_replica() {
         } else {
             cluster.pause(&replica)
         }
-        // An answer that was on its way may still arrive, so the page is judged by one look at all of it.
+        // A reply that was already in flight may still update the page, so all the conditions are checked on one
+        // snapshot of its text.
         wait_until("the page to doubt its replica", || {
             let text = browser.text("body");
             text.contains("health unknown") && text.contains("does not answer") && !text.contains("healthy")

@@ -1,4 +1,4 @@
-//! Services and mounts that come back, in the right order and never beside their own remains.
+//! Services and mounts are restarted in the right order, and only once their old processes have gone.
 
 use super::{apply_restarting_class, detach, nth_life};
 use crate::harness::{Cluster, FATEWIRE, output, process_state, signal, wait_until};
@@ -26,7 +26,7 @@ fn with_mount(class: &str) -> (Unmount, Cluster) {
     (Unmount(cluster.scratch("mnt")), cluster)
 }
 
-/// It has a file open only for moments, and exits at its first I/O error.
+/// A script that writes to the mount, keeps each file open only briefly, and exits at its first I/O error.
 const WRITER: &str =
     "set -e; echo life >> mnt/lives; sync mnt/lives; echo alive; while :; do echo > mnt/x; sleep 0.01; done";
 
@@ -39,7 +39,8 @@ fn a_restart_waits_until_the_old_processes_have_gone() {
     let cluster = Cluster::up();
     fs::write(cluster.scratch("fate.toml"), "[class.slow]\nrestart = true\nsignal = 'SIGTERM'\ngrace = '1s'").unwrap();
     cluster.ok(&["fate", "apply", "fate.toml"]);
-    // The lock stands for a port. A process in a session of its own holds it, and ignores its notice.
+    // The file lock stands in for a listening port. Its holder is in a session of its own, and ignores the SIGTERM of
+    // its failure notice.
     let script = "trap '' TERM; exec setsid -w flock -n port sh -c 'echo alive; exec sleep 1000 >/dev/null 2>&1'";
     cluster.ok(&detach("--name web --fate slow", script));
     let mut life = nth_life(&cluster, "web", 1);
@@ -161,8 +162,10 @@ fn a_cap_must_fit_its_processor_blade_and_its_tenants_quota() {
 
     run("--detach --name first --on r0-proc0 --local 40MiB -- sleep 1000").ok();
     run("--on r0-proc0 --local 40MiB -- true").refused("does not fit on r0-proc0");
-    // Each tries the processor blades in a random order.
-    (0..5).for_each(|_| drop(run("--local 40MiB -- true").ok()));
+    // Each `run` tries the processor blades in a random order, so several runs show that a full blade is skipped.
+    for _ in 0..5 {
+        run("--local 40MiB -- true").ok();
+    }
     cluster.run(&["resize", "first", "--local", "65MiB"]).refused("above the capacity of r0-proc0");
     assert_eq!(cluster.part("r0-proc0").placed_bytes, 40 << 20);
 
