@@ -1,7 +1,7 @@
 //! A deterministic simulator for one rack.
 //!
 //! It runs the product's own state machines for the switch, the blades, the processors, the ports and the controller.
-//! The network, the clocks, the disks and Raft are simulated. [`storm`] generates a whole random run from a seed, and a
+//! The network, the clocks, the disks and Raft are simulated. [`storm()`] generates a whole random run from a seed, and a
 //! [`Rig`] lets a test script a run.
 
 mod client;

@@ -40,7 +40,7 @@ const LISTENER: u64 = u64::MAX;
 const LOCAL_LISTENER: u64 = u64::MAX - 1;
 const STOP: u64 = u64::MAX - 2;
 
-/// A listening socket on which nothing accepts yet. Pass it to [`crate::serve`] or [`crate::Driver::listen`].
+/// A listening socket on which nothing accepts yet. Pass it to [`crate::serve()`] or [`crate::Driver::listen`].
 #[derive(Debug)]
 pub struct Listener {
     socket: Socket,

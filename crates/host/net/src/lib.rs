@@ -1,6 +1,6 @@
 //! Authenticated links between processes, and the event loop that runs a [`fatewire_wire::Machine`] over them.
 //!
-//! - [`serve`] runs a whole part: its control lane, its data lanes and its listener. A lane is a thread with one event
+//! - [`serve()`] runs a whole part: its control lane, its data lanes and its listener. A lane is a thread with one event
 //!   loop.
 //! - [`Driver`] is the event loop of one thread, for callers that manage their own threads.
 //! - [`Connection`] is a single blocking link, for commands that send a request and wait for the answer.

@@ -99,7 +99,7 @@ pub struct Driver<Mail = ()> {
     post: Post<Mail>,
     /// See [`Machine::preview`].
     pub(crate) preview: fn(&[Mail]),
-    /// Present only on the lanes of [`crate::serve`]. Their threads never wait anywhere but in this driver.
+    /// Present only on the lanes of [`crate::serve()`]. Their threads never wait anywhere but in this driver.
     pub(crate) outbox: Option<Outbox<Mail>>,
     ready: Vec<Ready>,
     next_tick: Time,
@@ -475,7 +475,7 @@ impl<Mail> Io<Mail> for Driver<Mail> {
         }
     }
 
-    /// A driver outside [`crate::serve`] is the only lane of its process, so all of its mail goes to itself.
+    /// A driver outside [`crate::serve()`] is the only lane of its process, so all of its mail goes to itself.
     #[inline]
     fn post(&mut self, to: Lane, mail: Mail) {
         match &mut self.outbox {
