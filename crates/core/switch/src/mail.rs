@@ -32,7 +32,8 @@ pub(crate) enum Message {
     /// The blade answers heartbeats again after a partition. The pipeline's link to it may still be stalled, so the
     /// pipeline replaces that link if a ping on it is unanswered.
     Redial(Incarnation),
-    /// A volume's group is to make all that it has sequenced durable. Answered by `Flushed`, with the same version.
+    /// The pipeline must make every write that this volume's group has sequenced durable. It replies with `Flushed` and
+    /// the same version.
     Flush(GroupId, Version),
     WatermarkReport(GroupId, WatermarkReport),
 
@@ -90,7 +91,8 @@ pub(crate) struct Assignment {
     pub handover: Option<Box<Handover>>,
 }
 
-/// What the processor blades say was told of a group before this switch epoch, through mappings that last and that have ended.
+/// The watermarks that the processor blades report for a group, which show the newest writes that tasks saw before this
+/// switch was promoted. `present` has those of live mappings, and `ended` those of mappings that have ended.
 #[derive(Debug)]
 pub(crate) struct WatermarkReport {
     pub present: Vec<MappingWatermark>,

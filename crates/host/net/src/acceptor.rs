@@ -5,9 +5,9 @@ use crate::credentials::Credentials;
 use crate::error::LinkError;
 use crate::handshake::{self, Challenged, Host};
 use crate::link::{Deadlines, Table};
+use crate::link_quota::LinkQuota;
 use crate::mail::Mailbox;
 use crate::queue::next_frame;
-use crate::seats::Seats;
 use crate::stream::{Scratch, Stream};
 use crate::{local, now, tls};
 use fatewire_sys::priority::{self, Priority};
@@ -94,7 +94,8 @@ impl Acceptor {
             return Err(io::Error::other("only a part's credentials can accept links"));
         };
         let mut acceptor = Self { stop: Mailbox::new()?, threads: Vec::new() };
-        let (listener, tls, seats) = (Arc::new(listener), tls::server(authority), Arc::<Mutex<Seats>>::default());
+        let (listener, tls, link_quota) =
+            (Arc::new(listener), tls::server(authority), Arc::<Mutex<LinkQuota>>::default());
         for _ in 0..accept_threads {
             let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
             // With `EXCLUSIVE`, a new connection wakes only one accept thread, and one that is idle.
@@ -112,7 +113,7 @@ impl Acceptor {
                 pending: Table::new(),
                 pending_max: PENDING_MAX / accept_threads,
                 deadlines: Deadlines::default(),
-                seats: seats.clone(),
+                link_quota: link_quota.clone(),
                 next_warning: Time::default(),
             };
             let admit = admit.clone();
@@ -155,7 +156,7 @@ struct AcceptThread {
     pending: Table<Pending>,
     pending_max: usize,
     deadlines: Deadlines,
-    seats: Arc<Mutex<Seats>>,
+    link_quota: Arc<Mutex<LinkQuota>>,
     next_warning: Time,
 }
 
@@ -235,8 +236,8 @@ impl AcceptThread {
             outcome = match std::mem::replace(step, Step::Hello) {
                 Step::Proof(challenged) => {
                     let (peer, lane) = challenged.finish(frame)?;
-                    let seat = self.seats.lock().expect("nothing panics under the lock").take(&peer);
-                    stream.seat = Some(seat.ok_or(LinkError::TooManyLinks)?);
+                    let permit = self.link_quota.lock().expect("nothing panics under the lock").take(&peer);
+                    stream.permit = Some(permit.ok_or(LinkError::TooManyLinks)?);
                     Ok(Some((peer, lane)))
                 }
                 // A correct dialler waits for the answer to its hello. Refusing extra bytes limits what is buffered for

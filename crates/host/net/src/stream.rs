@@ -2,9 +2,9 @@
 
 use crate::carrier::{Carrier, progress};
 use crate::error::LinkError;
+use crate::link_quota::LinkPermit;
 use crate::local;
 use crate::queue::{Queue, prefix};
-use crate::seats::Seat;
 use crate::socket::LinkSocket;
 use fatewire_wire::PAGE_SIZE;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -33,7 +33,7 @@ pub struct Stream {
     pub output: Queue,
     awaits_room: bool,
     /// Counts the link against its peer's share for as long as it lives.
-    pub seat: Option<Seat>,
+    pub permit: Option<LinkPermit>,
 }
 
 /// A thread's read buffer. One is enough for all of its links, because frames are handled in place before the next
@@ -80,7 +80,7 @@ impl Input<'_> {
 impl Stream {
     fn new(socket: LinkSocket, unix: bool) -> Self {
         let (carrier, output) = (Carrier::new(socket), Queue::default());
-        Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, seat: None }
+        Self { carrier, unix, tls: None, held: Vec::new(), output, awaits_room: false, permit: None }
     }
 
     /// Accepts a connection on a TCP or Unix listener. Returns it with the peer's address, which is `None` for a Unix

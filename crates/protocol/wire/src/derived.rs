@@ -37,7 +37,7 @@ pub enum Pending {
 pub struct Survey {
     /// The pending steps that this survey answers.
     pub steps: Vec<Pending>,
-    /// The edges of the taintable regions that are sources of links, or that the ending tasks map.
+    /// The touches of every taintable region that is the source of a link, or that an ending task maps.
     pub touches: Vec<Touch>,
 }
 

@@ -47,7 +47,7 @@ ids! {
     GroupId(u64);
     /// A pipeline: one thread of the switch. It alone orders the requests of the mirror groups that it owns.
     PipelineId(u16);
-    /// Counts the times that a region's recorded reads and writes were cleared, as by `untaint` or `reset`. A touch
+    /// A number that rises whenever a region's recorded reads and writes are cleared, by `untaint` or `reset`. A touch
     /// counts only in the generation in which it was made.
     Generation(u32);
     /// A random number that distinguishes one run of a part's process from every other run.

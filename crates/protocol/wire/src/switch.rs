@@ -107,13 +107,13 @@ pub enum Question {
 /// A switch's answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// To [`Question::Health`].
+    /// The answer to [`Question::Health`].
     Health(Health),
-    /// To [`Question::WhatIf`].
+    /// The answer to [`Question::WhatIf`].
     WhatIf(Domain),
-    /// To [`Question::Touches`].
+    /// The answer to [`Question::Touches`].
     Touches(Vec<Touch>),
-    /// To [`Question::Scrub`].
+    /// The answer to [`Question::Scrub`].
     Scrub(Vec<Scrubbed>),
     /// The switch is a standby, and only the active switch can answer this question.
     NotActive,

@@ -6,7 +6,7 @@ use fatewire_wire::page::{Op, Status};
 use fatewire_wire::{LinkId, PAGE_SIZE, TenantId};
 use zerocopy::IntoBytes;
 
-/// Half of the unsent output at which either end closes a link between two parts.
+/// Half of the limit on unsent output, beyond which either end closes a link between two parts.
 const LINK_BYTES_MAX: usize = 128 << 20;
 
 /// More pages than a link can hold.

@@ -1,0 +1,55 @@
+//! Limits the number of links that one task or tenant may hold, so that no caller can use up a part's descriptors.
+
+use fatewire_wire::{Identity, PortId};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// The most links that one task may hold, over all of its ports.
+const TASK_LINKS_MAX: usize = 1024;
+
+/// The most links that one tenant's commands may hold.
+const TENANT_LINKS_MAX: usize = 1024;
+
+/// The permit for one link. It counts against its caller's limit until it is dropped.
+pub type LinkPermit = Arc<()>;
+
+#[derive(Default)]
+pub struct LinkQuota {
+    /// One reference-counted permit for each caller. Every further reference to it is one of that caller's links.
+    callers: HashMap<Identity, LinkPermit>,
+    sweep_at: usize,
+}
+
+impl LinkQuota {
+    pub fn take(&mut self, peer: &Identity) -> Option<LinkPermit> {
+        let (caller, limit) = match peer {
+            Identity::Port(rack, port) => (Identity::Port(*rack, PortId { index: 0, ..*port }), TASK_LINKS_MAX),
+            Identity::Tenant(_) => (peer.clone(), TENANT_LINKS_MAX),
+            Identity::Part(_) | Identity::Operator => return Some(LinkPermit::default()),
+        };
+        if self.callers.len() >= self.sweep_at {
+            self.callers.retain(|_, permit| Arc::strong_count(permit) > 1);
+            self.sweep_at = 2 * self.callers.len();
+        }
+        let permit = self.callers.entry(caller).or_default();
+        (Arc::strong_count(permit) <= limit).then(|| permit.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::{RackId, TaskId};
+
+    #[test]
+    fn a_task_gets_its_share_over_all_its_ports_and_leaves_nothing_behind() {
+        let port = |task, index| Identity::Port(RackId(0), PortId { task: TaskId(task), index });
+        let mut link_quota = LinkQuota::default();
+        let mut held: Vec<_> = (0..2000).map_while(|index| link_quota.take(&port(1, index))).collect();
+        assert_eq!(held.len(), TASK_LINKS_MAX);
+        assert!((2..1000).all(|task| link_quota.take(&port(task, 0)).is_some()));
+        assert!(link_quota.callers.len() <= 2);
+        held.pop();
+        assert!(link_quota.take(&port(1, 0)).is_some());
+    }
+}
