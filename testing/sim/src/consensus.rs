@@ -9,9 +9,9 @@ use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{NEVER, Nanos};
 use fatewire_control_state::Rack;
 use fatewire_controller::ReplicaId;
-use fatewire_controller::front::{Backend, Mail, Proposal};
+use fatewire_controller::front::{Backend, Mail, Submission};
 use fatewire_wire::command::{Command, Outcome};
-use fatewire_wire::controller::{FromController, RequestId};
+use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::view::Update;
 use fatewire_wire::{Identity, LinkId, RackId, encode};
 use rand::prelude::*;
@@ -23,11 +23,11 @@ const REVIEW: Nanos = 10 * MILLISECOND;
 /// The [`Backend`] of one replica's `Front`. It queues proposals for [`Consensus`].
 pub struct SimulatedBackend {
     process: ProcessId,
-    inbox: Shared<Vec<(ProcessId, Proposal)>>,
+    inbox: Shared<Vec<(ProcessId, Submission)>>,
 }
 
 impl Backend for SimulatedBackend {
-    fn propose(&self, proposal: Proposal) {
+    fn propose(&self, proposal: Submission) {
         self.inbox.borrow_mut().push((self.process, proposal));
     }
 
@@ -67,7 +67,7 @@ pub struct Consensus {
     pub lag: Nanos,
     world_handle: WorldHandle,
     random: SmallRng,
-    inbox: Shared<Vec<(ProcessId, Proposal)>>,
+    inbox: Shared<Vec<(ProcessId, Submission)>>,
     replicas: Vec<Replica>,
     updates: Vec<Update>,
     /// The index of the leader, and the process in which it was elected.
@@ -226,7 +226,7 @@ impl Consensus {
     }
 
     fn take_proposals(&mut self, world: &World) {
-        for (process, Proposal { link, sender, id, command, refusal, .. }) in self.inbox.take() {
+        for (process, Submission { link, sender, id, command, refusal, .. }) in self.inbox.take() {
             let replica = self.replicas.iter().position(|replica| replica.process == process);
             let heard =
                 self.able_leader(world).filter(|leader| replica.is_some_and(|me| self.hears(world, me, *leader)));
@@ -239,7 +239,8 @@ impl Consensus {
                 (true, Some(refusal)) => FromController::Outcome(id, Err(refusal)),
                 (false, _) => {
                     let name = heard.map(|leader| world.name(self.replicas[leader].process).to_owned());
-                    FromController::NotLeader(id, name.ok_or_else(|| "there is no leader".to_owned()))
+                    let no_leader = NotLeader::NoLeader("there is no leader".to_owned());
+                    FromController::NotLeader(id, name.map_or(no_leader, NotLeader::Redirect))
                 }
             };
             self.world_handle.post(process, Mail::Send(link, encode(&answer)));

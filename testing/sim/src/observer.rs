@@ -8,7 +8,7 @@ use crate::{Rig, trace};
 use fatewire_check::Promise;
 use fatewire_check::record::{self, Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
 use fatewire_control_state::query::EventKind;
-use fatewire_wire::command::{Command, Refusal, Reply, Shift, Way};
+use fatewire_wire::command::{Command, MoveRequest, MoveRoute, Refusal, Reply};
 use fatewire_wire::domain::{Break, Verdict};
 use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
 use fatewire_wire::{GroupId, Identity, Incarnation, MapId, Position, RegionId, Version};
@@ -106,8 +106,8 @@ impl Rig {
                 let volume = self.observe_restart(*group, condemns, condemns);
                 self.history.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
             }
-            (Command::Whole { .. }, _) => self.cover("copies rebuilt"),
-            (Command::Balance { shift: Shift { way: Way::Pipeline { .. }, .. }, .. }, _) => {
+            (Command::FinishRebuild { .. }, _) => self.cover("copies rebuilt"),
+            (Command::Balance { request: MoveRequest { route: MoveRoute::Pipeline { .. }, .. }, .. }, _) => {
                 self.cover("regions moved off a busy pipeline");
             }
             (Command::Balance { .. }, _) => self.cover("regions moved off a busy blade"),

@@ -1,7 +1,7 @@
 //! Times the state machine alone, at full size: `cargo run --release -p fatewire-control-state --example speed`.
 
 #[allow(dead_code, reason = "the tests use the rest")]
-#[path = "../tests/rack/rig.rs"]
+#[path = "../tests/control_state/rig.rs"]
 mod rig;
 
 use fatewire_control_state::Rack;

@@ -1,7 +1,7 @@
 //! Who may send which command. The operator may send any, a part speaks only for itself and its tasks, and a tenant
 //! only for its own regions.
 
-use crate::{Rack, Step, invalid};
+use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::command::{Command, NewRegion, Refusal};
 use fatewire_wire::*;
 
@@ -62,14 +62,14 @@ impl Rack {
         self.state.tasks.get(&task).map(|info| info.tenant.clone())
     }
 
-    pub(crate) fn authorise(&self, sender: &Identity, command: &Command) -> Step {
+    pub(crate) fn authorise(&self, sender: &Identity, command: &Command) -> CommandResult {
         screen(sender, command)?;
         let view = self.view();
         let is_named = |name: &str| matches!(sender, Identity::Part(sender) if sender == name);
         let is = |part: PartId| view.parts.get(&part).is_some_and(|row| is_named(&row.name));
         let runs = |task: &TaskId| view.tasks.get(task).is_none_or(|row| is(row.processor));
         let is_part = matches!(sender, Identity::Part(_));
-        let switch_epochs = || view.active_switch().is_some_and(|(active, _)| is(active.switch.part));
+        let is_active_switch = || view.active_switch().is_some_and(|(active, _)| is(active.switch.part));
         let allowed = match command {
             Command::Join(join) => is_named(&join.name),
             Command::Promote { switch: incarnation, .. }
@@ -78,7 +78,7 @@ impl Rack {
                 view.parts.get(&incarnation.part).map_or(is_part, |row| is_named(&row.name))
             }
             Command::Declare { switch, .. }
-            | Command::Whole { switch, .. }
+            | Command::FinishRebuild { switch, .. }
             | Command::Settle { switch, .. }
             | Command::Resume { switch, .. }
             | Command::Flushed { switch, .. }
@@ -88,7 +88,7 @@ impl Rack {
                 if view.active_switch().is_none_or(|(active, _)| active.epoch != *switch) {
                     return Err(Refusal::Fenced(format!("switch epoch {switch} of the switch is over")));
                 }
-                switch_epochs()
+                is_active_switch()
             }
             Command::Map { task, .. }
             | Command::Unmap { task, .. }
@@ -96,7 +96,7 @@ impl Rack {
             | Command::Shrink { task, .. } => is_part && runs(task),
             Command::Resize { task, .. } | Command::ReserveLocal { task, .. } => is_part && runs(task),
             Command::SetMounted { task, .. } | Command::UseMount { task, .. } => is_part && runs(task),
-            Command::Condemn { tasks } => switch_epochs() || (is_part && tasks.iter().all(|(task, _)| runs(task))),
+            Command::Condemn { tasks } => is_active_switch() || (is_part && tasks.iter().all(|(task, _)| runs(task))),
             Command::EndTasks { tasks } => is_part && tasks.iter().all(|(task, _)| runs(task)),
             Command::EndAttempts(ends) => {
                 is_part

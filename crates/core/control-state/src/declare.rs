@@ -1,10 +1,10 @@
 //! Declarations: checking a proposed domain against the committed rows, and ending it in one step.
 
-use crate::history::aftermath::Outcome;
-use crate::history::{Death, Incident};
-use crate::state::Shelf;
-use crate::story::Story;
-use crate::{Rack, Step};
+use crate::report::explanation::Explanation;
+use crate::report::history::follow_up::CopyOutcome;
+use crate::report::history::{Death, Incident};
+use crate::state::RegionKind;
+use crate::{CommandResult, Rack};
 use fatewire_wire::command::{Proposal, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::{Break, Domain, Edge, Seeds, Touch, Verdict};
@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 /// Ticks after which a switch that was told to recompute is taken to have dropped the matter.
-const CONTEST_TICKS: u8 = 6;
+const QUARANTINE_TICKS: u8 = 6;
 
 /// The tasks that a declaration fails, each with its cause, by processor blade.
 pub type Notices = BTreeMap<PartId, Vec<(TaskId, String)>>;
@@ -31,7 +31,7 @@ pub struct EarlyVerdict {
 
 /// A domain whose proposal was stale. Nothing new may enter it, so that the next proposal is not stale too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Contested {
+pub(crate) struct Quarantine {
     parts: BTreeSet<PartId>,
     regions: BTreeSet<RegionId>,
     tasks: BTreeSet<TaskId>,
@@ -59,37 +59,37 @@ impl Edges {
 }
 
 impl Rack {
-    pub(crate) fn declare(&mut self, proposal: Proposal, notify: impl FnOnce(Notices)) -> Step {
+    pub(crate) fn declare(&mut self, proposal: Proposal, notify: impl FnOnce(Notices)) -> CommandResult {
         let Proposal { mut seeds, held, touches, silent_for } = proposal;
         let view = self.view();
         seeds.parts.retain(|incarnation, _| view.alive(*incarnation).is_some());
         let edges = Edges::new(touches);
         let domain = Domain::of(view, &seeds, |id, row| edges.of(view, id, row.region));
         if !held.covers(&domain) {
-            self.state.contested = Some(Contested {
+            self.state.quarantine = Some(Quarantine {
                 parts: seeds.parts.keys().map(|incarnation| incarnation.part).collect(),
                 regions: domain.hurt.keys().chain(domain.broken.keys()).copied().collect(),
                 task_groups: domain.failed.keys().filter_map(|task| view.tasks[task].task_group).collect(),
                 tasks: domain.failed.into_keys().collect(),
-                ticks_left: CONTEST_TICKS,
+                ticks_left: QUARANTINE_TICKS,
             });
             return Err(Refusal::Stale(self.view().version));
         }
-        let story = Story::of(&self.state, &seeds, &domain);
-        assert_eq!(story.tasks.len(), domain.failed.len(), "every failure leads back to a seed");
-        let notices = self.notices(&seeds, &story);
+        let explanation = Explanation::of(&self.state, &seeds, &domain);
+        assert_eq!(explanation.tasks.len(), domain.failed.len(), "every failure leads back to a seed");
+        let notices = self.notices(&seeds, &explanation);
         if !notices.is_empty() {
             notify(notices);
         }
-        self.end_contest();
-        self.end_domain(&seeds, &domain, story, Some(silent_for));
+        self.end_quarantine();
+        self.end_domain(&seeds, &domain, explanation, Some(silent_for));
         Ok(())
     }
 
     /// A dead processor hears only that it has been fenced.
-    fn notices(&self, seeds: &Seeds, story: &Story) -> Notices {
+    fn notices(&self, seeds: &Seeds, explanation: &Explanation) -> Notices {
         let mut notices = Notices::new();
-        for (id, _, cause) in story.causes() {
+        for (id, _, cause) in explanation.causes() {
             notices.entry(self.view().tasks[&id].processor).or_default().push((id, cause));
         }
         seeds.parts.keys().for_each(|incarnation| drop(notices.remove(&incarnation.part)));
@@ -99,17 +99,18 @@ impl Rack {
     /// Declares a part that has no domain.
     pub(crate) fn end_alone(&mut self, incarnation: Incarnation, verdict: Verdict) {
         let (seeds, domain) = (Seeds { parts: [(incarnation, verdict)].into(), ..Seeds::default() }, Domain::default());
-        self.end_domain(&seeds, &domain, Story::of(&self.state, &seeds, &domain), None);
+        self.end_domain(&seeds, &domain, Explanation::of(&self.state, &seeds, &domain), None);
     }
 
     /// Declares `seeds`, all of whose parts are alive, and their `domain`.
-    fn end_domain(&mut self, seeds: &Seeds, domain: &Domain, story: Story, silent_for: Option<Duration>) {
+    fn end_domain(&mut self, seeds: &Seeds, domain: &Domain, explanation: Explanation, silent_for: Option<Duration>) {
         if seeds.parts.is_empty() && domain.failed.is_empty() {
             return;
         }
         let (mut incident, mut unconfirmed) = (Incident { silent_for, ..Incident::default() }, Vec::new());
         for incarnation in seeds.parts.keys() {
-            let cause = story.chain.line(&self.state.part_title(incarnation.part), story.parts[&incarnation.part]);
+            let cause =
+                explanation.chain.line(&self.state.part_title(incarnation.part), explanation.parts[&incarnation.part]);
             incident.deaths.push(Death {
                 part: self.state.part_name(incarnation.part).to_owned(),
                 epoch: incarnation.epoch,
@@ -119,29 +120,31 @@ impl Rack {
         }
         for (id, _) in domain.broken.iter().filter(|(_, how)| matches!(how, Break::Lost(_))) {
             for extent in &self.state.view.regions[id].extents {
-                self.state.history.settle_copy(extent.group, Outcome::Lost);
+                self.state.history.settle_copy(extent.group, CopyOutcome::Lost);
             }
         }
         let had_copy =
             |part, id: &GroupId| self.view().groups[id].members.iter().any(|incarnation| incarnation.part == part);
         let hurt = |part| self.index.groups_on.of(part).filter(move |id| had_copy(part, id));
         let hurt = seeds.parts.keys().flat_map(|incarnation| hurt(incarnation.part)).collect();
-        for (id, link, cause) in story.causes() {
+        for (id, link, cause) in explanation.causes() {
             let row = &self.view().tasks[&id];
             let reachable = self.view().incarnation(row.processor).is_some();
             let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), mounts: Vec::new(), ..*row });
             unconfirmed.extend(reachable.then_some(id));
-            incident.aftermath.unnotified.extend((!reachable).then_some(id));
-            incident.fallen.push((self.retire(id, row), link));
+            incident.follow_up.unnotified.extend((!reachable).then_some(id));
+            incident.failed_tasks.push((self.retire(id, row), link));
         }
         for (id, how) in &domain.broken {
-            let Some(info) = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Region) else { continue };
+            let Some(info) = self.state.regions.get(id).filter(|info| info.kind == RegionKind::Region) else {
+                continue;
+            };
             incident.broken.push((info.tenant.clone(), info.name.clone()));
-            incident.broken_links.push(story.regions[id]);
-            self.break_region(*id, how, story.chain.line(&info.title(), story.regions[id]));
+            incident.broken_links.push(explanation.regions[id]);
+            self.break_region(*id, how, explanation.chain.line(&info.title(), explanation.regions[id]));
         }
-        seeds.parts.keys().for_each(|incarnation| self.bury(incarnation.part));
-        incident.chain = story.chain;
+        seeds.parts.keys().for_each(|incarnation| self.remove_dead_part(incarnation.part));
+        incident.chain = explanation.chain;
         self.state.history.declared(incident, unconfirmed);
         self.follow_rebuild(hurt);
     }
@@ -160,7 +163,7 @@ impl Rack {
     }
 
     /// Takes a dead part out of its groups, and drops the tasks whose notices it never confirmed.
-    fn bury(&mut self, part: PartId) {
+    fn remove_dead_part(&mut self, part: PartId) {
         for task in self.index.tasks_on.list(part) {
             self.state.history.settle_notice(task, false);
             self.end_task(task, &command::TaskEnd::exited(0));
@@ -180,34 +183,34 @@ impl Rack {
         }
     }
 
-    pub(crate) fn age_contested(&mut self) {
-        let Some(contested) = &mut self.state.contested else { return };
-        contested.ticks_left -= 1;
-        if contested.ticks_left == 0 {
-            self.end_contest();
+    pub(crate) fn age_quarantine(&mut self) {
+        let Some(quarantine) = &mut self.state.quarantine else { return };
+        quarantine.ticks_left -= 1;
+        if quarantine.ticks_left == 0 {
+            self.end_quarantine();
         }
     }
 
-    pub(crate) fn end_contest(&mut self) {
-        if self.state.contested.take().is_some() {
+    pub(crate) fn end_quarantine(&mut self) {
+        if self.state.quarantine.take().is_some() {
             self.unpark();
         }
     }
 
-    pub(crate) fn contests_part(&self, part: PartId) -> bool {
-        self.state.contested.as_ref().is_some_and(|contested| contested.parts.contains(&part))
+    pub(crate) fn quarantines_part(&self, part: PartId) -> bool {
+        self.state.quarantine.as_ref().is_some_and(|quarantine| quarantine.parts.contains(&part))
     }
 
-    pub(crate) fn contests_task(&self, task: TaskId) -> bool {
-        self.state.contested.as_ref().is_some_and(|contested| contested.tasks.contains(&task))
+    pub(crate) fn quarantines_task(&self, task: TaskId) -> bool {
+        self.state.quarantine.as_ref().is_some_and(|quarantine| quarantine.tasks.contains(&task))
     }
 
-    pub(crate) fn contests_task_group(&self, task_group: TaskGroupId) -> bool {
-        self.state.contested.as_ref().is_some_and(|contested| contested.task_groups.contains(&task_group))
+    pub(crate) fn quarantines_task_group(&self, task_group: TaskGroupId) -> bool {
+        self.state.quarantine.as_ref().is_some_and(|quarantine| quarantine.task_groups.contains(&task_group))
     }
 
-    pub(crate) fn check_uncontested(&self, region: RegionId) -> Step {
-        if self.state.contested.as_ref().is_some_and(|contested| contested.regions.contains(&region)) {
+    pub(crate) fn check_not_quarantined(&self, region: RegionId) -> CommandResult {
+        if self.state.quarantine.as_ref().is_some_and(|quarantine| quarantine.regions.contains(&region)) {
             let title = self.state.regions[&region].title();
             return Err(Refusal::Busy(format!("{title} is held until a death that reaches it has been declared")));
         }

@@ -4,18 +4,18 @@
 //! first kind, and a switch's memory of the second dies with it, so they are kept here.
 
 use crate::migrate::RULES_OF_DEPARTURES;
-use crate::state::Shelf;
-use crate::{Rack, Step};
+use crate::state::RegionKind;
+use crate::{CommandResult, Rack};
 use fatewire_wire::derived::Pending;
 use fatewire_wire::{Epoch, GroupId, Incarnation, MapId, Position, RegionId, TaskId, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The ended mappings that are kept by name for one volume. Further ones count as [`NAMELESS`].
+/// The ended mappings that are kept by name for one volume. Further ones count as [`OVERFLOW`].
 const DEPARTURES_MAX: usize = 256;
 
 /// Nobody can vouch for it.
-const NAMELESS: MapId = MapId(0);
+const OVERFLOW: MapId = MapId(0);
 
 /// A group's last start from its disks. It settled the mappings that had ended by its version, and those that it
 /// condemned, whose watermarks may be of a history that it gave up.
@@ -27,7 +27,7 @@ struct Restart {
 
 impl Restart {
     fn condemned(&self, mapping: MapId) -> bool {
-        mapping != NAMELESS && Some(mapping) <= self.condemned_through
+        mapping != OVERFLOW && Some(mapping) <= self.condemned_through
     }
 }
 
@@ -41,14 +41,14 @@ pub(crate) struct Departures {
 
 impl Rack {
     fn departures(&mut self, region: RegionId) -> Option<&mut Departures> {
-        let kept = self.state.regions[&region].shelf == Shelf::Volume && self.follows(RULES_OF_DEPARTURES);
+        let kept = self.state.regions[&region].kind == RegionKind::Volume && self.follows(RULES_OF_DEPARTURES);
         kept.then(|| self.state.departures.entry(region).or_default())
     }
 
     pub(crate) fn end_mapping(&mut self, id: MapId) {
         let version = Version(self.view().version.0 + 1);
         if let Some(Departures { ended, .. }) = self.departures(self.view().mappings[&id].region) {
-            ended.insert(if ended.len() < DEPARTURES_MAX { id } else { NAMELESS }, version);
+            ended.insert(if ended.len() < DEPARTURES_MAX { id } else { OVERFLOW }, version);
         }
         self.drop_pending(Pending::Unmap(id));
         self.put_mapping(id, None);
@@ -87,7 +87,7 @@ impl Rack {
         members: Vec<Incarnation>,
         floor: Position,
         exposed: Vec<TaskId>,
-    ) -> Step {
+    ) -> CommandResult {
         let spared = exposed.is_empty();
         self.settle(id, epoch, members, floor, exposed)?;
         if spared {

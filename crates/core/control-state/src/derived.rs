@@ -7,7 +7,7 @@
 use crate::declare::Edges;
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::shares::Table;
-use crate::{Rack, Step};
+use crate::{CommandResult, Rack};
 use fatewire_wire::command::{Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::derived::{Link, Pending, Survey};
 use fatewire_wire::domain::Edge;
@@ -27,7 +27,7 @@ pub(crate) fn links_max(mappings: u64) -> u64 {
 
 impl Rack {
     /// Checks that there is room for the links that `more` new mappings add to those that a task may make.
-    pub(crate) fn check_link_room(&self, name: &str, tenant: &str, has: u64, more: usize) -> Step {
+    pub(crate) fn check_link_room(&self, name: &str, tenant: &str, has: u64, more: usize) -> CommandResult {
         let needed = links_max(has + more as u64) - links_max(has);
         if needed == 0 || !self.follows(RULES_OF_PROTOCOL_2) {
             return Ok(());
@@ -93,7 +93,7 @@ impl Rack {
 
     /// Completes the steps of a survey that are still pending.
     ///
-    /// Each survey lists all that was pending when it was taken. So one that a later survey has overtaken has no step
+    /// Each survey lists all that was pending when it was taken. So one that a later survey has missed_notices has no step
     /// left, and must not judge the links by its old edges.
     pub(crate) fn complete_pending(&mut self, Survey { mut steps, touches }: Survey) {
         steps.retain(|step| self.drop_pending(*step));

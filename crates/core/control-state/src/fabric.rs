@@ -1,12 +1,12 @@
 //! The operator's settings for the emulated fabric. They are rows, so both switches have them and a restart keeps them.
 
-use crate::{Rack, Step, invalid};
+use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::fabric::{BANDWIDTH_MIN, Fabric, FabricChange, LATENCY_MAX};
 use fatewire_wire::view::{Change, PartKind};
 use std::time::Duration;
 
 impl Rack {
-    pub(crate) fn change_fabric(&mut self, change: FabricChange) -> Step {
+    pub(crate) fn change_fabric(&mut self, change: FabricChange) -> CommandResult {
         let FabricChange::Set { part, latency_ns, bandwidth_bytes_per_s } = change else {
             self.put_fabric(Fabric::default());
             return Ok(());
@@ -39,7 +39,7 @@ impl Rack {
         Ok(())
     }
 
-    fn check_has_link(&self, name: &str) -> Step {
+    fn check_has_link(&self, name: &str) -> CommandResult {
         match self.view().parts.values().find(|row| row.name == name).map(|row| row.kind) {
             Some(PartKind::Processor | PartKind::Memory | PartKind::Storage) => Ok(()),
             Some(PartKind::Switch) => invalid(format!("{name} is a switch; leave out --part to slow all of its links")),

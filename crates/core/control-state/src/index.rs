@@ -7,7 +7,7 @@ use crate::Rack;
 use crate::derived::{can_link, links_max};
 use crate::place::hosts::Hosts;
 use crate::rebuild::{Need, need};
-use crate::state::{RegionInfo, Shelf, State, TaskInfo};
+use crate::state::{RegionInfo, RegionKind, State, TaskInfo};
 use fatewire_wire::derived::Link;
 use fatewire_wire::view::{Change, GroupRow, MappingRow, PartKind, PartRow, RegionRow, TaskRow};
 use fatewire_wire::*;
@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Whether a row enters or leaves the index.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Way {
+enum Direction {
     In,
     Out,
 }
@@ -33,17 +33,17 @@ impl<K> Default for Tally<K> {
 
 impl<K: Ord> Tally<K> {
     /// Returns whether the key appeared or went.
-    fn count<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, way: Way, key: &Q, amount: u64) -> bool
+    fn count<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, direction: Direction, key: &Q, amount: u64) -> bool
     where
         K: Borrow<Q>,
     {
-        match (self.0.get_mut(key), way) {
+        match (self.0.get_mut(key), direction) {
             _ if amount == 0 => {}
-            (None, Way::In) => return self.0.insert(key.to_owned(), amount).is_none(),
-            (None, Way::Out) => unreachable!("only what was counted in is counted out"),
-            (Some(sum), Way::Out) if *sum == amount => return self.0.remove(key).is_some(),
-            (Some(sum), Way::In) => *sum += amount,
-            (Some(sum), Way::Out) => *sum -= amount,
+            (None, Direction::In) => return self.0.insert(key.to_owned(), amount).is_none(),
+            (None, Direction::Out) => unreachable!("only what was counted in is counted out"),
+            (Some(sum), Direction::Out) if *sum == amount => return self.0.remove(key).is_some(),
+            (Some(sum), Direction::In) => *sum += amount,
+            (Some(sum), Direction::Out) => *sum -= amount,
         }
         false
     }
@@ -69,10 +69,10 @@ impl<K: Ord> Tally<K> {
 pub(crate) struct Relation<K, V>(BTreeSet<(K, V)>);
 
 impl<K: Ord + Copy, V: Ord + Copy + Default> Relation<K, V> {
-    fn link(&mut self, way: Way, key: K, value: V) {
-        match way {
-            Way::In => self.0.insert((key, value)),
-            Way::Out => self.0.remove(&(key, value)),
+    fn link(&mut self, direction: Direction, key: K, value: V) {
+        match direction {
+            Direction::In => self.0.insert((key, value)),
+            Direction::Out => self.0.remove(&(key, value)),
         };
     }
 
@@ -90,8 +90,8 @@ impl<K: Ord + Copy, V: Ord + Copy + Default> Relation<K, V> {
 pub(crate) struct Names<V>(HashMap<String, HashMap<String, V>>);
 
 impl<V: Copy> Names<V> {
-    fn link(&mut self, way: Way, tenant: &str, name: &str, value: V) {
-        if way == Way::In {
+    fn link(&mut self, direction: Direction, tenant: &str, name: &str, value: V) {
+        if direction == Direction::In {
             self.0.entry(tenant.to_owned()).or_default().insert(name.to_owned(), value);
         } else if self.0.get_mut(tenant).is_some_and(|names| names.remove(name).is_some() && names.is_empty()) {
             self.0.remove(tenant);
@@ -165,19 +165,19 @@ pub(crate) fn holders(row: &GroupRow) -> impl Iterator<Item = PartId> {
 impl Index {
     pub fn of(state: &State) -> Self {
         let mut index = Self { hosts: Hosts::of(state), ..Self::default() };
-        state.regions.iter().for_each(|(id, info)| index.region(Way::In, *id, info));
-        state.view.tasks.iter().for_each(|(id, row)| index.task(Way::In, *id, row, state.tasks.get(id)));
-        state.view.mappings.iter().for_each(|(id, row)| index.mapping(Way::In, state, *id, row));
-        state.view.groups.keys().for_each(|id| index.group(Way::In, state, *id));
-        state.view.links.keys().for_each(|link| index.link(Way::In, state, *link));
+        state.regions.iter().for_each(|(id, info)| index.region(Direction::In, *id, info));
+        state.view.tasks.iter().for_each(|(id, row)| index.task(Direction::In, *id, row, state.tasks.get(id)));
+        state.view.mappings.iter().for_each(|(id, row)| index.mapping(Direction::In, state, *id, row));
+        state.view.groups.keys().for_each(|id| index.group(Direction::In, state, *id));
+        state.view.links.keys().for_each(|link| index.link(Direction::In, state, *link));
         index.reclassed.clear();
         index.colocation_announced = state.separates_copies() && !index.colocated.is_empty();
         index
     }
 
-    fn class_on(&mut self, way: Way, part: PartId, class: &str) {
+    fn class_on(&mut self, direction: Direction, part: PartId, class: &str) {
         let classes = self.classes_on.entry(part).or_default();
-        if classes.count(way, class, 1) {
+        if classes.count(direction, class, 1) {
             self.reclassed.insert(part);
         }
         if classes.0.is_empty() {
@@ -185,68 +185,68 @@ impl Index {
         }
     }
 
-    fn region(&mut self, way: Way, id: RegionId, info: &RegionInfo) {
-        if info.shelf != Shelf::Private {
-            self.region_names.link(way, &info.tenant, &info.name, id);
+    fn region(&mut self, direction: Direction, id: RegionId, info: &RegionInfo) {
+        if info.kind != RegionKind::Private {
+            self.region_names.link(direction, &info.tenant, &info.name, id);
         }
-        let usage = if info.shelf == Shelf::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
-        usage.count(way, &info.tenant, info.pages);
-        self.tenant_regions.count(way, &info.tenant, 1);
+        let usage = if info.kind == RegionKind::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
+        usage.count(direction, &info.tenant, info.pages);
+        self.tenant_regions.count(direction, &info.tenant, 1);
     }
 
-    fn task(&mut self, way: Way, id: TaskId, row: &TaskRow, info: Option<&TaskInfo>) {
-        self.tasks_on.link(way, row.processor, id);
+    fn task(&mut self, direction: Direction, id: TaskId, row: &TaskRow, info: Option<&TaskInfo>) {
+        self.tasks_on.link(direction, row.processor, id);
         let Some(info) = info else { return };
-        self.task_names.link(way, &info.tenant, &info.name, id);
-        self.tenant_tasks.count(way, &info.tenant, 1);
-        self.tenant_local.count(way, &info.tenant, info.local_bytes);
-        self.local_on.count(way, &row.processor, info.local_bytes);
-        self.class_on(way, row.processor, &info.class);
+        self.task_names.link(direction, &info.tenant, &info.name, id);
+        self.tenant_tasks.count(direction, &info.tenant, 1);
+        self.tenant_local.count(direction, &info.tenant, info.local_bytes);
+        self.local_on.count(direction, &row.processor, info.local_bytes);
+        self.class_on(direction, row.processor, &info.class);
         if let (Some(task_group), Some(group)) = (row.task_group, &info.group)
-            && self.task_group_sizes.count(way, &task_group, 1)
+            && self.task_group_sizes.count(direction, &task_group, 1)
         {
-            self.task_groups.link(way, &info.tenant, group, task_group);
+            self.task_groups.link(direction, &info.tenant, group, task_group);
         }
     }
 
-    fn mapping(&mut self, way: Way, state: &State, id: MapId, row: &MappingRow) {
-        self.tenant_mappings.count(way, &state.regions[&row.region].tenant, 1);
-        self.maps_of_task.link(way, row.task, id);
-        self.maps_of_region.link(way, row.region, id);
+    fn mapping(&mut self, direction: Direction, state: &State, id: MapId, row: &MappingRow) {
+        self.tenant_mappings.count(direction, &state.regions[&row.region].tenant, 1);
+        self.maps_of_task.link(direction, row.task, id);
+        self.maps_of_region.link(direction, row.region, id);
         if can_link(row.rule) {
             let before = links_max(self.linkable.of(&row.task));
-            self.linkable.count(way, &row.task, 1);
+            self.linkable.count(direction, &row.task, 1);
             let reserved = links_max(self.linkable.of(&row.task)).abs_diff(before);
-            self.tenant_links.count(way, &state.regions[&row.region].tenant, reserved);
+            self.tenant_links.count(direction, &state.regions[&row.region].tenant, reserved);
         }
     }
 
-    fn link(&mut self, way: Way, state: &State, link: Link) {
-        self.sources.link(way, link.derived, link.source);
-        self.tenant_links.count(way, &state.regions[&link.source].tenant, 1);
+    fn link(&mut self, direction: Direction, state: &State, link: Link) {
+        self.sources.link(direction, link.derived, link.source);
+        self.tenant_links.count(direction, &state.regions[&link.source].tenant, 1);
     }
 
-    fn group(&mut self, way: Way, state: &State, id: GroupId) {
+    fn group(&mut self, direction: Direction, state: &State, id: GroupId) {
         let Some(row) = state.view.groups.get(&id) else { return };
         let region = &state.regions[&row.region];
         for part in holders(row) {
-            self.groups_on.link(way, part, id);
-            self.pages_on.count(way, &part, row.pages.into());
-            self.links.count(way, &(row.pipeline, part), 1);
-            self.class_on(way, part, &region.class);
+            self.groups_on.link(direction, part, id);
+            self.pages_on.count(direction, &part, row.pages.into());
+            self.links.count(direction, &(row.pipeline, part), 1);
+            self.class_on(direction, part, &region.class);
         }
-        self.tenant_groups.count(way, &region.tenant, 1);
-        self.pages_wanted.count(way, &region.shelf.blades(), u64::from(row.pages) * u64::from(row.replicas));
-        self.rebuilding.count(way, &row.pipeline, row.rebuild_target.is_some().into());
-        self.need(way, state, id);
+        self.tenant_groups.count(direction, &region.tenant, 1);
+        self.pages_wanted.count(direction, &region.kind.blade_kind(), u64::from(row.pages) * u64::from(row.replicas));
+        self.rebuilding.count(direction, &row.pipeline, row.rebuild_target.is_some().into());
+        self.need(direction, state, id);
     }
 
-    fn need(&mut self, way: Way, state: &State, id: GroupId) {
+    fn need(&mut self, direction: Direction, state: &State, id: GroupId) {
         let row = &state.view.groups[&id];
         if let Some(need) = need(state, &self.hosts, id) {
-            self.needy.link(way, row.pipeline, (need, id));
+            self.needy.link(direction, row.pipeline, (need, id));
         }
-        if way == Way::Out {
+        if direction == Direction::Out {
             self.colocated.remove(&id);
         } else if self.hosts.colocated_on(state, row).is_some() {
             self.colocated.insert(id);
@@ -261,15 +261,15 @@ impl Rack {
     }
 
     /// Changes something outside these groups' rows on which their need of a rebuild target depends.
-    pub(crate) fn reconsidering(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
-        groups.iter().for_each(|id| self.index.need(Way::Out, &self.state, *id));
+    pub(crate) fn with_needs_reindexed(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
+        groups.iter().for_each(|id| self.index.need(Direction::Out, &self.state, *id));
         change(self);
-        groups.iter().for_each(|id| self.index.need(Way::In, &self.state, *id));
+        groups.iter().for_each(|id| self.index.need(Direction::In, &self.state, *id));
     }
 
     pub(crate) fn put_part(&mut self, id: PartId, row: Option<PartRow>) {
         self.state.services.unsettled = true;
-        self.reconsidering(&self.index.groups_on.list(id), |rack| rack.record(Change::Part(id, row)));
+        self.with_needs_reindexed(&self.index.groups_on.list(id), |rack| rack.record(Change::Part(id, row)));
     }
 
     pub(crate) fn edit_part(&mut self, id: PartId, edit: impl FnOnce(&mut PartRow)) {
@@ -284,10 +284,10 @@ impl Rack {
     pub(crate) fn put_task(&mut self, id: TaskId, row: Option<TaskRow>, info: Option<TaskInfo>) -> Option<TaskInfo> {
         let old = self.state.tasks.remove(&id);
         if let Some(row) = self.state.view.tasks.get(&id) {
-            self.index.task(Way::Out, id, row, old.as_ref());
+            self.index.task(Direction::Out, id, row, old.as_ref());
         }
         if let Some(row) = &row {
-            self.index.task(Way::In, id, row, info.as_ref());
+            self.index.task(Direction::In, id, row, info.as_ref());
         }
         self.state.tasks.extend(info.map(|info| (id, info)));
         // A service may be waiting for the local memory that this frees.
@@ -299,20 +299,20 @@ impl Rack {
     /// Changes the local memory that a running task is charged for. Its row stays as it is, so no part hears of it.
     pub(crate) fn set_local_bytes(&mut self, id: TaskId, bytes: u64) {
         let (row, info) = (&self.state.view.tasks[&id], self.state.tasks.get_mut(&id).expect("it is running"));
-        self.index.task(Way::Out, id, row, Some(info));
+        self.index.task(Direction::Out, id, row, Some(info));
         let frees_some = std::mem::replace(&mut info.local_bytes, bytes) > bytes;
-        self.index.task(Way::In, id, row, Some(info));
+        self.index.task(Direction::In, id, row, Some(info));
         self.state.services.unsettled |= frees_some && self.has_waiting_service();
     }
 
     /// A region's info must be there before its groups, and outlast them.
     pub(crate) fn put_region(&mut self, id: RegionId, region: Option<(RegionRow, RegionInfo)>) {
         if let Some(old) = self.state.regions.remove(&id) {
-            self.index.region(Way::Out, id, &old);
+            self.index.region(Direction::Out, id, &old);
         }
         let (row, info) = region.unzip();
         if let Some(info) = info {
-            self.index.region(Way::In, id, &info);
+            self.index.region(Direction::In, id, &info);
             self.state.regions.insert(id, info);
         }
         self.record(Change::Region(id, row));
@@ -326,25 +326,25 @@ impl Rack {
 
     pub(crate) fn put_mapping(&mut self, id: MapId, row: Option<MappingRow>) {
         if let Some(old) = self.state.view.mappings.get(&id) {
-            self.index.mapping(Way::Out, &self.state, id, old);
+            self.index.mapping(Direction::Out, &self.state, id, old);
         }
         if let Some(row) = &row {
-            self.index.mapping(Way::In, &self.state, id, row);
+            self.index.mapping(Direction::In, &self.state, id, row);
         }
         self.record(Change::Mapping(id, row));
     }
 
     /// Adds a link that is not there, with the name of the task that made it, or takes away one that is.
     pub(crate) fn put_link(&mut self, link: Link, maker: Option<String>) {
-        self.index.link(if maker.is_some() { Way::In } else { Way::Out }, &self.state, link);
+        self.index.link(if maker.is_some() { Direction::In } else { Direction::Out }, &self.state, link);
         self.record(Change::Link(link, maker));
     }
 
     pub(crate) fn put_group(&mut self, id: GroupId, row: Option<GroupRow>) {
-        self.index.group(Way::Out, &self.state, id);
+        self.index.group(Direction::Out, &self.state, id);
         self.state.repairs.group_changes(id, self.state.view.groups.get(&id), row.as_ref());
         self.record(Change::Group(id, row));
-        self.index.group(Way::In, &self.state, id);
+        self.index.group(Direction::In, &self.state, id);
     }
 
     /// Changes a group's row and raises its epoch, unless `edit` changes nothing.

@@ -5,23 +5,21 @@
 //! takes effect whole or changes no row, and none costs more than the rows that it changes, except a declaration and a
 //! new specification.
 
-mod answered;
 mod authority;
 mod balance;
 mod declare;
 mod departures;
 mod derived;
 mod fabric;
-mod history;
 mod ids;
 mod index;
 mod local_memory;
 mod migrate;
 mod mounts;
+mod outcome_cache;
 mod parts;
 mod place;
 mod policy;
-pub mod query;
 mod rebuild;
 mod regions;
 mod report;
@@ -29,16 +27,14 @@ mod resize;
 mod services;
 mod shares;
 mod state;
-pub mod status;
-mod story;
 mod tasks;
 
-use answered::Request;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{Change, LEAP, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId, Version};
 use index::Index;
+use outcome_cache::Request;
 use serde::{Deserialize, Serialize};
 use state::State;
 use std::time::Duration;
@@ -47,6 +43,7 @@ pub use authority::{screen, tenant_served};
 pub use declare::{EarlyVerdict, Notices};
 pub use migrate::RULES;
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
+pub use report::{query, status};
 
 /// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
 /// time stamps, so a jump of the wall clock changes none of them.
@@ -73,13 +70,13 @@ pub struct Rack {
 }
 
 /// What a command yields before it has a version.
-type Step<T = ()> = Result<T, Refusal>;
+type CommandResult<T = ()> = Result<T, Refusal>;
 
-fn invalid<T>(text: impl Into<String>) -> Step<T> {
+fn invalid<T>(text: impl Into<String>) -> CommandResult<T> {
     Err(Refusal::Invalid(text.into()))
 }
 
-fn check_name(what: &str, name: &str) -> Step {
+fn check_name(what: &str, name: &str) -> CommandResult {
     fatewire_spec::check_name(what, name).map_err(Refusal::Invalid)
 }
 
@@ -124,20 +121,20 @@ impl Rack {
     ) -> (Outcome, Update) {
         if let Command::EndTasks { tasks } = &command
             && self.authorise(sender, &command).is_ok()
-            && let Some(notices) = self.overtaken(tasks)
+            && let Some(notices) = self.missed_notices(tasks)
         {
             notify(EarlyVerdict { notices, declared: None });
         }
         let (request, account) = self.identify(id, sender, &command);
         let empties_region = matches!(command, Command::Reset(_) | Command::Delete { .. });
-        let outcome = match self.state.answered.get(&request) {
+        let outcome = match self.state.outcome_cache.get(&request) {
             Some(outcome) => outcome.clone(),
             None => {
                 self.state.history.set_clock(unix_ns);
                 let declared = Some((id, Version(self.view().version.0 + 1)));
                 let outcome = self.commit(sender, command, |notices| notify(EarlyVerdict { notices, declared }));
                 if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
-                    self.state.answered.insert(request, account, unix_ns, outcome.clone());
+                    self.state.outcome_cache.insert(request, account, unix_ns, outcome.clone());
                 }
                 outcome
             }
@@ -168,7 +165,7 @@ impl Rack {
         Ok(reply?.unwrap_or(Reply::Done(self.state.view.version)))
     }
 
-    fn execute(&mut self, command: Command, notify: impl FnOnce(Notices)) -> Step<Option<Reply>> {
+    fn execute(&mut self, command: Command, notify: impl FnOnce(Notices)) -> CommandResult<Option<Reply>> {
         match command {
             Command::Join(join) => return self.join(join).map(Reply::Joined).map(Some),
             Command::AddTask { processor, task } => {
@@ -185,7 +182,9 @@ impl Rack {
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
-            Command::Whole { group, epoch, floor, copied, .. } => self.whole(group, epoch, floor, copied)?,
+            Command::FinishRebuild { group, epoch, floor, copied, .. } => {
+                self.finish_rebuild(group, epoch, floor, copied)?
+            }
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.settle(group, epoch, members, floor, lost_writes)?;
             }
@@ -219,18 +218,18 @@ impl Rack {
             Command::Remove(part) => self.remove(&part)?,
             Command::DeclareDead { part, epoch } => self.declare_dead(&part, epoch)?,
             Command::Move { group, to } => self.move_group(group, to)?,
-            Command::Balance { shift, .. } => self.balance(shift)?,
+            Command::Balance { request, .. } => self.balance(request)?,
         }
         Ok(None)
     }
 
     /// Whether something is waiting for time to pass.
     pub fn wants_tick(&self) -> bool {
-        self.state.contested.is_some() || self.state.repairs.wants_tick()
+        self.state.quarantine.is_some() || self.state.repairs.wants_tick()
     }
 
     fn tick(&mut self) {
-        self.age_contested();
+        self.age_quarantine();
         self.age_repairs();
     }
 

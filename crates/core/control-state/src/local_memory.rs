@@ -3,7 +3,7 @@
 //! A task is charged for its whole cap, whatever it uses. Every new or larger cap is admitted here.
 
 use crate::state::bytes;
-use crate::{Rack, Step};
+use crate::{CommandResult, Rack};
 use bytesize::ByteSize;
 use fatewire_wire::PartId;
 use fatewire_wire::command::Refusal;
@@ -38,7 +38,7 @@ impl Rack {
     }
 
     /// Checks that the cap of a tenant's task on a processor blade may go from `old` to `new`. It may always fall.
-    pub(crate) fn check_local(&self, tenant: &str, part: PartId, old: u64, new: u64) -> Step {
+    pub(crate) fn check_local(&self, tenant: &str, part: PartId, old: u64, new: u64) -> CommandResult {
         let (more, name, capacity) = (new.saturating_sub(old), self.state.part_name(part), self.local_capacity(part));
         let cap = ByteSize(new);
         if more == 0 {

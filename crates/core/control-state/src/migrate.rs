@@ -46,7 +46,7 @@ impl Rack {
         self.rules_in_force() >= rules
     }
 
-    pub(crate) fn upgraded(&self) -> bool {
+    pub(crate) fn follows_rules_of_shares(&self) -> bool {
         self.follows(RULES_OF_SHARES)
     }
 
@@ -74,16 +74,16 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Old<T> {
     }
 }
 
-type Claimants = BTreeMap<PartId, Boot>;
+type JoinAttempts = BTreeMap<PartId, Boot>;
 type AllDepartures = BTreeMap<RegionId, Departures>;
 
 /// Every format of a snapshot. Formats 2 to 4 kept their newer fields after the state.
 #[derive(Deserialize)]
 enum Stored {
     V1(Old<State>),
-    V2(Old<(State, Pins, Claimants)>),
-    V3(Old<(State, Pins, Claimants)>),
-    V4(Old<(State, Pins, Claimants, AllDepartures)>),
+    V2(Old<(State, Pins, JoinAttempts)>),
+    V3(Old<(State, Pins, JoinAttempts)>),
+    V4(Old<(State, Pins, JoinAttempts, AllDepartures)>),
     V5(State),
 }
 
@@ -97,10 +97,12 @@ impl<'de> Deserialize<'de> for Rack {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut state = match Stored::deserialize(deserializer)? {
             Stored::V1(Old(state)) | Stored::V5(state) => state,
-            Stored::V2(Old((state, pins, claimants))) | Stored::V3(Old((state, pins, claimants))) => {
-                State { pins, claimants, ..state }
+            Stored::V2(Old((state, pins, join_attempts))) | Stored::V3(Old((state, pins, join_attempts))) => {
+                State { pins, join_attempts, ..state }
             }
-            Stored::V4(Old((state, pins, claimants, departures))) => State { pins, claimants, departures, ..state },
+            Stored::V4(Old((state, pins, join_attempts, departures))) => {
+                State { pins, join_attempts, departures, ..state }
+            }
         };
         // A group's row had no tenant before format 5.
         for row in state.view.groups.values_mut() {

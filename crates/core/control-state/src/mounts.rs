@@ -4,7 +4,7 @@
 //! the program by the process that runs it.
 
 use crate::state::TaskInfo;
-use crate::{Rack, Step, invalid};
+use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
@@ -15,13 +15,13 @@ use fatewire_wire::{PartId, TaskId};
 const MOUNTS_PER_TASK_MAX: usize = 64;
 
 impl Rack {
-    fn mount(&self, task: TaskId) -> Step<&TaskInfo> {
+    fn mount(&self, task: TaskId) -> CommandResult<&TaskInfo> {
         let info = self.running(task)?;
         if info.kind == TaskKind::Mount { Ok(info) } else { invalid(format!("task {} is not a mount", info.name)) }
     }
 
     /// Records that a mount's file system is now in place, or is about to be unmounted.
-    pub(crate) fn set_mounted(&mut self, mount: TaskId, mounted: bool) -> Step {
+    pub(crate) fn set_mounted(&mut self, mount: TaskId, mounted: bool) -> CommandResult {
         self.mount(mount)?;
         self.state.tasks.get_mut(&mount).expect("it is running").mounted = mounted;
         self.state.services.unsettled = true;
@@ -36,7 +36,7 @@ impl Rack {
     /// Records that the program which process `pid` runs has opened a file on a mount.
     ///
     /// It does nothing if that is not a task of the mount's tenant, since no domain leaves a tenant.
-    pub(crate) fn use_mount(&mut self, mount: TaskId, pid: u32) -> Step {
+    pub(crate) fn use_mount(&mut self, mount: TaskId, pid: u32) -> CommandResult {
         let (tenant, near) = (&self.mount(mount)?.tenant, self.view().tasks[&mount].processor);
         let is_user = |(id, info): &(&TaskId, &TaskInfo)| {
             (info.pid, info.kind, &info.tenant) == (pid, TaskKind::Run, tenant)
@@ -49,7 +49,7 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn depend_on_mount(&mut self, user: TaskId, mount: TaskId) -> Step {
+    pub(crate) fn depend_on_mount(&mut self, user: TaskId, mount: TaskId) -> CommandResult {
         let (info, mut row) = (&self.state.tasks[&user], self.view().tasks[&user].clone());
         let is_outside = self.state.class(&info.class).depends_on == DependsOn::Nothing;
         if is_outside || row.state != TaskState::Running || row.mounts.contains(&mount) {
@@ -79,8 +79,8 @@ impl Rack {
     /// Condemns a closing task if one of its mounts is on its way to being declared dead. The program has probably
     /// exited because of an I/O error, and must not count as having ended cleanly.
     pub(crate) fn condemn_with_mount(&mut self, task: TaskId) {
-        let is_doomed = |mount: &&TaskId| self.state.tasks.contains_key(mount) && self.running(**mount).is_err();
-        if let Some(&mount) = self.view().tasks[&task].mounts.iter().find(is_doomed) {
+        let is_condemned = |mount: &&TaskId| self.state.tasks.contains_key(mount) && self.running(**mount).is_err();
+        if let Some(&mount) = self.view().tasks[&task].mounts.iter().find(is_condemned) {
             self.condemn(task, Cause::Mount(mount));
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::query::EventKind;
 use crate::state::{PartInfo, count, kind_noun, show};
-use crate::{Rack, Step, check_name, invalid};
+use crate::{CommandResult, Rack, check_name, invalid};
 use fatewire_wire::command::{Join, Refusal};
 use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{Active, Change, Detect, PartKind, PartRow, PartState};
@@ -17,7 +17,7 @@ fn has_domain(kind: PartKind) -> bool {
 }
 
 impl Rack {
-    pub(crate) fn part(&self, name: &str) -> Step<(PartId, &PartRow)> {
+    pub(crate) fn part(&self, name: &str) -> CommandResult<(PartId, &PartRow)> {
         check_name("part", name)?;
         self.view().part_named(name).ok_or_else(|| {
             let rack = self.state.settings.rack;
@@ -31,7 +31,7 @@ impl Rack {
         self.view().parts.iter().filter(move |(_, row)| usable(row)).map(|(id, _)| *id)
     }
 
-    pub(crate) fn join(&mut self, join: Join) -> Step<Incarnation> {
+    pub(crate) fn join(&mut self, join: Join) -> CommandResult<Incarnation> {
         let Join { name, kind, boot, .. } = &join;
         let Some((id, row)) = self.view().part_named(name) else {
             let id = self.new_part(name, *kind)?;
@@ -48,8 +48,8 @@ impl Rack {
             return Err(Refusal::Fenced(format!("this incarnation of {name} was declared dead; it must start afresh")));
         }
         // A request can outlive its sender, and arrive after a later process has joined. Only a live one asks again.
-        let must_ask_again = has_domain(*kind) && row.state == PartState::Live && self.upgraded();
-        if !must_ask_again || self.state.claimants.insert(id, *boot) == Some(*boot) {
+        let must_ask_again = has_domain(*kind) && row.state == PartState::Live && self.follows_rules_of_shares();
+        if !must_ask_again || self.state.join_attempts.insert(id, *boot) == Some(*boot) {
             self.condemn_part(incarnation, Verdict::Restarted);
         }
         if self.view().alive(incarnation).is_some() {
@@ -58,7 +58,7 @@ impl Rack {
         Ok(self.grant(id, join))
     }
 
-    fn new_part(&mut self, name: &str, kind: PartKind) -> Step<PartId> {
+    fn new_part(&mut self, name: &str, kind: PartKind) -> CommandResult<PartId> {
         check_name("part", name)?;
         if self.state.removed.contains(name) {
             return invalid(format!("{name} was removed; `fatewire undrain {name}` lets it join again"));
@@ -78,7 +78,7 @@ impl Rack {
         let mut past_boots = self.state.parts.remove(&id).map(|info| info.past_boots).unwrap_or_default();
         past_boots.extend(before.as_ref().map(|row| row.boot));
         past_boots.drain(..past_boots.len().saturating_sub(PAST_BOOTS_MAX));
-        self.state.claimants.remove(&id);
+        self.state.join_attempts.remove(&id);
         let capacity_pages = capacity / PAGE_SIZE as u64;
         self.state.parts.insert(id, PartInfo { host, pid, data_dir, capacity_pages, past_boots, overcommits });
 
@@ -131,7 +131,7 @@ impl Rack {
         }
     }
 
-    pub(crate) fn promote(&mut self, switch: Incarnation, replacing: SwitchEpoch, urgent: bool) -> Step {
+    pub(crate) fn promote(&mut self, switch: Incarnation, replacing: SwitchEpoch, urgent: bool) -> CommandResult {
         let view = self.view();
         let Some(row) = view.alive(switch).filter(|row| row.kind == PartKind::Switch) else {
             return Err(Refusal::Fenced(
@@ -167,7 +167,7 @@ impl Rack {
         let epoch = SwitchEpoch(self.state.after(replacing.0));
         let lease_changes = self.view().active.map_or(0, |active| active.lease_changes);
         self.record(Change::Active(Active { switch, epoch, lease_changes }));
-        self.end_contest();
+        self.end_quarantine();
         self.log_part(EventKind::Promoted, switch.part, &format!("became active for switch epoch {epoch}"));
         Ok(())
     }
@@ -184,7 +184,7 @@ impl Rack {
         self.log_part(EventKind::Changed, active.switch.part, text);
     }
 
-    pub(crate) fn declare_dead(&mut self, name: &str, epoch: Epoch) -> Step {
+    pub(crate) fn declare_dead(&mut self, name: &str, epoch: Epoch) -> CommandResult {
         let (part, row) = self.part(name)?;
         // Raft would go on counting its vote, whatever a row said.
         if row.kind == PartKind::Controller {
@@ -197,7 +197,7 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn drain(&mut self, name: &str) -> Step {
+    pub(crate) fn drain(&mut self, name: &str) -> CommandResult {
         let (id, row) = self.part(name)?;
         if row.drained {
             return Ok(());
@@ -219,7 +219,7 @@ impl Rack {
         Ok(())
     }
 
-    fn check_room_to_drain(&self, id: PartId, others: &[PartId]) -> Step {
+    fn check_room_to_drain(&self, id: PartId, others: &[PartId]) -> CommandResult {
         let PartRow { name, kind, .. } = &self.view().parts[&id];
         let noun = kind_noun(*kind);
         let groups = self.index.groups_on.of(id).map(|group| &self.view().groups[&group]);
@@ -239,7 +239,7 @@ impl Rack {
         Err(Refusal::Full(format!("{name} cannot be drained: {lack}; add or undrain a {noun}")))
     }
 
-    pub(crate) fn undrain(&mut self, name: &str) -> Step {
+    pub(crate) fn undrain(&mut self, name: &str) -> CommandResult {
         if self.state.removed.remove(name) {
             return Ok(());
         }
@@ -252,7 +252,7 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn remove(&mut self, name: &str) -> Step {
+    pub(crate) fn remove(&mut self, name: &str) -> CommandResult {
         if self.state.removed.contains(name) {
             return Ok(());
         }
@@ -277,7 +277,7 @@ impl Rack {
         self.log_part(EventKind::Changed, id, "was removed");
         self.put_part(id, None);
         self.state.parts.remove(&id);
-        self.state.claimants.remove(&id);
+        self.state.join_attempts.remove(&id);
         self.state.repairs.returned(id);
         self.state.removed.insert(name.to_owned());
         self.unpark();

@@ -9,8 +9,8 @@ pub(crate) mod hosts;
 mod stripes;
 
 use crate::shares::Table;
-use crate::state::{RegionInfo, Shelf, count, kind_noun, show};
-use crate::{Rack, Step, invalid};
+use crate::state::{RegionInfo, RegionKind, count, kind_noun, show};
+use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::view::{Extent, GroupRow, PartKind, PartState, RegionRow};
 use fatewire_wire::*;
@@ -44,7 +44,7 @@ struct Blade {
 }
 
 /// What one more copy is for.
-pub(crate) struct Wish<'a> {
+pub(crate) struct PlacementRequest<'a> {
     pub pipeline: PipelineId,
     pub pages: u64,
     /// The group's other copies.
@@ -71,7 +71,7 @@ impl<'r> Ring<'r> {
             let fresh = (hosts.len(), 0);
             let (host, rank) = hosts.entry(&info.host).or_insert(fresh);
             *rank += 1;
-            let open = row.state == PartState::Live && !row.drained && !rack.contests_part(*id);
+            let open = row.state == PartState::Live && !row.drained && !rack.quarantines_part(*id);
             let blade = Blade { id: *id, host: *host, capacity: info.capacity_pages, free: rack.free_pages(*id), open };
             ranked.push((*rank, blade));
         }
@@ -108,18 +108,19 @@ impl<'r> Ring<'r> {
     }
 
     /// The best of `among` for a copy that need not leave `old`, and so must not end up any less safe.
-    pub fn pick_in_place_of(&self, old: PartId, among: &[PartId], wish: &Wish) -> Option<PartId> {
-        let shared = self.rack.state.shares_host(old, wish.beside);
-        let best = self.pick(&Wish { prefer: among, ..*wish }).filter(|id| among.contains(id) && *id != old)?;
+    pub fn pick_in_place_of(&self, old: PartId, among: &[PartId], request: &PlacementRequest) -> Option<PartId> {
+        let shared = self.rack.state.shares_host(old, request.beside);
+        let best =
+            self.pick(&PlacementRequest { prefer: among, ..*request }).filter(|id| among.contains(id) && *id != old)?;
         let blade = self.open().find(|blade| blade.id == best)?;
-        let safe = blade.free - wish.pages >= self.reserve(blade)
-            && (shared || !self.rack.state.shares_host(best, wish.beside));
+        let safe = blade.free - request.pages >= self.reserve(blade)
+            && (shared || !self.rack.state.shares_host(best, request.beside));
         safe.then_some(best)
     }
 
     /// The best blade for one more copy.
-    pub fn pick(&self, wish: &Wish) -> Option<PartId> {
-        let Wish { pipeline, pages, beside, prefer } = *wish;
+    pub fn pick(&self, request: &PlacementRequest) -> Option<PartId> {
+        let PlacementRequest { pipeline, pages, beside, prefer } = *request;
         let fits = self.open().filter(|blade| blade.free >= pages && !beside.contains(&blade.id));
         let fits: Vec<_> = fits.collect();
         let most_free = fits.iter().map(|blade| blade.free).max()?;
@@ -136,18 +137,18 @@ impl<'r> Ring<'r> {
     }
 
     /// Picks blades for an extent of up to `pages`, and takes its room. It is cut shorter if nothing else fits.
-    fn take(&mut self, mut wish: Wish, copies: usize) -> Option<(u64, Vec<PartId>)> {
-        let mut blades = wish.beside.to_vec();
+    fn take(&mut self, mut request: PlacementRequest, copies: usize) -> Option<(u64, Vec<PartId>)> {
+        let mut blades = request.beside.to_vec();
         let free = |id: &PartId| self.open().find(|blade| blade.id == *id).map_or(0, |blade| blade.free);
         let mut others: Vec<_> = self.open().filter(|blade| !blades.contains(&blade.id)).map(|b| b.free).collect();
         others.sort_unstable_by_key(|free| Reverse(*free));
         let room = blades.iter().map(free).chain(others).take(copies).min()?;
-        wish.pages = Some(wish.pages.min(room)).filter(|pages| *pages > 0)?;
+        request.pages = Some(request.pages.min(room)).filter(|pages| *pages > 0)?;
         while blades.len() < copies {
-            blades.push(self.pick(&Wish { beside: &blades, ..wish })?);
+            blades.push(self.pick(&PlacementRequest { beside: &blades, ..request })?);
         }
-        self.blades.iter_mut().filter(|blade| blades.contains(&blade.id)).for_each(|blade| blade.free -= wish.pages);
-        Some((wish.pages, blades))
+        self.blades.iter_mut().filter(|blade| blades.contains(&blade.id)).for_each(|blade| blade.free -= request.pages);
+        Some((request.pages, blades))
     }
 
     /// The next pipeline after `last` that has the fewest links to add in order to reach `blades`.
@@ -179,8 +180,8 @@ impl Rack {
         existing: &[Extent],
         pages: u64,
         on: &[PartId],
-    ) -> Step<Vec<Planned>> {
-        let kind = region.shelf.blades();
+    ) -> CommandResult<Vec<Planned>> {
+        let kind = region.kind.blade_kind();
         let mut ring = Ring::of(self, kind);
         let copies = self.copies_to_place(region, &ring, !existing.is_empty())?;
         let full = |room: u64| {
@@ -210,12 +211,12 @@ impl Rack {
         while left > 0 {
             self.check_table(Table::Translation, &region.tenant, plan.len() + 1)?;
             let (pipeline, prefer) = match &last {
-                None => (PipelineId(self.state.cursors[region.shelf as usize]), &[][..]),
+                None => (PipelineId(self.state.cursors[region.kind as usize]), &[][..]),
                 Some((pipeline, _)) if region.spread => (PipelineId((pipeline.0 + 1) % pipelines), &[][..]),
                 Some((pipeline, blades)) => (ring.sibling(*pipeline, blades), &blades[..]),
             };
-            let wish = Wish { pipeline, pages: left.min(longest), beside: on, prefer };
-            let (taken, blades) = ring.take(wish, copies).ok_or_else(|| full(pages - left))?;
+            let request = PlacementRequest { pipeline, pages: left.min(longest), beside: on, prefer };
+            let (taken, blades) = ring.take(request, copies).ok_or_else(|| full(pages - left))?;
             left -= taken;
             last = Some((pipeline, blades.clone()));
             plan.push(Planned { pages: taken.try_into().expect("an extent is at most 16 GiB"), pipeline, blades });
@@ -238,24 +239,24 @@ impl Rack {
 
     /// New regions get all their copies or are refused. One that grows takes what there is, since its task was promised
     /// that it would outlive a blade.
-    fn copies_to_place(&self, region: &RegionInfo, ring: &Ring, growing: bool) -> Step<usize> {
+    fn copies_to_place(&self, region: &RegionInfo, ring: &Ring, growing: bool) -> CommandResult<usize> {
         let (replicas, open) = (usize::from(self.state.class(&region.class).replicas), ring.open().count());
         if open >= replicas || (growing && open > 0) {
             return Ok(replicas.min(open));
         }
-        let (class, blades) = (&region.class, count(replicas, kind_noun(region.shelf.blades())));
+        let (class, blades) = (&region.class, count(replicas, kind_noun(region.kind.blade_kind())));
         let fix = if open > 0 { "start another, or use a class with fewer replicas" } else { "start or undrain one" };
         Err(self.lack(format!("class {class} needs {blades}, and the rack has {open} in use; {fix}")))
     }
 
     /// Room may only seem to be lacking while blades are passed over for a pending declaration.
     fn lack(&self, text: String) -> Refusal {
-        if self.state.contested.is_some() { Refusal::Busy(text) } else { Refusal::Full(text) }
+        if self.state.quarantine.is_some() { Refusal::Busy(text) } else { Refusal::Full(text) }
     }
 
     /// Resolves the blades that a user named for a region.
-    pub(crate) fn named_blades(&self, region: &RegionInfo, names: &[String]) -> Step<Vec<PartId>> {
-        let (kind, replicas) = (region.shelf.blades(), self.state.class(&region.class).replicas);
+    pub(crate) fn named_blades(&self, region: &RegionInfo, names: &[String]) -> CommandResult<Vec<PartId>> {
+        let (kind, replicas) = (region.kind.blade_kind(), self.state.class(&region.class).replicas);
         let mut blades = Vec::new();
         for name in names {
             let (id, row) = self.part(name)?;
@@ -286,7 +287,7 @@ impl Rack {
     /// Commits a region's row and info, with the planned extents after those that it has.
     pub(crate) fn build(&mut self, id: RegionId, mut row: RegionRow, mut info: RegionInfo, plan: Vec<Planned>) {
         if row.extents.is_empty() {
-            let cursor = &mut self.state.cursors[info.shelf as usize];
+            let cursor = &mut self.state.cursors[info.kind as usize];
             *cursor = (*cursor + 1) % self.state.settings.pipelines;
         }
         let class = *self.state.class(&info.class);
@@ -305,7 +306,7 @@ impl Rack {
                 members: blades.into_iter().filter_map(|blade| self.view().incarnation(blade)).collect(),
                 rebuild_target: None,
                 former: Vec::new(),
-                floor: (info.shelf == Shelf::Volume).then(Position::default),
+                floor: (info.kind == RegionKind::Volume).then(Position::default),
                 rebuild_rate: class.rebuild_rate,
             };
             groups.push((group, row));

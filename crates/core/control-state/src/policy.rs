@@ -1,7 +1,7 @@
 //! The operator's limits: the specification, tenants' quotas, and the sizes of the switch's tables.
 
-use crate::state::{RegionInfo, Shelf, bytes, show};
-use crate::{Rack, Step, check_name, invalid};
+use crate::state::{RegionInfo, RegionKind, bytes, show};
+use crate::{CommandResult, Rack, check_name, invalid};
 use bytesize::ByteSize;
 use fatewire_spec::compile;
 use fatewire_wire::class::{Class, Spec};
@@ -10,7 +10,7 @@ use fatewire_wire::command::{Quota, Refusal};
 /// Tenants that have a quota.
 const QUOTAS_MAX: usize = 4096;
 
-fn check_count(tenant: &str, what: &str, held: u64, limit: Option<u64>) -> Step {
+fn check_count(tenant: &str, what: &str, held: u64, limit: Option<u64>) -> CommandResult {
     match limit.filter(|limit| held >= *limit) {
         None => Ok(()),
         Some(limit) => Err(Refusal::Full(format!(
@@ -21,7 +21,7 @@ fn check_count(tenant: &str, what: &str, held: u64, limit: Option<u64>) -> Step 
 
 impl Rack {
     /// Resolves the class that a task or region asked for.
-    pub(crate) fn class_named(&self, name: Option<String>) -> Step<String> {
+    pub(crate) fn class_named(&self, name: Option<String>) -> CommandResult<String> {
         let spec = &self.state.spec;
         let name = name.unwrap_or_else(|| spec.default.clone());
         if spec.classes.contains_key(&name) {
@@ -36,11 +36,11 @@ impl Rack {
         self.state.quotas.get(tenant).copied().unwrap_or_default()
     }
 
-    pub(crate) fn check_quota(&self, region: &RegionInfo, more: u64) -> Step {
+    pub(crate) fn check_quota(&self, region: &RegionInfo, more: u64) -> CommandResult {
         let (tenant, quota) = (&region.tenant, self.quota(&region.tenant));
-        let (what, limit, held) = match region.shelf {
-            Shelf::Volume => ("storage", quota.storage, self.index.tenant_storage.of(tenant)),
-            Shelf::Private | Shelf::Region => ("memory", quota.memory, self.index.tenant_memory.of(tenant)),
+        let (what, limit, held) = match region.kind {
+            RegionKind::Volume => ("storage", quota.storage, self.index.tenant_storage.of(tenant)),
+            RegionKind::Private | RegionKind::Region => ("memory", quota.memory, self.index.tenant_memory.of(tenant)),
         };
         match limit.filter(|limit| bytes(held.saturating_add(more)) > *limit) {
             None => Ok(()),
@@ -54,15 +54,15 @@ impl Rack {
         }
     }
 
-    pub(crate) fn check_task_quota(&self, tenant: &str) -> Step {
+    pub(crate) fn check_task_quota(&self, tenant: &str) -> CommandResult {
         check_count(tenant, "tasks", self.index.tenant_tasks.of(tenant), self.quota(tenant).tasks)
     }
 
-    pub(crate) fn check_region_quota(&self, tenant: &str) -> Step {
+    pub(crate) fn check_region_quota(&self, tenant: &str) -> CommandResult {
         check_count(tenant, "regions and volumes", self.index.region_names.count(tenant), self.quota(tenant).regions)
     }
 
-    pub(crate) fn set_quota(&mut self, tenant: String, quota: Quota) -> Step {
+    pub(crate) fn set_quota(&mut self, tenant: String, quota: Quota) -> CommandResult {
         check_name("tenant", &tenant)?;
         self.state.services.unsettled = true;
         let quotas = &mut self.state.quotas;
@@ -76,7 +76,7 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn apply_spec(&mut self, spec: Spec, dry_run: bool) -> Step {
+    pub(crate) fn apply_spec(&mut self, spec: Spec, dry_run: bool) -> CommandResult {
         fatewire_spec::check(&spec).map_err(Refusal::Invalid)?;
         self.check_promises(&spec)?;
         if dry_run || spec == self.state.spec {
@@ -93,7 +93,7 @@ impl Rack {
         Ok(())
     }
 
-    fn check_promises(&self, spec: &Spec) -> Step {
+    fn check_promises(&self, spec: &Spec) -> CommandResult {
         let check =
             |class: &str, user: &dyn Fn() -> String, changed: &dyn Fn(&Class, &Class) -> Option<&'static str>| {
                 let change = match spec.classes.get(class).map(|new| changed(self.state.class(class), new)) {
@@ -106,8 +106,8 @@ impl Rack {
         for task in self.state.tasks.values() {
             check(&task.class, &|| format!("task {}", task.name), &compile::changed_for_task)?;
         }
-        for (id, region) in self.state.regions.iter().filter(|(_, region)| region.shelf != Shelf::Private) {
-            let mapped = region.shelf == Shelf::Region && self.index.maps_of_region.of(*id).next().is_some();
+        for (id, region) in self.state.regions.iter().filter(|(_, region)| region.kind != RegionKind::Private) {
+            let mapped = region.kind == RegionKind::Region && self.index.maps_of_region.of(*id).next().is_some();
             let in_use = mapped || !self.links_of(*id).is_empty();
             check(&region.class, &|| region.title(), &|old, new| compile::changed_for_region(old, new, in_use))?;
         }

@@ -1,16 +1,16 @@
 //! Keeping every mirror group at its number of copies, on the blades where it should be.
 //!
-//! The controller names a rebuild target, the switch copies to it, and [`Rack::whole`] makes it a member. The same three
+//! The controller names a rebuild target, the switch copies to it, and [`Rack::finish_rebuild`] makes it a member. The same three
 //! steps repair a death, empty a drained blade, separate copies that share a host and carry out a move.
 
-use crate::history::aftermath::Outcome;
 use crate::index::holders;
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::place::hosts::Hosts;
-use crate::place::{Ring, Wish};
+use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
+use crate::report::history::follow_up::CopyOutcome;
 use crate::state::{State, count, show};
-use crate::{Rack, Step, invalid};
+use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::command::{Destination, Refusal};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::view::{GroupRow, PartState};
@@ -42,8 +42,8 @@ pub(crate) struct Repairs {
     awaited: BTreeMap<PartId, u8>,
     /// For groups being moved, the blade that the rebuild target replaces.
     leaving: BTreeMap<GroupId, PartId>,
-    /// The groups made whole in the present spell of rebuilding, and the pages of data that were copied for that.
-    spell: Option<(usize, u64)>,
+    /// The groups made whole in the present batch of rebuilding, and the pages of data that were copied for that.
+    batch: Option<(usize, u64)>,
 }
 
 impl Repairs {
@@ -94,7 +94,7 @@ pub(crate) fn need(state: &State, hosts: &Hosts, id: GroupId) -> Option<Need> {
 impl Rack {
     pub(crate) fn unpark(&mut self) {
         let parked: Vec<_> = self.state.repairs.parked.iter().copied().collect();
-        self.reconsidering(&parked, |rack| rack.state.repairs.parked.clear());
+        self.with_needs_reindexed(&parked, |rack| rack.state.repairs.parked.clear());
         self.state.repairs.retry = false;
     }
 
@@ -115,17 +115,17 @@ impl Rack {
                 let Some((_, id)) = self.index.needy.of(pipeline).next() else { break };
                 match self.rebuild_target_for(id).and_then(|blade| self.view().incarnation(blade)) {
                     Some(incarnation) => self.edit_group(id, |row| row.rebuild_target = Some(incarnation)),
-                    None => self.reconsidering(&[id], |rack| rack.state.repairs.parked.extend([id])),
+                    None => self.with_needs_reindexed(&[id], |rack| rack.state.repairs.parked.extend([id])),
                 }
             }
         }
-        match (self.state.repairs.spell, self.index.rebuilding.total()) {
+        match (self.state.repairs.batch, self.index.rebuilding.total()) {
             (None, 1..) => {
-                self.state.repairs.spell = Some((0, 0));
+                self.state.repairs.batch = Some((0, 0));
                 self.log(EventKind::Rebuilding, "new copies are being built".to_owned());
             }
             (Some((groups, pages)), 0) => {
-                self.state.repairs.spell = None;
+                self.state.repairs.batch = None;
                 let (whole, size) = (count(groups, "mirror group"), show(pages));
                 let (kind, mut text) = match groups {
                     _ if !self.follows(RULES_OF_PROTOCOL_2) => {
@@ -150,10 +150,10 @@ impl Rack {
 
     fn rebuild_target_for(&self, id: GroupId) -> Option<PartId> {
         let row = &self.view().groups[&id];
-        let kind = self.state.regions[&row.region].shelf.blades();
+        let kind = self.state.regions[&row.region].kind.blade_kind();
         let present: Vec<_> = present(&self.state, row).collect();
         let away: Vec<_> = holders(row).filter(|part| !present.contains(part)).collect();
-        if let Some(back) = self.available(kind).find(|part| away.contains(part) && !self.contests_part(*part)) {
+        if let Some(back) = self.available(kind).find(|part| away.contains(part) && !self.quarantines_part(*part)) {
             return Some(back);
         }
         let awaited = |part: &PartId| self.state.repairs.awaited.contains_key(part) && !self.view().parts[part].drained;
@@ -166,18 +166,19 @@ impl Rack {
             true => Vec::new(),
             false => self.blades_to_rebuild_on(row),
         };
-        let wish = Wish { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
-        let best = Ring::of(self, kind).pick(&wish)?;
+        let request =
+            PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
+        let best = Ring::of(self, kind).pick(&request)?;
         // A group that keeps all its copies only wants them apart, so one more on the same host is of no use to it.
         (beside.len() < row.replicas.into() || !self.state.shares_host(best, &beside)).then_some(best)
     }
 
     /// The group, if it is still at `epoch`.
-    fn group_at(&self, id: GroupId, epoch: Epoch) -> Step<&GroupRow> {
+    fn group_at(&self, id: GroupId, epoch: Epoch) -> CommandResult<&GroupRow> {
         self.view().groups.get(&id).filter(|row| row.epoch == epoch).ok_or(Refusal::Stale(self.view().version))
     }
 
-    pub(crate) fn whole(&mut self, id: GroupId, epoch: Epoch, floor: Position, copied: u32) -> Step {
+    pub(crate) fn finish_rebuild(&mut self, id: GroupId, epoch: Epoch, floor: Position, copied: u32) -> CommandResult {
         let row = self.group_at(id, epoch)?;
         let rebuild_target = row.rebuild_target.ok_or(Refusal::Stale(self.view().version))?;
         let mut members: Vec<_> =
@@ -188,7 +189,7 @@ impl Rack {
         let copies: Vec<_> = present(&self.state, row).chain([rebuild_target.part]).collect();
         let doubled = |blade: &PartId| self.state.separates_copies() && self.state.shares_host(*blade, &copies);
         let surplus = present(&self.state, row).filter(doubled).last();
-        let worth = |incarnation: &Incarnation| {
+        let keep_rank = |incarnation: &Incarnation| {
             let row = self.view().alive(*incarnation)?;
             Some((
                 row.state == PartState::Live,
@@ -201,19 +202,19 @@ impl Rack {
             let (least, _) = members
                 .iter()
                 .enumerate()
-                .min_by_key(|(_, incarnation)| worth(incarnation))
+                .min_by_key(|(_, incarnation)| keep_rank(incarnation))
                 .expect("replicas is not zero");
             former.push(members.remove(least).part);
         }
         members.push(rebuild_target);
-        if let Some((groups, pages)) = self.state.repairs.spell {
+        if let Some((groups, pages)) = self.state.repairs.batch {
             // An old log does not say how much was copied.
             let copied = if self.follows(RULES_OF_PROTOCOL_2) { copied } else { row.pages };
-            self.state.repairs.spell = Some((groups + 1, pages + u64::from(copied)));
+            self.state.repairs.batch = Some((groups + 1, pages + u64::from(copied)));
         }
         self.set_members(id, members, former, floor);
         if !self.lacks_a_copy(id) {
-            self.state.history.settle_copy(id, Outcome::Rebuilt);
+            self.state.history.settle_copy(id, CopyOutcome::Rebuilt);
         }
         Ok(())
     }
@@ -225,7 +226,7 @@ impl Rack {
         members: Vec<Incarnation>,
         floor: Position,
         lost_writes: Vec<TaskId>,
-    ) -> Step {
+    ) -> CommandResult {
         let row = self.group_at(id, epoch)?;
         let (region, mut former) = (row.region, holders(row).collect::<BTreeSet<_>>());
         if row.floor.is_none()
@@ -234,7 +235,7 @@ impl Rack {
         {
             return invalid("a volume's group can settle only on one or more of the blades that hold it");
         }
-        // A rebuild target that never was whole has nothing worth keeping.
+        // A rebuild target that never was whole has nothing keep_rank keeping.
         let was_whole = |part: &PartId| {
             row.former.contains(part) || row.members.iter().any(|incarnation| incarnation.part == *part)
         };
@@ -267,12 +268,12 @@ impl Rack {
         });
     }
 
-    pub(crate) fn check_movable(&self, id: GroupId) -> Step {
+    pub(crate) fn check_movable(&self, id: GroupId) -> CommandResult {
         let row = &self.view().groups[&id];
         if row.rebuild_target.is_some() || present(&self.state, row).count() < row.replicas.into() {
             return Err(Refusal::Busy(format!("mirror group {id} is being rebuilt; move it once it is whole")));
         }
-        self.check_uncontested(row.region)
+        self.check_not_quarantined(row.region)
     }
 
     pub(crate) fn move_to_pipeline(&mut self, region: RegionId, groups: &[GroupId], pipeline: PipelineId) {
@@ -288,7 +289,7 @@ impl Rack {
         self.state.repairs.leaving.insert(id, from);
     }
 
-    pub(crate) fn move_group(&mut self, id: GroupId, to: Destination) -> Step {
+    pub(crate) fn move_group(&mut self, id: GroupId, to: Destination) -> CommandResult {
         let Some(row) = self.view().groups.get(&id) else {
             return invalid(format!("there is no mirror group {id}; `fatewire status --json` lists them"));
         };
@@ -307,7 +308,7 @@ impl Rack {
                 let target = self.named_blades(&self.state.regions[&region], std::slice::from_ref(&to))?[0];
                 if holders(row).all(|part| part != source) || holders(row).any(|part| part == target) {
                     return invalid(format!("to move mirror group {id}, {from} must hold a copy and {to} must not"));
-                } else if self.free_pages(target) < row.pages.into() || self.contests_part(target) {
+                } else if self.free_pages(target) < row.pages.into() || self.quarantines_part(target) {
                     return Err(Refusal::Full(format!(
                         "{to} has no room for {}; pick another",
                         show(row.pages.into())

@@ -2,8 +2,8 @@
 
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::shares::Table;
-use crate::state::{RegionInfo, Shelf, count, show};
-use crate::{Rack, Step, check_name, invalid};
+use crate::state::{RegionInfo, RegionKind, count, show};
+use crate::{CommandResult, Rack, check_name, invalid};
 use fatewire_wire::class::Placement;
 use fatewire_wire::command::{NewRegion, Refusal, RegionName};
 use fatewire_wire::view::{RegionRow, RegionState};
@@ -14,7 +14,7 @@ pub(crate) fn empty_row() -> RegionRow {
 }
 
 impl Rack {
-    pub(crate) fn region(&self, tenant: &str, name: &str) -> Step<RegionId> {
+    pub(crate) fn region(&self, tenant: &str, name: &str) -> CommandResult<RegionId> {
         check_name("tenant", tenant).and(check_name("region or volume", name))?;
         self.index.region_names.get(tenant, name).ok_or_else(|| {
             Refusal::Invalid(format!(
@@ -24,34 +24,40 @@ impl Rack {
         })
     }
 
-    fn region_on(&self, shelf: Shelf, name: &RegionName) -> Step<RegionId> {
+    fn region_on(&self, kind: RegionKind, name: &RegionName) -> CommandResult<RegionId> {
         let id = self.region(&name.tenant, &name.name)?;
-        match self.state.regions[&id].shelf {
-            found if found == shelf => Ok(id),
-            found => invalid(format!("{} is a {}, not a {}", name.name, found.noun(), shelf.noun())),
+        match self.state.regions[&id].kind {
+            found if found == kind => Ok(id),
+            found => invalid(format!("{} is a {}, not a {}", name.name, found.noun(), kind.noun())),
         }
     }
 
     /// The info of a region that has no extents yet. Fails if the protection table has no row for it.
-    pub(crate) fn blank_region(&self, shelf: Shelf, tenant: &str, name: &str, class: &str) -> Step<RegionInfo> {
+    pub(crate) fn blank_region(
+        &self,
+        kind: RegionKind,
+        tenant: &str,
+        name: &str,
+        class: &str,
+    ) -> CommandResult<RegionInfo> {
         self.check_table(Table::Protection, tenant, 1)?;
         let spread = self.state.class(class).placement == Placement::Spread;
         Ok(RegionInfo {
             name: name.into(),
             tenant: tenant.into(),
             class: class.into(),
-            shelf,
+            kind,
             pages: 0,
             spread,
             retired_end: 0,
         })
     }
 
-    pub(crate) fn create(&mut self, new: NewRegion) -> Step {
+    pub(crate) fn create(&mut self, new: NewRegion) -> CommandResult {
         let NewRegion { name: RegionName { tenant, name }, class, bytes, durable, on, spread } = new;
-        let shelf = Shelf::named(durable);
+        let kind = RegionKind::named(durable);
         check_name("tenant", &tenant)?;
-        check_name(shelf.noun(), &name)?;
+        check_name(kind.noun(), &name)?;
         if let Some(id) = self.index.region_names.get(&tenant, &name) {
             return invalid(format!(
                 "{} already exists; delete it, or pick another name",
@@ -59,7 +65,7 @@ impl Rack {
             ));
         }
         if bytes == 0 {
-            return invalid(format!("a {} needs a size above zero", shelf.noun()));
+            return invalid(format!("a {} needs a size above zero", kind.noun()));
         }
         let class = self.class_named(class)?;
         if durable && self.state.class(&class).taintable && self.follows(RULES_OF_PROTOCOL_2) {
@@ -68,7 +74,7 @@ impl Rack {
                  this data in a region"
             ));
         }
-        let mut info = self.blank_region(shelf, &tenant, &name, &class)?;
+        let mut info = self.blank_region(kind, &tenant, &name, &class)?;
         info.spread |= spread;
         let pages = bytes.div_ceil(PAGE_SIZE as u64);
         self.check_region_quota(&tenant)?;
@@ -83,8 +89,8 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn delete(&mut self, name: &RegionName, durable: bool) -> Step {
-        let id = self.region_on(Shelf::named(durable), name)?;
+    pub(crate) fn delete(&mut self, name: &RegionName, durable: bool) -> CommandResult {
+        let id = self.region_on(RegionKind::named(durable), name)?;
         let maps = self.index.maps_of_region.list(id);
         if let Some(first) = maps.first() {
             let (title, tasks) = (self.state.regions[&id].title(), count(maps.len(), "task"));
@@ -110,12 +116,12 @@ impl Rack {
         self.state.departures.remove(&id);
     }
 
-    pub(crate) fn untaint(&mut self, name: &RegionName) -> Step {
-        let id = self.region_on(Shelf::Region, name)?;
+    pub(crate) fn untaint(&mut self, name: &RegionName) -> CommandResult {
+        let id = self.region_on(RegionKind::Region, name)?;
         let row = &self.view().regions[&id];
         let name = &name.name;
         match row.state {
-            RegionState::Tainted(_) => self.check_uncontested(id)?,
+            RegionState::Tainted(_) => self.check_not_quarantined(id)?,
             RegionState::Sound => return invalid(format!("region {name} is not tainted")),
             RegionState::Lost(_) => {
                 return invalid(format!(
@@ -130,9 +136,9 @@ impl Rack {
     }
 
     /// New groups make the region empty: no blade has a page of them. It stays on the blades that it had, if it can.
-    pub(crate) fn reset(&mut self, name: &RegionName) -> Step {
-        let id = self.region_on(Shelf::Region, name)?;
-        self.check_uncontested(id)?;
+    pub(crate) fn reset(&mut self, name: &RegionName) -> CommandResult {
+        let id = self.region_on(RegionKind::Region, name)?;
+        self.check_not_quarantined(id)?;
         let (row, info) = (self.view().regions[&id].clone(), self.state.regions[&id].clone());
         let plan = match self.plan_again(&row.extents) {
             Some(plan) => plan,

@@ -1,13 +1,18 @@
 //! Answers to read-only questions.
 
+pub(crate) mod explanation;
+pub(crate) mod history;
+pub mod query;
+pub mod status;
+
 use crate::Rack;
 use crate::authority::may_see;
-use crate::history::Ended;
-use crate::query::{Answer, Casualty, ClassUse, Description, Query, Rules, TableUse, Tenant};
+use crate::query::{Answer, Casualty, ClassUse, Description, Query, Rules, TableUse, TenantUsage};
 use crate::rebuild::present;
-use crate::state::{Shelf, TaskInfo, bytes};
+use crate::report::explanation::Explanation;
+use crate::report::history::Ended;
+use crate::state::{RegionKind, TaskInfo, bytes};
 use crate::status::*;
-use crate::story::Story;
 use fatewire_wire::command::{RegionName, TaskKind};
 use fatewire_wire::domain::{Break, Cause, Domain, Seeds, Verdict};
 use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, RegionState};
@@ -48,9 +53,9 @@ impl Rack {
             removed: self.state.removed.iter().cloned().collect(),
             services_down: self.services_down(asker),
         };
-        let shelf = |shelf: Shelf| {
+        let kind = |kind: RegionKind| {
             let wanted =
-                self.state.regions.iter().filter(|(_, info)| info.shelf == shelf && may_see(asker, &info.tenant));
+                self.state.regions.iter().filter(|(_, info)| info.kind == kind && may_see(asker, &info.tenant));
             let mut regions: Vec<_> = wanted.map(|(id, _)| self.region_status(*id)).collect();
             regions.sort_unstable_by(|a, b| (&a.tenant, &a.name).cmp(&(&b.tenant, &b.name)));
             regions
@@ -62,8 +67,8 @@ impl Rack {
             racks: vec![rack],
             parts,
             tasks: if with_tasks { self.task_statuses(asker) } else { Vec::new() },
-            regions: shelf(Shelf::Region),
-            volumes: shelf(Shelf::Volume),
+            regions: kind(RegionKind::Region),
+            volumes: kind(RegionKind::Volume),
         }
     }
 
@@ -142,8 +147,8 @@ impl Rack {
         };
         match &row.state {
             RegionState::Sound => {}
-            RegionState::Tainted(cause) => status.worsen(RegionHealth::Tainted, || cause.clone()),
-            RegionState::Lost(cause) => status.worsen(RegionHealth::Lost, || cause.clone()),
+            RegionState::Tainted(cause) => status.degrade_to(RegionHealth::Tainted, || cause.clone()),
+            RegionState::Lost(cause) => status.degrade_to(RegionHealth::Lost, || cause.clone()),
         }
         for extent in &row.extents {
             let group = &self.view().groups[&extent.group];
@@ -153,16 +158,16 @@ impl Rack {
                 present(&self.state, group).filter(|part| self.view().parts[part].state == PartState::Live).count();
             if live == 0 {
                 let holders = || self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" and ");
-                status.worsen(RegionHealth::Unavailable, || format!("it waits for {}", holders()));
+                status.degrade_to(RegionHealth::Unavailable, || format!("it waits for {}", holders()));
             } else if live < group.replicas.into() {
-                status.worsen(RegionHealth::Degraded, || match &rebuilding_on {
+                status.degrade_to(RegionHealth::Degraded, || match &rebuilding_on {
                     Some(blade) => format!("a copy is being rebuilt on {blade}"),
                     None => format!("it has {live} of {} copies, and waits for a blade to rebuild on", group.replicas),
                 });
             } else if let Some(host) = self.index.hosts.colocated_on(&self.state, group) {
                 let queued =
                     self.index.hosts.can_separate(&self.state, group) && !self.state.repairs.is_parked(extent.group);
-                status.worsen(RegionHealth::Degraded, || match &rebuilding_on {
+                status.degrade_to(RegionHealth::Degraded, || match &rebuilding_on {
                     Some(blade) => format!("its copies share host {host}, and one is moving to {blade}"),
                     None if queued => format!("its copies share host {host}, and one is about to move"),
                     None => format!("its copies share host {host}, and it waits for a blade with room on another host"),
@@ -285,16 +290,16 @@ impl Rack {
     /// A domain in names, each casualty with the line that its notice would carry.
     pub fn describe(&self, asker: &Identity, seeds: &Seeds, domain: &Domain) -> Description {
         let domain = &self.visible_part(asker, domain);
-        let mut story = Story::of(&self.state, seeds, domain);
+        let mut explanation = Explanation::of(&self.state, seeds, domain);
         let hurt = domain.hurt.iter().filter(|(id, _)| !domain.broken.contains_key(id));
-        let hurt: BTreeMap<_, _> = hurt.map(|(id, blade)| (*id, story.hurt(&self.state, *id, *blade))).collect();
+        let hurt: BTreeMap<_, _> = hurt.map(|(id, blade)| (*id, explanation.hurt(&self.state, *id, *blade))).collect();
         let casualty = |name: &String, tenant: &String, link: &usize| Casualty {
             name: name.clone(),
             tenant: tenant.clone(),
-            cause: story.chain.line("it", *link),
+            cause: explanation.chain.line("it", *link),
         };
         let regions = |links: &BTreeMap<RegionId, usize>| {
-            let named = |id| self.state.regions.get(id).filter(|info| info.shelf != Shelf::Private);
+            let named = |id| self.state.regions.get(id).filter(|info| info.kind != RegionKind::Private);
             links
                 .iter()
                 .filter_map(|(id, link)| named(id).map(|info| casualty(&info.name, &info.tenant, link)))
@@ -302,24 +307,24 @@ impl Rack {
         };
         let task = |(id, link)| self.state.tasks.get(id).map(|info| casualty(&info.name, &info.tenant, link));
         let survivor = |(id, link): (&RegionId, &usize)| {
-            let info = self.state.regions.get(id).filter(|info| info.shelf == Shelf::Private)?;
+            let info = self.state.regions.get(id).filter(|info| info.kind == RegionKind::Private)?;
             let owner = self.view().mappings[&self.index.maps_of_region.of(*id).next()?].task;
-            let cause = story.chain.line("its private memory", *link);
+            let cause = explanation.chain.line("its private memory", *link);
             (!domain.failed.contains_key(&owner))
                 .then(|| Casualty { cause, ..casualty(&info.name, &info.tenant, link) })
         };
         Description {
             private: hurt.iter().filter_map(survivor).collect(),
             unavailable: hurt.keys().filter_map(|id| self.unavailable_after(seeds, *id)).collect(),
-            tasks: story.tasks.iter().filter_map(task).collect(),
-            regions: regions(&story.regions),
+            tasks: explanation.tasks.iter().filter_map(task).collect(),
+            regions: regions(&explanation.regions),
             hurt: regions(&hurt),
         }
     }
 
     /// The volume, if these deaths would leave some page of it with no copy that can be reached.
     fn unavailable_after(&self, seeds: &Seeds, id: RegionId) -> Option<Casualty> {
-        let info = self.state.regions.get(&id).filter(|info| info.shelf == Shelf::Volume)?;
+        let info = self.state.regions.get(&id).filter(|info| info.kind == RegionKind::Volume)?;
         let dies = |part: PartId| seeds.parts.keys().any(|incarnation| incarnation.part == part);
         let mut groups = self.view().regions[&id].extents.iter().map(|extent| &self.view().groups[&extent.group]);
         let group = groups.find(|group| present(&self.state, group).all(dies))?;
@@ -333,7 +338,7 @@ impl Rack {
         let (state, view, sizes) = (&self.state, self.view(), self.state.settings.tables);
         let used = |class: &String| {
             let counts = |of: &String, tenant: &str| of == class && may_see(asker, tenant);
-            let named = state.regions.values().filter(|info| info.shelf != Shelf::Private);
+            let named = state.regions.values().filter(|info| info.kind != RegionKind::Private);
             ClassUse {
                 class: class.clone(),
                 tasks: state.tasks.values().filter(|info| counts(&info.class, &info.tenant)).count() as u64,
@@ -359,7 +364,7 @@ impl Rack {
     }
 
     /// Tenants that have a quota or hold something.
-    pub fn tenants(&self, asker: &Identity) -> Vec<Tenant> {
+    pub fn tenants(&self, asker: &Identity) -> Vec<TenantUsage> {
         let index = &self.index;
         let holding =
             [&index.tenant_tasks, &index.tenant_memory, &index.tenant_storage].into_iter().flat_map(|held| held.keys());
@@ -368,7 +373,7 @@ impl Rack {
             .chain(self.state.services.users.keys())
             .filter(|name| may_see(asker, name))
             .collect();
-        let tenant = |name: &String| Tenant {
+        let tenant = |name: &String| TenantUsage {
             name: name.clone(),
             rack: self.state.settings.rack,
             quota: self.quota(name),

@@ -1,7 +1,7 @@
 //! Changes to the cap of a running task.
 
 use crate::state::TaskInfo;
-use crate::{Rack, Step, invalid};
+use crate::{CommandResult, Rack, invalid};
 use bytesize::ByteSize;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap};
 use fatewire_wire::command::{Reply, TaskKind};
@@ -9,7 +9,7 @@ use fatewire_wire::{PartId, TaskId};
 
 impl Rack {
     /// Gives a task the cap that its user asks for. A service keeps it for its later attempts.
-    pub(crate) fn resize(&mut self, task: TaskId, cap: Cap) -> Step {
+    pub(crate) fn resize(&mut self, task: TaskId, cap: Cap) -> CommandResult {
         let (info, part) = self.resizable(task)?;
         match cap {
             Cap::Fixed(bytes) if bytes < CAP_BYTES_MIN => {
@@ -27,7 +27,7 @@ impl Rack {
     }
 
     /// Sets what a task with an automatic cap is charged for, to as much of `wanted` as there is room for.
-    pub(crate) fn reserve_local(&mut self, task: TaskId, wanted: u64) -> Step<Reply> {
+    pub(crate) fn reserve_local(&mut self, task: TaskId, wanted: u64) -> CommandResult<Reply> {
         let (TaskInfo { tenant, local_bytes, .. }, part) = self.resizable(task)?;
         let wanted = wanted.max(CAP_BYTES_MIN);
         let shortfall = self.check_local(tenant, part, *local_bytes, wanted).err().map(|refusal| refusal.to_string());
@@ -36,7 +36,7 @@ impl Rack {
         Ok(Reply::Reserved { bytes, shortfall })
     }
 
-    fn resizable(&self, task: TaskId) -> Step<(&TaskInfo, PartId)> {
+    fn resizable(&self, task: TaskId) -> CommandResult<(&TaskInfo, PartId)> {
         let info = self.running(task)?;
         if info.kind != TaskKind::Run {
             return invalid(format!("{} has no cap, since only a task of `fatewire run` is paged", info.name));

@@ -4,7 +4,7 @@ mod down;
 
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::state::TaskInfo;
-use crate::{Rack, Step, check_name, invalid};
+use crate::{CommandResult, Rack, check_name, invalid};
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::Refusal;
 use fatewire_wire::service::{Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User};
@@ -113,7 +113,7 @@ impl Services {
 }
 
 impl Rack {
-    pub(crate) fn add_service(&mut self, via: Incarnation, caller: Account, new: NewService) -> Step<Placed> {
+    pub(crate) fn add_service(&mut self, via: Incarnation, caller: Account, new: NewService) -> CommandResult<Placed> {
         let NewService { name, tenant, class, on, launch, local_bytes, mount } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
@@ -164,7 +164,7 @@ impl Rack {
         self.follows(RULES_OF_PROTOCOL_2) && (service.is_given_up() || service.task.is_some_and(has_exited))
     }
 
-    fn check_room_for_service(&self, tenant: &str, launch_bytes: usize) -> Step {
+    fn check_room_for_service(&self, tenant: &str, launch_bytes: usize) -> CommandResult {
         let all = &self.state.services.all;
         if launch_bytes > LAUNCH_BYTES_MAX {
             return invalid(format!(
@@ -189,7 +189,7 @@ impl Rack {
         Ok(())
     }
 
-    fn named_processor(&self, service: &Service, name: &str) -> Step<PartId> {
+    fn named_processor(&self, service: &Service, name: &str) -> CommandResult<PartId> {
         let (part, tenant) = (self.part(name)?.0, &service.tenant);
         if !self.available(PartKind::Processor).any(|other| other == part) {
             return invalid(format!("{name} is not a live processor blade that takes tasks; see `fatewire status`"));
@@ -242,7 +242,7 @@ impl Rack {
     }
 
     /// The service whose attempt is asking for this task, if any is. It is refused if a mount has gone meanwhile.
-    pub(crate) fn attempt_of(&self, processor: Incarnation, task: &TaskInfo) -> Step<Option<ServiceId>> {
+    pub(crate) fn attempt_of(&self, processor: Incarnation, task: &TaskInfo) -> CommandResult<Option<ServiceId>> {
         let is_here = |id: &ServiceId| self.view().services.get(id).is_some_and(|row| row.processor == processor);
         let Some(id) = self.service_named(&task.tenant, &task.name).filter(is_here) else { return Ok(None) };
         match self.missing_mount(&self.state.services.all[&id], processor.part) {
@@ -304,7 +304,7 @@ impl Rack {
         }
     }
 
-    pub(crate) fn remove_service(&mut self, tenant: &str, name: &str) -> Step {
+    pub(crate) fn remove_service(&mut self, tenant: &str, name: &str) -> CommandResult {
         let Some(id) = self.service_named(tenant, name) else {
             return invalid(format!("tenant {tenant} has no detached task named {name:?}"));
         };
@@ -313,7 +313,7 @@ impl Rack {
         Ok(())
     }
 
-    pub(crate) fn set_user(&mut self, tenant: String, user: Option<String>) -> Step {
+    pub(crate) fn set_user(&mut self, tenant: String, user: Option<String>) -> CommandResult {
         check_name("tenant", &tenant)?;
         user.iter().try_for_each(|user| check_name("user", user.trim_start_matches('_')))?;
         let Services { users, unsettled, .. } = &mut self.state.services;

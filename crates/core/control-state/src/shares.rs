@@ -3,7 +3,7 @@
 //! A tenant may hold at most three times as many rows of a table as it leaves free. So one alone can take three
 //! quarters, and however many are greedy, the next finds room. The default tenant is the operator's own, and has no share.
 
-use crate::{Rack, Step};
+use crate::{CommandResult, Rack};
 use fatewire_wire::command::{DEFAULT_TENANT, Refusal};
 
 const HELD_PER_FREE_MAX: u64 = 3;
@@ -24,7 +24,7 @@ impl Rack {
     }
 
     /// Checks that `tenant` may have this many more rows.
-    pub(crate) fn check_table(&self, table: Table, tenant: &str, more: usize) -> Step {
+    pub(crate) fn check_table(&self, table: Table, tenant: &str, more: usize) -> CommandResult {
         let (view, sizes, index) = (self.view(), self.state.settings.tables, &self.index);
         let (name, rows, size, tally) = match table {
             Table::Admission => ("admission", view.tasks.len(), sizes.tasks, &index.tenant_tasks),
@@ -39,7 +39,7 @@ impl Rack {
         };
         let exempt = tenant == DEFAULT_TENANT || (table == Table::Admission && self.quota(tenant).tasks.is_some());
         let held = tally.of(tenant);
-        if exempt || held + more as u64 <= free * HELD_PER_FREE_MAX || !self.upgraded() {
+        if exempt || held + more as u64 <= free * HELD_PER_FREE_MAX || !self.follows_rules_of_shares() {
             return Ok(());
         }
         Err(Refusal::Full(format!(

@@ -1,12 +1,12 @@
 //! All that a snapshot holds: the switch's rows, and beside them the names and policy that the switch never sees.
 
 use crate::Settings;
-use crate::answered::Answered;
 use crate::balance::Pins;
-use crate::declare::Contested;
+use crate::declare::Quarantine;
 use crate::departures::Departures;
-use crate::history::History;
+use crate::outcome_cache::OutcomeCache;
 use crate::rebuild::Repairs;
+use crate::report::history::History;
 use crate::services::Services;
 use fatewire_wire::class::{Class, Spec};
 use fatewire_wire::command::{Quota, TaskEnd, TaskKind};
@@ -31,19 +31,19 @@ pub(crate) struct State {
     pub spec: Spec,
     pub spec_version: u64,
     pub quotas: BTreeMap<String, Quota>,
-    /// The pipeline on which the next region of each [`Shelf`] starts.
+    /// The pipeline on which the next region of each [`RegionKind`] starts.
     pub cursors: [u16; 3],
-    pub contested: Option<Contested>,
+    pub quarantine: Option<Quarantine>,
     pub repairs: Repairs,
     pub history: History,
-    #[serde(deserialize_with = "Answered::read")]
-    pub answered: Answered,
+    #[serde(deserialize_with = "OutcomeCache::read")]
+    pub outcome_cache: OutcomeCache,
     pub leaps: u32,
     #[serde(deserialize_with = "stored::since_5")]
     pub pins: Pins,
     /// The last boot that asked to replace each blade's present incarnation.
     #[serde(deserialize_with = "stored::since_5")]
-    pub claimants: BTreeMap<PartId, Boot>,
+    pub join_attempts: BTreeMap<PartId, Boot>,
     #[serde(deserialize_with = "stored::since_5")]
     pub departures: BTreeMap<RegionId, Departures>,
     /// The rules that a log entry has put in force, or zero. See [`crate::migrate`].
@@ -88,18 +88,18 @@ pub(crate) struct TaskInfo {
 
 /// The three sorts of region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Shelf {
+pub(crate) enum RegionKind {
     Private,
     Region,
     Volume,
 }
 
-impl Shelf {
+impl RegionKind {
     pub fn named(durable: bool) -> Self {
         if durable { Self::Volume } else { Self::Region }
     }
 
-    pub fn blades(self) -> PartKind {
+    pub fn blade_kind(self) -> PartKind {
         if self == Self::Volume { PartKind::Storage } else { PartKind::Memory }
     }
 
@@ -118,7 +118,7 @@ pub(crate) struct RegionInfo {
     pub name: String,
     pub tenant: String,
     pub class: String,
-    pub shelf: Shelf,
+    pub kind: RegionKind,
     /// Its size, which a lost region keeps, and stays charged for.
     pub pages: u64,
     pub spread: bool,
@@ -130,7 +130,7 @@ pub(crate) struct RegionInfo {
 
 impl RegionInfo {
     pub fn title(&self) -> String {
-        format!("{} {}", self.shelf.noun(), self.name)
+        format!("{} {}", self.kind.noun(), self.name)
     }
 }
 
@@ -173,13 +173,13 @@ impl State {
             spec_version: 0,
             quotas: BTreeMap::new(),
             cursors: [0; 3],
-            contested: None,
+            quarantine: None,
             repairs: Repairs::default(),
             history: History::default(),
-            answered: Answered::default(),
+            outcome_cache: OutcomeCache::default(),
             leaps: 0,
             pins: Pins::default(),
-            claimants: BTreeMap::new(),
+            join_attempts: BTreeMap::new(),
             departures: BTreeMap::new(),
             rules: crate::RULES,
             pending_ends: BTreeMap::new(),

@@ -1,12 +1,12 @@
 //! The lives of tasks and their mappings.
 
 use crate::derived::can_link;
-use crate::history::Exit;
 use crate::place::Planned;
 use crate::regions::empty_row;
+use crate::report::history::Exit;
 use crate::shares::Table;
-use crate::state::{RegionInfo, Shelf, TaskInfo, bytes};
-use crate::{Notices, Rack, Step, check_name, invalid};
+use crate::state::{RegionInfo, RegionKind, TaskInfo, bytes};
+use crate::{CommandResult, Notices, Rack, check_name, invalid};
 use fatewire_spec::compile;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::class::DependsOn;
@@ -26,7 +26,7 @@ pub(crate) fn one_line(text: &str) -> String {
 }
 
 impl Rack {
-    pub(crate) fn add_task(&mut self, processor: Incarnation, new: NewTask) -> Step<Admission> {
+    pub(crate) fn add_task(&mut self, processor: Incarnation, new: NewTask) -> CommandResult<Admission> {
         let NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps, local_bytes, pid } = new;
         self.check_processor(processor)?;
         check_name("tenant", &tenant)?;
@@ -41,7 +41,7 @@ impl Rack {
         let cap = attempt.and_then(|service| self.state.services.resized(service));
         info.local_bytes = cap.map_or(local_bytes, Cap::first_bytes);
         self.check_local(&info.tenant, processor.part, 0, info.local_bytes)?;
-        let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<Step<Vec<_>>>()?;
+        let shared = maps.iter().map(|name| self.plan_mapping(&info, name)).collect::<CommandResult<Vec<_>>>()?;
         self.check_link_room(&info.name, &info.tenant, 0, shared.iter().filter(|(_, rule)| can_link(*rule)).count())?;
         let private = (private_pages > 0).then(|| self.plan_private(&info, private_pages, &memory_on)).transpose()?;
 
@@ -59,18 +59,18 @@ impl Rack {
         Ok(Admission { task, name, mitigation, private, maps, cap })
     }
 
-    pub(crate) fn check_processor(&self, processor: Incarnation) -> Step {
+    pub(crate) fn check_processor(&self, processor: Incarnation) -> CommandResult {
         match self.view().alive(processor).filter(|row| row.kind == PartKind::Processor) {
             None => Err(Refusal::Fenced("this incarnation of the processor blade was declared dead".to_owned())),
             Some(row) if row.drained => invalid(format!("{} is drained and takes no new tasks; use another", row.name)),
-            Some(row) if row.state != PartState::Live || self.contests_part(processor.part) => {
+            Some(row) if row.state != PartState::Live || self.quarantines_part(processor.part) => {
                 Err(Refusal::Busy(format!("{} is being declared dead", row.name)))
             }
             Some(_) => Ok(()),
         }
     }
 
-    pub(crate) fn task_name(&self, tenant: &str, name: Option<String>) -> Step<String> {
+    pub(crate) fn task_name(&self, tenant: &str, name: Option<String>) -> CommandResult<String> {
         let taken = |name: &String| self.index.task_names.get(tenant, name);
         let Some(name) = name else {
             let mut names = (self.ids_counted() + 1..).map(|nth| format!("task-{}-{nth}", self.state.settings.rack));
@@ -87,10 +87,10 @@ impl Rack {
     }
 
     /// The task group of a declared group, or the next unused one.
-    fn task_group(&self, tenant: &str, group: &str) -> Step<TaskGroupId> {
+    fn task_group(&self, tenant: &str, group: &str) -> CommandResult<TaskGroupId> {
         check_name("group", group)?;
         match self.index.task_groups.get(tenant, group) {
-            Some(task_group) if self.contests_task_group(task_group) => {
+            Some(task_group) if self.quarantines_task_group(task_group) => {
                 Err(Refusal::Busy(format!("group {group} is being declared dead")))
             }
             Some(task_group) => Ok(task_group),
@@ -98,16 +98,16 @@ impl Rack {
         }
     }
 
-    fn check_mappings(&self, task: &TaskInfo, more: usize) -> Step {
+    fn check_mappings(&self, task: &TaskInfo, more: usize) -> CommandResult {
         let checked = if more == 0 { Ok(()) } else { self.check_table(Table::Touch, &task.tenant, more) };
         checked.map_err(|full| Refusal::Full(format!("task {} cannot map: {full}", task.name)))
     }
 
-    fn plan_mapping(&self, task: &TaskInfo, name: &str) -> Step<(RegionId, Rule)> {
+    fn plan_mapping(&self, task: &TaskInfo, name: &str) -> CommandResult<(RegionId, Rule)> {
         let id = self.region(&task.tenant, name)?;
-        self.check_uncontested(id)?;
+        self.check_not_quarantined(id)?;
         let (class, region) = (self.state.class(&task.class), &self.state.regions[&id]);
-        if region.shelf == Shelf::Volume {
+        if region.kind == RegionKind::Volume {
             self.check_unmounted(task, id)?;
         }
         // Such a task would belong to a domain that has been declared already.
@@ -116,11 +116,11 @@ impl Rack {
         {
             return invalid(format!("a task of class {} cannot map it: {why}", task.class));
         }
-        Ok((id, compile::shared(class, self.state.class(&region.class), region.shelf == Shelf::Volume)))
+        Ok((id, compile::shared(class, self.state.class(&region.class), region.kind == RegionKind::Volume)))
     }
 
     /// A file system caches its volume's pages, so a mount shares them with no one. It is then the only mapping.
-    fn check_unmounted(&self, task: &TaskInfo, volume: RegionId) -> Step {
+    fn check_unmounted(&self, task: &TaskInfo, volume: RegionId) -> CommandResult {
         let Some(mapping) = self.index.maps_of_region.of(volume).next() else { return Ok(()) };
         let TaskInfo { name, kind, .. } = &self.state.tasks[&self.view().mappings[&mapping].task];
         let title = self.state.regions[&volume].title();
@@ -135,8 +135,8 @@ impl Rack {
         }
     }
 
-    fn plan_private(&self, task: &TaskInfo, pages: u64, on: &[String]) -> Step<(RegionInfo, Vec<Planned>)> {
-        let region = self.blank_region(Shelf::Private, &task.tenant, &task.name, &task.class)?;
+    fn plan_private(&self, task: &TaskInfo, pages: u64, on: &[String]) -> CommandResult<(RegionInfo, Vec<Planned>)> {
+        let region = self.blank_region(RegionKind::Private, &task.tenant, &task.name, &task.class)?;
         self.check_quota(&region, pages)?;
         let plan = self.plan(&region, &[], pages, &self.named_blades(&region, on)?)?;
         Ok((region, plan))
@@ -158,21 +158,21 @@ impl Rack {
 
     fn attachment(&self, mapping: MapId) -> Attachment {
         let region = self.view().mappings[&mapping].region;
-        let RegionInfo { pages, shelf, .. } = self.state.regions[&region];
+        let RegionInfo { pages, kind, .. } = self.state.regions[&region];
         let extents = self.view().regions[&region].extents.clone();
-        Attachment { mapping, region, bytes: bytes(pages), durable: shelf == Shelf::Volume, extents }
+        Attachment { mapping, region, bytes: bytes(pages), durable: kind == RegionKind::Volume, extents }
     }
 
-    pub(crate) fn running(&self, task: TaskId) -> Step<&TaskInfo> {
+    pub(crate) fn running(&self, task: TaskId) -> CommandResult<&TaskInfo> {
         match self.view().tasks.get(&task).map(|row| &row.state) {
-            Some(TaskState::Running) if !self.contests_task(task) => Ok(&self.state.tasks[&task]),
+            Some(TaskState::Running) if !self.quarantines_task(task) => Ok(&self.state.tasks[&task]),
             Some(TaskState::Failed(cause)) => Err(Refusal::Fenced(cause.clone())),
             Some(_) => Err(Refusal::Busy(format!("task {} is being declared dead", self.state.tasks[&task].name))),
             None => Err(Refusal::Fenced("the task has ended".to_owned())),
         }
     }
 
-    pub(crate) fn map(&mut self, task: TaskId, name: &str) -> Step<Attachment> {
+    pub(crate) fn map(&mut self, task: TaskId, name: &str) -> CommandResult<Attachment> {
         let info = self.running(task)?;
         let (region, rule) = self.plan_mapping(info, name)?;
         self.check_mappings(info, 1)?;
@@ -180,7 +180,7 @@ impl Rack {
         Ok(self.add_mapping(task, region, rule))
     }
 
-    pub(crate) fn unmap(&mut self, task: TaskId, mapping: MapId) -> Step<Option<Reply>> {
+    pub(crate) fn unmap(&mut self, task: TaskId, mapping: MapId) -> CommandResult<Option<Reply>> {
         if self.running(task)?.private == Some(mapping) {
             return invalid("a task's private region stays mapped until the task ends");
         }
@@ -193,7 +193,7 @@ impl Rack {
         Ok(None)
     }
 
-    pub(crate) fn grow(&mut self, task: TaskId, pages: u64, lanes: u16) -> Step<Attachment> {
+    pub(crate) fn grow(&mut self, task: TaskId, pages: u64, lanes: u16) -> CommandResult<Attachment> {
         let info = self.running(task)?;
         let Some(mapping) = info.private else {
             self.check_mappings(info, 1)?;
@@ -211,13 +211,13 @@ impl Rack {
     }
 
     /// Drops the extents of a pager's private region that lie within `pages`. The first extent always stays.
-    pub(crate) fn shrink(&mut self, task: TaskId, pages: Range<u64>) -> Step<Attachment> {
+    pub(crate) fn shrink(&mut self, task: TaskId, pages: Range<u64>) -> CommandResult<Attachment> {
         let info = self.running(task)?;
         let Some(mapping) = info.private.filter(|_| info.kind == TaskKind::Run) else {
             return invalid("only the private region of a `run` task can shrink");
         };
         let id = self.view().mappings[&mapping].region;
-        self.check_uncontested(id)?;
+        self.check_not_quarantined(id)?;
         let (mut row, mut region) = (self.view().regions[&id].clone(), self.state.regions[&id].clone());
         let is_within = |extent: &mut Extent| pages.start <= extent.first && extent.end() <= pages.end;
         for extent in row.extents.extract_if(1.., is_within) {
@@ -243,8 +243,8 @@ impl Rack {
         }
     }
 
-    /// A close must not be answered as clean while its task is on its way to being declared dead.
-    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, TaskEnd)]) -> Step<Option<Reply>> {
+    /// A close must not be outcome_cache as clean while its task is on its way to being declared dead.
+    pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, TaskEnd)]) -> CommandResult<Option<Reply>> {
         for (task, end) in tasks {
             self.end_task(*task, end);
         }
@@ -258,7 +258,7 @@ impl Rack {
 
     /// The notices of those closing tasks that have failed. Their processor may have missed the declaration, and would
     /// then take the outcome for a clean end.
-    pub(crate) fn overtaken(&self, tasks: &[(TaskId, TaskEnd)]) -> Option<Notices> {
+    pub(crate) fn missed_notices(&self, tasks: &[(TaskId, TaskEnd)]) -> Option<Notices> {
         let mut notices = Notices::new();
         let is_running = |id| self.state.tasks.contains_key(id);
         for (id, _) in tasks.iter().filter(|(id, end)| *end != TaskEnd::Confirmed && !is_running(id)) {
@@ -295,7 +295,7 @@ impl Rack {
     }
 
     /// Drops a task's edges and frees its private region. `row` is what stays of it in the admission table.
-    pub(crate) fn retire(&mut self, id: TaskId, row: Option<TaskRow>) -> crate::history::Ended {
+    pub(crate) fn retire(&mut self, id: TaskId, row: Option<TaskRow>) -> crate::report::history::Ended {
         let (processor, blades) = (self.view().tasks[&id].processor, self.blades_of_task(id));
         self.drop_pending(Pending::End(id));
         self.state.pending_ends.remove(&id);
@@ -303,6 +303,6 @@ impl Rack {
         let private = info.private.map(|mapping| self.view().mappings[&mapping].region);
         self.index.maps_of_task.list(id).into_iter().for_each(|mapping| self.end_mapping(mapping));
         private.into_iter().for_each(|region| self.free_region(region));
-        crate::history::Ended { id, info, processor, blades }
+        crate::report::history::Ended { id, info, processor, blades }
     }
 }

@@ -269,10 +269,10 @@ impl Uplink {
             }
             FromController::NotLeader(id, hint) => {
                 let named = |name: &String| self.replicas.iter().position(|other| other.endpoint.name == *name);
-                let leader = hint.as_ref().ok().and_then(named).filter(|named| self.replicas[*named].link.is_some());
+                let leader = hint.leader().and_then(named).filter(|named| self.replicas[*named].link.is_some());
                 self.leader = leader.unwrap_or((index + 1) % self.replicas.len());
                 let delay = if leader.is_some_and(|leader| leader != index) { Duration::ZERO } else { ELECTION_POLL };
-                self.retry(id, now + delay, hint.err().map(Refusal::NoMajority));
+                self.retry(id, now + delay, hint.into_trouble().map(Refusal::NoMajority));
             }
             FromController::Outcome(id, Err(busy @ Refusal::Busy(_))) => self.retry(id, now + RETRY_DELAY, Some(busy)),
             FromController::Outcome(id, outcome) => {

@@ -100,7 +100,7 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
     } else {
         cli::complain(&format!("going on without the log of {name}: {}", LOSS.replace("would be", "are")));
         // The others decide first. A blank replica that met them sooner would hide from them that a log is missing.
-        client.excuse(name)?;
+        client.abandon(name)?;
         let recovered = |report: &Report| report.racks.iter().all(|rack| !rack.recovering);
         ready::wait(EXCUSE_PATIENCE, || {
             let waiting = client.reports().into_iter().find(|(_, it)| it.as_ref().is_ok_and(|it| !recovered(it)));

@@ -4,7 +4,7 @@ use super::Session;
 use super::table::{cell, table};
 use crate::cli::Global;
 use crate::units::{self, show_size};
-use fatewire_control_state::query::{Answer, Query, Tenant};
+use fatewire_control_state::query::{Answer, Query, TenantUsage};
 use fatewire_wire::command::{Command, Quota};
 
 /// Show what tenants hold, and set their quotas
@@ -72,7 +72,7 @@ fn limit(text: &str, amount: fn(&str) -> Result<u64, String>) -> Result<Limit, S
     }
 }
 
-fn tenants(session: &mut Session) -> anyhow::Result<Vec<Tenant>> {
+fn tenants(session: &mut Session) -> anyhow::Result<Vec<TenantUsage>> {
     let answers = session.ask_all(&Query::Tenants)?.into_iter();
     Ok(answers.flat_map(|answer| if let Answer::Tenants(tenants) = answer { tenants } else { Vec::new() }).collect())
 }
@@ -115,7 +115,7 @@ fn set_quota(
 }
 
 fn row(
-    Tenant { name, rack, quota, memory_bytes, local_bytes, storage_bytes, tasks, regions, user }: &Tenant,
+    TenantUsage { name, rack, quota, memory_bytes, local_bytes, storage_bytes, tasks, regions, user }: &TenantUsage,
 ) -> [String; 8] {
     let used = |held: &u64, limit: Option<u64>, show: fn(u64) -> String| match limit {
         Some(limit) => format!("{} of {}", show(*held), show(limit)),

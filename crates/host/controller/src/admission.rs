@@ -1,4 +1,4 @@
-//! Admission control: how much of a replica's work may be for tenants, and for any one of them.
+//! AdmissionQueue control: how much of a replica's work may be for tenants, and for any one of them.
 //!
 //! A tenant's requests wait in a queue of its own, and only a few of them run at once. So a request of the rack itself,
 //! such as a promotion or a declaration, finds a short queue whatever tenants do, and tenants take turns.
@@ -48,7 +48,7 @@ pub const QUERIES: Limits = Limits {
 };
 
 /// The queues for one kind of request.
-pub struct Admission {
+pub struct AdmissionQueue {
     limits: Limits,
     reserved: Arc<Semaphore>,
     running: Arc<Semaphore>,
@@ -62,7 +62,7 @@ pub struct Permit {
     _own: Option<OwnedSemaphorePermit>,
 }
 
-impl Admission {
+impl AdmissionQueue {
     pub fn new(limits: Limits) -> Self {
         let [reserved, running] = [limits.reserved, limits.running].map(|permits| Arc::new(Semaphore::new(permits)));
         Self { limits, reserved, running, tenants: Mutex::default() }

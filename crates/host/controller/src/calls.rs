@@ -40,7 +40,7 @@ pub enum Call {
     /// Answered with a [`Report`].
     Report,
     /// The operator's order to stop waiting for this replica's log.
-    Excuse(String),
+    Abandon(String),
     /// Answered with the [`Clocks`] of the replica's host.
     Clocks,
 }

@@ -21,8 +21,8 @@ use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// How long a replica may take to answer what needs no majority.
-const REPLICA_PATIENCE: Duration = Duration::from_millis(1500);
-const DOUBTFUL_PATIENCE: Duration = Duration::from_millis(100);
+const REPLICA_TIME_LIMIT: Duration = Duration::from_millis(1500);
+const DOUBTFUL_TIME_LIMIT: Duration = Duration::from_millis(100);
 /// The longest single wait. Time by which this process oversleeps it is not held against a replica.
 const WAIT_STEP: Duration = Duration::from_millis(25);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,10 +50,10 @@ pub struct Reading {
     pub stale: Option<String>,
 }
 
-type Heard<T> = Vec<Result<T, Unreached>>;
+type Answers<T> = Vec<Result<T, Unreached>>;
 
 /// What a replica's link has brought.
-enum News<'a> {
+enum LinkEvent<'a> {
     /// The body of the answer to the call with this serial.
     Answer(u64, &'a [u8]),
     /// An earlier incarnation of the replica may have accepted the link, so the call is worth sending again.
@@ -101,13 +101,13 @@ impl Client {
 
     /// Asks the leader, or without a majority any replica that has caught up since it started.
     pub fn query(&mut self, rack: RackId, query: Query) -> Result<Reading, Refusal> {
-        let decided = |heard: &Heard<Answer>| {
+        let decided = |heard: &Answers<Answer>| {
             let down = heard.iter().filter(|it| matches!(it, Err(Unreached::Down(_)))).count();
             heard.iter().any(Result::is_ok) || heard.len() - down <= heard.len() / 2
         };
         let (deadline, doubtful) = (self.config.timing.command_deadline(), now() < self.doubt_until);
-        let patience = if doubtful { DOUBTFUL_PATIENCE } else { deadline };
-        let heard = self.gather(&Call::Read { rack, query: query.clone(), fresh: true }, patience, true, decided);
+        let time_limit = if doubtful { DOUBTFUL_TIME_LIMIT } else { deadline };
+        let heard = self.gather(&Call::Read { rack, query: query.clone(), fresh: true }, time_limit, true, decided);
         let mut why = why_not(&heard);
         if let Some(answer) = heard.into_iter().flatten().next() {
             self.doubt_until = Time(0);
@@ -155,66 +155,67 @@ impl Client {
 
     /// Each replica's account of itself, by name. A replica that is slow to give it is waited for.
     pub fn reports(&mut self) -> Reports {
-        let heard = self.gather(&Call::Report, self.patience(), false, |_| false);
+        let heard = self.gather(&Call::Report, self.time_limit(), false, |_| false);
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
     }
 
     /// The clocks of the replica called `name`, as they stood at some moment during this call.
     pub fn clocks(&mut self, name: &str) -> Option<Clocks> {
         let index = self.replicas.iter().position(|(endpoint, _)| endpoint.name == name)?;
-        self.gather(&Call::Clocks, self.patience(), false, |heard| heard[index].is_ok()).swap_remove(index).ok()
+        self.gather(&Call::Clocks, self.time_limit(), false, |heard| heard[index].is_ok()).swap_remove(index).ok()
     }
 
     /// Tells the replicas that are recovering to stop waiting for the log of the one called `name`.
-    pub fn excuse(&mut self, name: &str) -> Result<(), Refusal> {
-        let heard = self.gather::<()>(&Call::Excuse(name.to_owned()), self.patience(), false, |_| false);
+    pub fn abandon(&mut self, name: &str) -> Result<(), Refusal> {
+        let heard = self.gather::<()>(&Call::Abandon(name.to_owned()), self.time_limit(), false, |_| false);
         if heard.iter().any(Result::is_ok) { Ok(()) } else { Err(Refusal::NoMajority(why_not(&heard))) }
     }
 
-    fn patience(&self) -> Duration {
-        REPLICA_PATIENCE + self.config.timing.slack() * 2
+    fn time_limit(&self) -> Duration {
+        REPLICA_TIME_LIMIT + self.config.timing.slack() * 2
     }
 
     /// Each replica's latest answer to a call, once they are `enough` or time is up.
     fn gather<T: DeserializeOwned>(
         &mut self,
         call: &Call,
-        patience: Duration,
+        time_limit: Duration,
         retry: bool,
-        enough: impl Fn(&Heard<T>) -> bool,
-    ) -> Heard<T> {
-        self.gather_while(call, retry, |heard| if enough(heard) { Duration::ZERO } else { patience })
+        enough: impl Fn(&Answers<T>) -> bool,
+    ) -> Answers<T> {
+        self.gather_while(call, retry, |heard| if enough(heard) { Duration::ZERO } else { time_limit })
     }
 
-    /// The same, where after each answer `patience` may shorten the time that is left.
+    /// The same, where after each answer `time_limit` may shorten the time that is left.
     fn gather_while<T: DeserializeOwned>(
         &mut self,
         call: &Call,
         retry: bool,
-        patience: impl Fn(&Heard<T>) -> Duration,
-    ) -> Heard<T> {
+        time_limit: impl Fn(&Answers<T>) -> Duration,
+    ) -> Answers<T> {
         let serial = self.next_serial();
         let frame = calls::frame(serial, call);
-        let mut heard: Heard<T> = self.replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
+        let mut heard: Answers<T> =
+            self.replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
         let (mut answered, mut ask_at) = (vec![false; heard.len()], vec![Time(0); heard.len()]);
-        let mut left = patience(&heard);
+        let mut left = time_limit(&heard);
         while !left.is_zero() && (retry || answered.contains(&false)) {
             let (start, step) = (now(), left.min(WAIT_STEP));
             for (index, at) in ask_at.iter_mut().enumerate().filter(|(_, at)| **at <= now()) {
                 self.send(index, &frame);
                 *at = Time::NEVER;
             }
-            self.listen(ask_at.iter().copied().fold(start + step, Time::min), |index, news| {
-                heard[index] = match news {
-                    News::Answer(to, body) if to == serial => calls::answer(body).map_err(Unreached::Said),
-                    News::Answer(..) => return,
-                    News::LinkEnded => return ask_at[index] = now() + RETRY_DELAY,
-                    News::Unreached(why) => Err(why),
+            self.listen(ask_at.iter().copied().fold(start + step, Time::min), |index, arrival| {
+                heard[index] = match arrival {
+                    LinkEvent::Answer(to, body) if to == serial => calls::answer(body).map_err(Unreached::Said),
+                    LinkEvent::Answer(..) => return,
+                    LinkEvent::LinkEnded => return ask_at[index] = now() + RETRY_DELAY,
+                    LinkEvent::Unreached(why) => Err(why),
                 };
                 answered[index] = true;
                 ask_at[index] = if retry { now() + RETRY_DELAY } else { Time::NEVER };
             });
-            left = left.saturating_sub(now().since(start).min(step)).min(patience(&heard));
+            left = left.saturating_sub(now().since(start).min(step)).min(time_limit(&heard));
         }
         heard
     }
@@ -231,8 +232,8 @@ impl Client {
         self.driver.send(link, frame, &[]);
     }
 
-    /// Waits until some replica has news or the time has come, and passes each piece on with the replica's index.
-    fn listen(&mut self, until: Time, mut hear: impl FnMut(usize, News<'_>)) {
+    /// Waits until some replica has arrival or the time has come, and passes each piece on with the replica's index.
+    fn listen(&mut self, until: Time, mut hear: impl FnMut(usize, LinkEvent<'_>)) {
         let Self { driver, replicas, .. } = self;
         driver.poll(until, |_, event, driver| {
             let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
@@ -240,23 +241,23 @@ impl Client {
             if let Event::Frame(_, frame) = event {
                 return calls::split(frame)
                     .into_iter()
-                    .for_each(|(serial, body)| hear(index, News::Answer(serial, body)));
+                    .for_each(|(serial, body)| hear(index, LinkEvent::Answer(serial, body)));
             }
             let (Endpoint { name, .. }, open) = &mut replicas[index];
             *open = None;
             let why = match driver.take_failure() {
                 Some(error) if error.refused() => Unreached::Down(name.clone()),
-                Some(LinkError::Ended) | None => return hear(index, News::LinkEnded),
+                Some(LinkError::Ended) | None => return hear(index, LinkEvent::LinkEnded),
                 Some(LinkError::Io(_) | LinkError::TimedOut) => Unreached::Silent(name.clone()),
                 Some(error) => Unreached::Said(format!("{name}: {error}")),
             };
-            hear(index, News::Unreached(why));
+            hear(index, LinkEvent::Unreached(why));
         });
     }
 }
 
 /// The most telling reason: a replica's own, and else what its link showed.
-fn why_not<T>(heard: &Heard<T>) -> String {
+fn why_not<T>(heard: &Answers<T>) -> String {
     let rank = |reason: &&Unreached| match reason {
         Unreached::Said(text) if text.is_empty() => (3, 0),
         // The longest is the one that names an override.

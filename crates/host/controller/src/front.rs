@@ -28,7 +28,7 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
 const PART_SILENCE: Duration = Duration::from_millis(1500);
 
 /// A full rack's rows take about half this long to send, so a late early verdict waits for one rack's at most.
-const LULLS_APART: Duration = Duration::from_millis(4);
+const DEFERRALS_APART: Duration = Duration::from_millis(4);
 /// Unanswered calls on an operator's or a tenant's link. One more closes it.
 const CALLS_MAX: usize = 64;
 
@@ -59,7 +59,7 @@ pub enum Mail {
 pub type Outbox = Arc<dyn Fn(Mail) + Send + Sync>;
 
 /// A command on its way to a rack's group.
-pub struct Proposal {
+pub struct Submission {
     /// Where the answer goes.
     pub link: LinkId,
     /// The rack.
@@ -79,7 +79,7 @@ pub trait Backend {
     /// Starts this rack's group, if the cluster has such a rack and it is not running yet.
     fn open(&self, rack: RackId);
     /// Commits a command, and posts the answer.
-    fn propose(&self, proposal: Proposal);
+    fn propose(&self, submission: Submission);
     /// Answers a call.
     fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>);
     /// Another replica has answered a call.
@@ -88,7 +88,7 @@ pub trait Backend {
     fn lost(&self, peer: ReplicaId, crashed: bool);
 }
 
-struct Client {
+struct Caller {
     identity: Identity,
     rack: Option<RackId>,
     /// Calls that have yet to be answered.
@@ -112,7 +112,7 @@ struct Peer {
 pub struct Front<B> {
     backend: B,
     timing: Timing,
-    clients: BTreeMap<LinkId, Client>,
+    clients: BTreeMap<LinkId, Caller>,
     feeds: BTreeMap<RackId, Feed>,
     peers: BTreeMap<ReplicaId, Peer>,
     exit: Option<Exit>,
@@ -173,7 +173,7 @@ impl<B: Backend> Front<B> {
             }
             (ToController::Propose(id, command), Some(rack)) => {
                 let (sender, refusal) = (client.identity.clone(), self.screen(now, rack, &command));
-                self.backend.propose(Proposal { link, rack, sender, id, command, refusal });
+                self.backend.propose(Submission { link, rack, sender, id, command, refusal });
             }
             _ => return Err(Malformed),
         }
@@ -184,8 +184,9 @@ impl<B: Backend> Front<B> {
     fn screen(&self, now: Time, rack: RackId, command: &Command) -> Option<Refusal> {
         let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
         let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease()).map(|it| it.0);
-        let hasty = matches!(command, Command::Promote { replacing, urgent: false, .. } if leased == Some(*replacing));
-        hasty.then(|| Refusal::Busy("the active switch still renews its lease".into()))
+        let premature =
+            matches!(command, Command::Promote { replacing, urgent: false, .. } if leased == Some(*replacing));
+        premature.then(|| Refusal::Busy("the active switch still renews its lease".into()))
     }
 
     fn count_parts(&self, now: Time) -> BTreeMap<RackId, usize> {
@@ -234,8 +235,8 @@ impl<B: Backend> Front<B> {
         io.send(link, frame, &[]);
     }
 
-    fn put_off_others(&mut self, rack: RackId, until: Time) {
-        self.feeds.iter_mut().filter(|(other, _)| **other != rack).for_each(|(_, feed)| feed.put_off(until));
+    fn extend_other_deferrals(&mut self, rack: RackId, until: Time) {
+        self.feeds.iter_mut().filter(|(other, _)| **other != rack).for_each(|(_, feed)| feed.extend_deferral(until));
     }
 
     fn take(&mut self, now: Time, mail: Mail, io: &mut impl Io<Mail>) {
@@ -244,9 +245,9 @@ impl<B: Backend> Front<B> {
             Mail::Update(rack, update) => self.feeds.entry(rack).or_default().update(update, io),
             Mail::EarlyVerdict(rack, early_verdict, leads) => {
                 if early_verdict.declared.is_some() {
-                    self.put_off_others(rack, now + feed::LULL);
+                    self.extend_other_deferrals(rack, now + feed::DEFERRAL);
                 }
-                self.feeds.entry(rack).or_default().rule(now, early_verdict, leads, io);
+                self.feeds.entry(rack).or_default().send_early_verdict(now, early_verdict, leads, io);
             }
             Mail::Send(link, frame) => {
                 let Some(client) = self.clients.get_mut(&link) else { return };
@@ -280,7 +281,7 @@ impl<B: Backend> Machine for Front<B> {
                     .find(is_back)
                     .into_iter()
                     .for_each(|peer| peer.due = now);
-                self.clients.insert(link, Client { identity, rack: None, owed: 0, heard_at: now });
+                self.clients.insert(link, Caller { identity, rack: None, owed: 0, heard_at: now });
             }
             Event::Frame(link, frame) => {
                 if self.receive(now, link, frame, io).is_err() {
@@ -300,13 +301,13 @@ impl<B: Backend> Machine for Front<B> {
                 None => self.ask(now, id, &encode(&ToController::Ping), io),
             }
         }
-        let first = self.feeds.iter_mut().min_by_key(|(_, feed)| feed.lull_ends());
-        if let Some((&rack, feed)) = first.filter(|(_, feed)| feed.lull_ends() <= now) {
+        let first = self.feeds.iter_mut().min_by_key(|(_, feed)| feed.deferral_ends());
+        if let Some((&rack, feed)) = first.filter(|(_, feed)| feed.deferral_ends() <= now) {
             feed.flush(io);
-            self.put_off_others(rack, now + LULLS_APART);
+            self.extend_other_deferrals(rack, now + DEFERRALS_APART);
         }
-        let lulls = self.feeds.values().map(Feed::lull_ends);
-        lulls.chain(self.peers.values().map(|peer| peer.due)).min().unwrap_or(Time::NEVER)
+        let deferrals = self.feeds.values().map(Feed::deferral_ends);
+        deferrals.chain(self.peers.values().map(|peer| peer.due)).min().unwrap_or(Time::NEVER)
     }
 
     fn exit(&self) -> Option<Exit> {

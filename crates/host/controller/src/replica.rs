@@ -1,11 +1,11 @@
 //! A replica's groups, and who may ask what of them.
 
-use crate::admission::{self, Admission, Permit};
+use crate::admission::{self, AdmissionQueue, Permit};
 use crate::calls::{self, Call, Clocks, Report};
-use crate::front::{Backend, Mail, Outbox, Proposal};
+use crate::front::{Backend, Mail, Outbox, Submission};
 use crate::raft::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
-use crate::raft::group::{Group, HEARTBEAT, NotLeader, Waiter};
+use crate::raft::group::{Group, HEARTBEAT, Waiter};
 use crate::raft::peers::Peers;
 use crate::{Error, LOG_FILE, Reading, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
@@ -13,7 +13,7 @@ use fatewire_control_state::query::{Answer, Description, Query};
 use fatewire_control_state::{Rack, Settings};
 use fatewire_net::Credentials;
 use fatewire_wire::command::{Command, Join, Outcome, Refusal};
-use fatewire_wire::controller::{FromController, RequestId};
+use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, Version, encode};
@@ -45,7 +45,7 @@ pub struct Replica {
     disk: Disk,
     outbox: Outbox,
     groups: Mutex<BTreeMap<RackId, Arc<Group>>>,
-    reads: Admission,
+    reads: AdmissionQueue,
     switch_turns: Mutex<BTreeMap<RackId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
@@ -66,12 +66,12 @@ impl Replica {
             outbox,
             commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
             groups: Mutex::default(),
-            reads: Admission::new(admission::QUERIES),
+            reads: AdmissionQueue::new(admission::QUERIES),
             switch_turns: Mutex::default(),
         });
         replica.start_groups(config).map_err(unusable)?;
         tokio::spawn(replica.clone().beat());
-        tokio::spawn(replica.clone().survey());
+        tokio::spawn(replica.clone().measure_reachability());
         Ok(replica)
     }
 
@@ -81,7 +81,7 @@ impl Replica {
             if let std::collections::btree_map::Entry::Vacant(place) = groups.entry(rack) {
                 let empty = Rack::before_log(Settings { rack, pipelines: config.pipelines, tables: config.tables });
                 let group = Group::start(rack, empty, self.peers.clone(), &self.disk, self.outbox.clone())?;
-                tokio::spawn(self.clone().tend(rack, place.insert(group).clone()));
+                tokio::spawn(self.clone().maintain(rack, place.insert(group).clone()));
             }
         }
         Ok(())
@@ -118,23 +118,23 @@ impl Replica {
     }
 
     /// Finds out who reaches whom, at every tick.
-    async fn survey(self: Arc<Self>) {
+    async fn measure_reachability(self: Arc<Self>) {
         loop {
             let (next, (reply, parts)) = (Instant::now() + fatewire_control_state::TICK, oneshot::channel());
             (self.outbox)(Mail::CountParts(reply));
-            self.peers.survey.round(&self.peers, parts.await.unwrap_or_default()).await;
+            self.peers.reachability.round(&self.peers, parts.await.unwrap_or_default()).await;
             sleep_until(next).await;
         }
     }
 
     /// Joins the rack, so that this incarnation has an epoch, and then does what the rack asks of a leader.
-    async fn tend(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
+    async fn maintain(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
         let me = self.credentials.identity();
         let id = |serial| RequestId { client: self.join.boot.0, serial };
         loop {
             let join = Command::Join(self.join.clone());
             let joined = match group.propose(me.clone(), id(1), join.clone(), None).await {
-                Err(Ok(leader)) if let Some(leader) = self.peers.named(&leader) => {
+                Err(NotLeader::Redirect(leader)) if let Some(leader) = self.peers.named(&leader) => {
                     let deadline = Instant::now() + self.peers.campaign();
                     self.peers.request(leader, &Call::Propose(rack, id(1), join), deadline).await.ok()
                 }
@@ -164,7 +164,7 @@ impl Replica {
 
     /// Answers from what this replica has applied, and for a status adds what the switch knows.
     pub async fn query(&self, rack: RackId, caller: Identity, query: Query) -> Result<Answer, String> {
-        self.query_within(rack, caller, query, switch::PATIENCE).await
+        self.query_within(rack, caller, query, switch::TIME_LIMIT).await
     }
 
     /// The same, where the switch has only this long to answer.
@@ -173,12 +173,12 @@ impl Replica {
         rack: RackId,
         caller: Identity,
         query: Query,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Answer, String> {
         let look = move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()));
         let (mut answer, active) = self.running(rack)?.read(look).await?;
         if let Answer::Status(status) = &mut answer {
-            let health = switch::health(&self.credentials, self.config.timing, active, patience).await;
+            let health = switch::health(&self.credentials, self.config.timing, active, time_limit).await;
             status.merge_health(health.as_ref());
         }
         Ok(answer)
@@ -207,8 +207,8 @@ impl Replica {
         };
         let confirmed = timeout_at(deadline - SWITCH_SHARE, confirmation).await == Ok(true);
         let stale = (!confirmed).then(|| Refusal::NoMajority(group.why_unconfirmed()).to_string());
-        let patience = (deadline - Instant::now()).clamp(SWITCH_SHARE, switch::PATIENCE);
-        Ok(Reading { answer: self.query_within(rack, caller, Query::Status { tasks }, patience).await?, stale })
+        let time_limit = (deadline - Instant::now()).clamp(SWITCH_SHARE, switch::TIME_LIMIT);
+        Ok(Reading { answer: self.query_within(rack, caller, Query::Status { tasks }, time_limit).await?, stale })
     }
 
     /// The answer of a rack's active switch to a question that costs it a walk over its tables.
@@ -220,7 +220,7 @@ impl Replica {
         let _turn = timeout(self.config.timing.command_deadline(), turns.lock()).await.ok()?;
         sleep(SWITCH_REST).await;
         let active = group.read(|rack| switch::active(rack.view())).await.ok()?;
-        switch::ask(&self.credentials, self.config.timing, active, question, switch::PATIENCE).await
+        switch::ask(&self.credentials, self.config.timing, active, question, switch::TIME_LIMIT).await
     }
 
     /// What `caller` may see of the domain that these deaths would have now.
@@ -240,7 +240,7 @@ impl Replica {
     /// The lease matters because a deposed switch may serve from older rows until its successor gets one.
     async fn check_applied(&self, rack: RackId, version: Version) -> Result<(), String> {
         let active = self.running(rack)?.read(|rack| switch::active(rack.view())).await?;
-        match switch::health(&self.credentials, self.config.timing, active, switch::PATIENCE).await {
+        match switch::health(&self.credentials, self.config.timing, active, switch::TIME_LIMIT).await {
             Some(health) if health.serving && health.version >= version => Ok(()),
             Some(health) if health.serving => Err("the active switch has not heard of it from the controller".into()),
             _ => Err(format!("no switch of rack {rack} serves")),
@@ -261,9 +261,9 @@ impl Replica {
     }
 
     /// Commits a command if this replica leads the rack, or through the leader if its sender cannot reach that.
-    async fn commit(self: &Arc<Self>, proposal: Proposal) -> Result<Outcome, NotLeader> {
-        let Proposal { rack, sender, id, command, refusal, .. } = proposal;
-        let (start, group) = (Instant::now(), self.group(rack).map_err(Err)?);
+    async fn commit(self: &Arc<Self>, submission: Submission) -> Result<Outcome, NotLeader> {
+        let Submission { rack, sender, id, command, refusal, .. } = submission;
+        let (start, group) = (Instant::now(), self.group(rack).map_err(NotLeader::NoLeader)?);
         group.probe_leader(if matches!(command, Command::Promote { .. }) { Waiter::Rack } else { Waiter::Command });
         if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
             return group.relay(leader, sender, id, command).await;
@@ -276,26 +276,26 @@ impl Replica {
     /// How this replica stands in each rack.
     pub fn report(&self) -> Report {
         let racks = self.groups().values().map(|group| group.report()).collect();
-        let unheard = self.peers.survey.of(self.peers.me).unwrap_or_default().unheard;
+        let unheard = self.peers.reachability.of(self.peers.me).unwrap_or_default().unheard;
         let unheard = unheard.into_iter().map(|id| self.peers.name(id).to_owned()).collect();
         Report { pid: self.join.pid, data_dir: self.join.data_dir.clone(), unheard, racks }
     }
 
-    fn excuse(&self, name: &str) -> Result<(), String> {
+    fn abandon(&self, name: &str) -> Result<(), String> {
         let replica = self.peers.named(name).ok_or_else(|| format!("{name:?} is not a controller replica"))?;
         tracing::warn!(replica = name, "the operator has given up on a replica's log");
-        self.groups().values().for_each(|group| group.excuse(replica));
+        self.groups().values().for_each(|group| group.abandon(replica));
         Ok(())
     }
 
     async fn answer(self: &Arc<Self>, link: LinkId, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
         let (serial, body) = calls::split(frame)?;
         let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
-        let words = |hint: NotLeader| hint.map_or_else(|why| why, |_| String::new());
+        let words = |hint: NotLeader| hint.into_trouble().unwrap_or_default();
         Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
             Call::Peer(..) | Call::Relay(..) | Call::Reach if !from_peer => return Err(Malformed),
             Call::Reach => {
-                calls::frame(serial, &Ok::<_, String>(self.peers.survey.of(self.peers.me).unwrap_or_default()))
+                calls::frame(serial, &Ok::<_, String>(self.peers.reachability.of(self.peers.me).unwrap_or_default()))
             }
             Call::Relay(rack, sender, id, command) => {
                 let answer = async {
@@ -325,8 +325,8 @@ impl Replica {
                 calls::frame(serial, &Ok::<Outcome, String>(Err(refusal)))
             }
             Call::Propose(rack, id, command) => {
-                let proposal = Proposal { link, rack, sender: caller, id, command, refusal: None };
-                calls::frame(serial, &self.commit(proposal).await.map_err(words))
+                let submission = Submission { link, rack, sender: caller, id, command, refusal: None };
+                calls::frame(serial, &self.commit(submission).await.map_err(words))
             }
             // A description trusts its domain, so only what a switch computed may be described.
             Call::Read { query: Query::Describe { .. }, .. } => return Err(Malformed),
@@ -357,8 +357,8 @@ impl Replica {
             }
             Call::Report => calls::frame(serial, &Ok::<_, String>(self.report())),
             Call::Clocks => calls::frame(serial, &Ok::<_, String>(Clocks::read())),
-            Call::Excuse(name) if caller == Identity::Operator => calls::frame(serial, &self.excuse(&name)),
-            Call::Excuse(_) => calls::frame(serial, &Err::<(), _>("that needs the operator's credential")),
+            Call::Abandon(name) if caller == Identity::Operator => calls::frame(serial, &self.abandon(&name)),
+            Call::Abandon(_) => calls::frame(serial, &Err::<(), _>("that needs the operator's credential")),
         })
     }
 }
@@ -369,10 +369,10 @@ impl Backend for Arc<Replica> {
         tokio::spawn(async move { drop(replica.group(rack)) });
     }
 
-    fn propose(&self, proposal: Proposal) {
-        let (replica, link, id) = (self.clone(), proposal.link, proposal.id);
+    fn propose(&self, submission: Submission) {
+        let (replica, link, id) = (self.clone(), submission.link, submission.id);
         tokio::spawn(async move {
-            let answer = match replica.commit(proposal).await {
+            let answer = match replica.commit(submission).await {
                 Ok(outcome) => FromController::Outcome(id, outcome),
                 Err(hint) => FromController::NotLeader(id, hint),
             };

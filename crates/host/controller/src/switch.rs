@@ -6,8 +6,8 @@ use fatewire_wire::view::View;
 use fatewire_wire::{Endpoint, Lane, Timing};
 use std::time::Duration;
 
-/// How long the switch has to answer, unless the caller is in a hurry.
-pub const PATIENCE: Duration = Duration::from_millis(700);
+/// How long the switch has to answer, unless the caller is in a campaign_early.
+pub const TIME_LIMIT: Duration = Duration::from_millis(700);
 
 /// Where the active switch listens, if one is alive.
 pub fn active(view: &View) -> Option<Endpoint> {
@@ -20,10 +20,10 @@ pub async fn ask(
     timing: Timing,
     to: Option<Endpoint>,
     question: Question,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Option<Answer> {
-    let (credentials, to, patience) = (credentials.clone(), to?, patience + timing.slack() * 2);
-    let call = move || Connection::open(&credentials, &to)?.call(&ToSwitch::Ask(question), patience);
+    let (credentials, to, time_limit) = (credentials.clone(), to?, time_limit + timing.slack() * 2);
+    let call = move || Connection::open(&credentials, &to)?.call(&ToSwitch::Ask(question), time_limit);
     tokio::task::spawn_blocking(call).await.ok()?.ok()
 }
 
@@ -32,9 +32,9 @@ pub async fn health(
     credentials: &Credentials,
     timing: Timing,
     to: Option<Endpoint>,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Option<Health> {
-    match ask(credentials, timing, to, Question::Health, patience).await? {
+    match ask(credentials, timing, to, Question::Health, time_limit).await? {
         Answer::Health(health) => Some(health),
         _ => None,
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-/// Asks every processor blade that runs tasks, all at once, and blocks for at most `patience`.
-pub fn add_usage(credentials: &Credentials, status: &mut Status, patience: Duration) -> io::Result<()> {
+/// Asks every processor blade that runs tasks, all at once, and blocks for at most `time_limit`.
+pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Duration) -> io::Result<()> {
     let mut driver = Driver::<()>::new(credentials)?;
     let mut awaited = BTreeMap::new();
     let busy = status.parts.iter().enumerate().filter(|(_, part)| part.tasks > 0 && part.state != PartHealth::Dead);
@@ -19,7 +19,7 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, patience: Durat
         awaited.insert(link, index);
     }
     let mut usages = BTreeMap::<(RackId, TaskId), Usage>::new();
-    let deadline = now() + patience;
+    let deadline = now() + time_limit;
     while !awaited.is_empty() && now() < deadline {
         driver.poll(deadline, |_, event, _| match event {
             Event::Frame(link, frame) => {

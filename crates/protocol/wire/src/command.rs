@@ -213,19 +213,19 @@ pub enum Destination {
 
 /// A region that would be better off elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shift {
+pub struct MoveRequest {
     /// The region.
     pub region: RegionId,
     /// The requests a second that other regions make where it is now.
     pub neighbours: u64,
     /// What it would leave.
-    pub way: Way,
+    pub route: MoveRoute,
 }
 
 /// The place that all of a region's mirror groups there would leave, and the places that would do, best first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields explain themselves")]
-pub enum Way {
+pub enum MoveRoute {
     Pipeline {
         from: PipelineId,
         to: Vec<PipelineId>,
@@ -283,7 +283,7 @@ pub enum Command {
     /// The rebuild target of the group at `epoch` is whole, and for a volume durable up to `floor`. It becomes a member,
     /// in place of an earlier incarnation of itself, and of absent or draining members that are no longer needed.
     /// `copied` counts the pages of data that it was sent.
-    Whole {
+    FinishRebuild {
         switch: SwitchEpoch,
         group: GroupId,
         epoch: Epoch,
@@ -352,7 +352,7 @@ pub enum Command {
     /// Moves a mirror group, after which the rack leaves that side of its region's placement alone.
     Move { group: GroupId, to: Destination },
     /// Moves a region away from busy neighbours. Refused as invalid if it was placed on purpose.
-    Balance { switch: SwitchEpoch, shift: Shift },
+    Balance { switch: SwitchEpoch, request: MoveRequest },
     /// A `Settle` by a switch that does not remember how far the group had come. The `unaffected` mappings were told of
     /// nothing past `floor`. If any other up to `last_mapping` may have been, the tasks of all of those are condemned.
     Resume {

@@ -88,7 +88,7 @@ pub enum FromController {
     /// How a command ended.
     Outcome(RequestId, Outcome),
     /// This replica cannot commit. It names the leader that it knows of, or says why there is none.
-    NotLeader(RequestId, Result<String, String>),
+    NotLeader(RequestId, NotLeader),
     /// Echoes a request for a lease that it grants.
     Granted(SwitchEpoch, Time),
     /// The replica is there.
@@ -100,4 +100,31 @@ pub enum FromController {
     Probed(Time),
     /// To a switch: a message from the part of this name.
     Relayed(String, ToSwitch),
+}
+
+/// Why a replica cannot commit a command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NotLeader {
+    /// The replica with this name is the leader, so the client should ask there.
+    Redirect(String),
+    /// The replica knows of no leader that has a majority. The text explains why.
+    NoLeader(String),
+}
+
+impl NotLeader {
+    /// The leader's name, if the replica knows it.
+    pub fn leader(&self) -> Option<&String> {
+        match self {
+            Self::Redirect(name) => Some(name),
+            Self::NoLeader(_) => None,
+        }
+    }
+
+    /// The reason why there is no leader, if there is none.
+    pub fn into_trouble(self) -> Option<String> {
+        match self {
+            Self::Redirect(_) => None,
+            Self::NoLeader(why) => Some(why),
+        }
+    }
 }

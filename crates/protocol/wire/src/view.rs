@@ -215,7 +215,7 @@ pub struct GroupRow {
     /// The whole copies, each with the incarnation in which it was last known to be current.
     ///
     /// A memory blade leaves when it is declared dead. A storage blade stays, since its disk holds every
-    /// acknowledged flush, until [`crate::command::Command::Settle`] or `Whole` drops it.
+    /// acknowledged flush, until [`crate::command::Command::Settle`] or `FinishRebuild` drops it.
     pub members: Vec<Incarnation>,
     /// The copy being built. Cleared when that blade dies.
     pub rebuild_target: Option<Incarnation>,

@@ -65,7 +65,7 @@ impl Hosts {
 
     /// The hosts that have blades of this group's kind, if there are several.
     fn choices(&self, state: &State, row: &GroupRow) -> Option<&BTreeMap<String, bool>> {
-        self.usable.get(&state.regions[&row.region].shelf.blades()).filter(|hosts| hosts.len() > 1)
+        self.usable.get(&state.regions[&row.region].kind.blade_kind()).filter(|hosts| hosts.len() > 1)
     }
 
     /// The host that has several of the group's copies, if they are colocated.
@@ -93,7 +93,7 @@ impl Rack {
             let hosts = Hosts::of(&self.state);
             if hosts != self.index.hosts {
                 let groups: Vec<_> = self.view().groups.keys().copied().collect();
-                self.reconsidering(&groups, |rack| rack.index.hosts = hosts);
+                self.with_needs_reindexed(&groups, |rack| rack.index.hosts = hosts);
             }
         }
         let first = self.index.colocated.first().filter(|_| self.state.separates_copies());

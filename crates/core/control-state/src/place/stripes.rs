@@ -5,11 +5,11 @@
 //! then evict to some stripe while a blade is silent. Any other task keeps to its blades, since each further blade
 //! would be one more whose death ends it.
 
-use super::{Planned, Ring, Wish};
+use super::{PlacementRequest, Planned, Ring};
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::shares::Table;
-use crate::state::Shelf;
-use crate::{Rack, Step};
+use crate::state::RegionKind;
+use crate::{CommandResult, Rack};
 use fatewire_wire::class::DiesOn;
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{PartId, PipelineId, RegionId};
@@ -48,8 +48,9 @@ impl Ring<'_> {
     fn pick_all(&self, stripe: &Planned, prefer: &[PartId]) -> Option<Vec<PartId>> {
         let mut blades = Vec::new();
         while blades.len() < stripe.blades.len() {
-            let wish = Wish { pipeline: stripe.pipeline, pages: stripe.pages.into(), beside: &blades, prefer };
-            blades.push(self.pick(&wish)?);
+            let request =
+                PlacementRequest { pipeline: stripe.pipeline, pages: stripe.pages.into(), beside: &blades, prefer };
+            blades.push(self.pick(&request)?);
         }
         Some(blades)
     }
@@ -91,7 +92,7 @@ impl Rack {
         let region = &self.state.regions[&id];
         let class = self.state.class(&region.class);
         self.follows(RULES_OF_PROTOCOL_2)
-            && region.shelf == Shelf::Private
+            && region.kind == RegionKind::Private
             && class.replicas > 1
             && class.dies_on == DiesOn::LastCopy
             && !self.state.pins.has_blades(id)
@@ -102,9 +103,9 @@ impl Rack {
     }
 
     /// Cuts a plan into even extents on the region's pipelines, of which it takes on more until it has `lanes`.
-    pub(crate) fn stripe(&self, id: RegionId, plan: Vec<Planned>, lanes: u16) -> Step<Vec<Planned>> {
+    pub(crate) fn stripe(&self, id: RegionId, plan: Vec<Planned>, lanes: u16) -> CommandResult<Vec<Planned>> {
         let region = &self.state.regions[&id];
-        let ring = Ring::of(self, region.shelf.blades());
+        let ring = Ring::of(self, region.kind.blade_kind());
         let is_large = plan.iter().map(|it| u64::from(it.pages)).sum::<u64>() > STRIPE_PAGES_MIN.into();
         let apart = lanes > 1 && is_large && self.may_lie_apart(id);
         let mut held = BTreeMap::<PipelineId, u64>::new();

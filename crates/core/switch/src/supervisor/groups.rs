@@ -180,7 +180,7 @@ impl Groups {
     fn command(&self, asked: &Asked) -> Command {
         let (switch, &Asked { group, epoch, .. }) = (self.switch_epoch, asked);
         match asked.commit.clone() {
-            Commit::Whole { floor, copied } => Command::Whole { switch, group, epoch, floor, copied },
+            Commit::Whole { floor, copied } => Command::FinishRebuild { switch, group, epoch, floor, copied },
             Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, unaffected }) } => {
                 Command::Resume { switch, group, epoch, members, floor, last_mapping, unaffected }
             }

@@ -3,7 +3,7 @@
 //! The second step goes only to a replica that has just answered, so a silent one is waited for once, and briefly.
 //! That replica may still fall silent in mid-call, so it has only a head start on the others.
 
-use super::{Client, Heard, News, RETRY_DELAY, Reading, Unreached, WAIT_STEP, why_not};
+use super::{Answers, Client, LinkEvent, RETRY_DELAY, Reading, Unreached, WAIT_STEP, why_not};
 use crate::calls::{self, Call, Report};
 use crate::roster::{self, Reports};
 use fatewire_control_state::query::Answer;
@@ -41,7 +41,7 @@ impl Client {
             let (config, credentials, heard) = (&self.config, &self.credentials, &heard);
             let read = |rack| match Self::new(config, credentials) {
                 Ok(mut client) => client.read_status(heard, rack, tasks, within),
-                Err(error) => Said {
+                Err(error) => RackAnswer {
                     status: None,
                     stale: Some(format!("cannot ask the controller: {error}")),
                     silent: Vec::new(),
@@ -57,7 +57,7 @@ impl Client {
         }
         let reports: Reports = self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect();
         let mut all = Status::default();
-        for (rack, Said { status, stale, .. }) in racks.iter().zip(said) {
+        for (rack, RackAnswer { status, stale, .. }) in racks.iter().zip(said) {
             all.append(roster::complete(&self.config, &reports, *rack, status, stale));
         }
         Ok(all)
@@ -65,25 +65,25 @@ impl Client {
 
     /// Each replica's account of itself, by name, without waiting long for one that is slower than another.
     pub fn prompt_reports(&mut self) -> Reports {
-        let heard = self.gather_reports(self.patience()).0;
+        let heard = self.gather_reports(self.time_limit()).0;
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
     }
 
     /// Asks every replica how it stands, and returns their answers with the time that it allowed for latecomers.
-    fn gather_reports(&mut self, within: Duration) -> (Heard<Report>, Duration) {
+    fn gather_reports(&mut self, within: Duration) -> (Answers<Report>, Duration) {
         let latecomer = (within / LATECOMER_SHARE).min(LATECOMER_MAX + self.config.timing.slack() * 2);
-        let patience = |heard: &Heard<Report>| if heard.iter().any(Result::is_ok) { latecomer } else { within };
-        (self.gather_while(&Call::Report, false, patience), latecomer)
+        let time_limit = |heard: &Answers<Report>| if heard.iter().any(Result::is_ok) { latecomer } else { within };
+        (self.gather_while(&Call::Report, false, time_limit), latecomer)
     }
 
     /// Asks the best placed replica for one rack's status, and the others too if that one is slow.
-    fn read_status(&mut self, reports: &Heard<Report>, rack: RackId, tasks: bool, within: Duration) -> Said {
-        let standing = |index: &usize| {
+    fn read_status(&mut self, reports: &Answers<Report>, rack: RackId, tasks: bool, within: Duration) -> RackAnswer {
+        let rank = |index: &usize| {
             let mine = reports[*index].as_ref().ok()?.racks.iter().find(|it| it.rack == rack)?;
             Some((mine.trouble.is_none(), mine.term, mine.leads, mine.applied))
         };
         let mut answering: Vec<_> = (0..reports.len()).filter(|index| reports[*index].is_ok()).collect();
-        answering.sort_by_key(|index| Reverse(standing(index)));
+        answering.sort_by_key(|index| Reverse(rank(index)));
         let mut sources: Vec<_> = answering.into_iter().map(Source::new).collect();
         let (serial, probe) = (self.next_serial(), calls::frame(self.next_serial(), &Call::Report));
         let (head_start, mut waited) = (within / LATECOMER_SHARE, Duration::ZERO);
@@ -100,9 +100,9 @@ impl Client {
                 }
             }
             let start = now();
-            self.listen(start + WAIT_STEP, |index, news| {
+            self.listen(start + WAIT_STEP, |index, arrival| {
                 let source = sources.iter_mut().find(|source| source.index == index && source.answer.is_none());
-                source.into_iter().for_each(|source| source.hear(&news, serial, waited));
+                source.into_iter().for_each(|source| source.hear(&arrival, serial, waited));
             });
             waited += now().since(start).min(WAIT_STEP);
 
@@ -123,21 +123,21 @@ impl Client {
             }
             let silent = better.iter().filter(|it| confirmed.is_none() && is_silent(it)).map(|it| it.index).collect();
             let name = |source: &Source| self.replicas[source.index].0.name.clone();
-            let mut answers: Heard<Reading> =
+            let mut answers: Answers<Reading> =
                 sources.iter_mut().map(|it| it.answer.take().unwrap_or(Err(Unreached::Silent(name(it))))).collect();
             let why = Refusal::NoMajority(why_not(&answers)).to_string();
             return match confirmed.or(first).map(|at| answers.swap_remove(at)) {
                 Some(Ok(Reading { answer: Answer::Status(status), stale })) => {
-                    Said { status: Some(status), stale, silent }
+                    RackAnswer { status: Some(status), stale, silent }
                 }
-                _ => Said { status: None, stale: Some(why), silent },
+                _ => RackAnswer { status: None, stale: Some(why), silent },
             };
         }
     }
 }
 
 /// What the replicas said of one rack.
-struct Said {
+struct RackAnswer {
     status: Option<Status>,
     /// Why that may be out of date, or is missing.
     stale: Option<String>,
@@ -162,12 +162,16 @@ impl Source {
         Self { index, ask_at: Some(Time(0)), probe_at: Some(Time(0)), heard_at: Duration::ZERO, answer: None }
     }
 
-    fn hear(&mut self, news: &News<'_>, serial: u64, waited: Duration) {
-        match news {
-            News::Answer(to, body) if *to == serial => self.answer = Some(calls::answer(body).map_err(Unreached::Said)),
-            News::Answer(..) => (self.heard_at, self.probe_at) = (waited, Some(now() + WAIT_STEP)),
-            News::LinkEnded => (self.ask_at, self.probe_at) = (Some(now() + RETRY_DELAY), Some(now() + RETRY_DELAY)),
-            News::Unreached(why) => self.answer = Some(Err(why.clone())),
+    fn hear(&mut self, arrival: &LinkEvent<'_>, serial: u64, waited: Duration) {
+        match arrival {
+            LinkEvent::Answer(to, body) if *to == serial => {
+                self.answer = Some(calls::answer(body).map_err(Unreached::Said))
+            }
+            LinkEvent::Answer(..) => (self.heard_at, self.probe_at) = (waited, Some(now() + WAIT_STEP)),
+            LinkEvent::LinkEnded => {
+                (self.ask_at, self.probe_at) = (Some(now() + RETRY_DELAY), Some(now() + RETRY_DELAY))
+            }
+            LinkEvent::Unreached(why) => self.answer = Some(Err(why.clone())),
         }
     }
 }

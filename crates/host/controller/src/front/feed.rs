@@ -1,11 +1,11 @@
 //! One rack's rows, and the parts that follow them.
 //!
 //! Waking a part costs as much as waking a task, and every replica tells every part. So after a declaration only the
-//! switches, and the processors from the replica that committed it, hear at once. The rest follows after a lull, in
-//! which the tasks have the cores and the network. By then it is news only if that replica and the switch are both lost.
+//! switches, and the processors from the replica that committed it, hear at once. The rest follows after a deferral, in
+//! which the tasks have the cores and the network. By then it is arrival only if that replica and the switch are both lost.
 //!
 //! When many racks fail at once, the later ones' notices must not queue behind the earlier ones' rows. So a rack that
-//! still has both its switches lets the others put its lull off.
+//! still has both its switches lets the others put its deferral off.
 
 use super::Mail;
 use fatewire_control_state::EarlyVerdict;
@@ -17,10 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Most notices have arrived by then, and those that leave only then still keep their 50 ms.
-pub const LULL: Duration = Duration::from_millis(20);
+pub const DEFERRAL: Duration = Duration::from_millis(20);
 
-/// The longest that other racks can make a lull.
-pub const LULL_MAX: Duration = Duration::from_millis(250);
+/// The longest that other racks can make a deferral.
+pub const DEFERRAL_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Feed {
@@ -30,8 +30,8 @@ pub struct Feed {
     blades: BTreeMap<LinkId, PartId>,
     /// What the blades have yet to hear, since when, and until when other racks would have it wait.
     backlog: Vec<Update>,
-    lull_since: Option<Time>,
-    put_off_until: Time,
+    deferral_since: Option<Time>,
+    extended_until: Time,
     /// The last lease that this replica granted.
     pub granted: Option<(SwitchEpoch, Time)>,
 }
@@ -68,7 +68,7 @@ impl Feed {
     }
 
     /// Passes an early verdict on. Unless this replica `leads`, processors get their notices from the update that follows.
-    pub fn rule(
+    pub fn send_early_verdict(
         &mut self,
         now: Time,
         EarlyVerdict { mut notices, declared }: EarlyVerdict,
@@ -83,7 +83,7 @@ impl Feed {
                 io.say(link, &FromController::Notices(notices));
             }
         }
-        self.lull_since = self.lull_since.or(declared.map(|_| now));
+        self.deferral_since = self.deferral_since.or(declared.map(|_| now));
     }
 
     pub fn update(&mut self, update: Update, io: &mut impl Io<Mail>) {
@@ -92,7 +92,7 @@ impl Feed {
         let promotes = update.changes.iter().any(|change| matches!(change, Change::Active(_)));
         self.tell_switches(&FromController::Update(update.clone()), io);
         self.backlog.push(update);
-        if promotes || self.lull_since.is_none() {
+        if promotes || self.deferral_since.is_none() {
             self.flush(io);
         }
     }
@@ -104,14 +104,14 @@ impl Feed {
         }
     }
 
-    pub fn put_off(&mut self, until: Time) {
-        self.put_off_until = self.put_off_until.max(until);
+    pub fn extend_deferral(&mut self, until: Time) {
+        self.extended_until = self.extended_until.max(until);
     }
 
     /// When to [flush](Feed::flush).
-    pub fn lull_ends(&self) -> Time {
-        let longest = if self.switches.len() > 1 { LULL_MAX } else { LULL };
-        self.lull_since.map_or(Time::NEVER, |since| self.put_off_until.clamp(since + LULL, since + longest))
+    pub fn deferral_ends(&self) -> Time {
+        let longest = if self.switches.len() > 1 { DEFERRAL_MAX } else { DEFERRAL };
+        self.deferral_since.map_or(Time::NEVER, |since| self.extended_until.clamp(since + DEFERRAL, since + longest))
     }
 
     /// Passes a message from the switch on `from` to the other one.
@@ -126,9 +126,9 @@ impl Feed {
         self.switches.iter().for_each(|link| io.send(*link, &frame, &[]));
     }
 
-    /// Ends the lull.
+    /// Ends the deferral.
     pub fn flush(&mut self, io: &mut impl Io<Mail>) {
-        self.lull_since = None;
+        self.deferral_since = None;
         for update in self.backlog.drain(..) {
             for (link, part) in &self.blades {
                 if let Some(share) = Interest::Part(*part).update(&update) {

@@ -21,8 +21,8 @@ struct Asked {
 
 impl Backend for Rc<RefCell<Asked>> {
     fn open(&self, _: RackId) {}
-    fn propose(&self, proposal: Proposal) {
-        self.borrow_mut().refusals.push(proposal.refusal);
+    fn propose(&self, submission: Submission) {
+        self.borrow_mut().refusals.push(submission.refusal);
     }
     fn call(&self, _: LinkId, _: Identity, _: Vec<u8>) {}
     fn answered(&self, _: ReplicaId, _: &[u8]) {}
@@ -120,7 +120,7 @@ impl Scene {
         }
     }
 
-    /// Moves the time on, and has `rack` rule on a declaration then.
+    /// Moves the time on, and has `rack` send_early_verdict on a declaration then.
     fn declare_in(&mut self, rack: RackId, now: Time) {
         self.now = now;
         let early_verdict = EarlyVerdict { notices: BTreeMap::new(), declared: Some((REQUEST, Version(1))) };
@@ -161,31 +161,31 @@ fn a_switch_epoch_gets_no_lease_once_the_update_that_ends_it_has_left() {
 }
 
 #[test]
-fn blades_hear_the_leaders_notices_at_once_and_all_else_after_a_lull() {
+fn blades_hear_the_leaders_notices_at_once_and_all_else_after_a_deferral() {
     for leads in [true, false] {
-        let (mut scene, news) = Scene::declared(leads);
+        let (mut scene, arrival) = Scene::declared(leads);
         let due = scene.front.tick(scene.now, &mut scene.links);
-        assert_eq!((due, &scene.links.blade_heard[..]), (scene.now + feed::LULL, &news[..usize::from(leads)]));
+        assert_eq!((due, &scene.links.blade_heard[..]), (scene.now + feed::DEFERRAL, &arrival[..usize::from(leads)]));
         scene.front.tick(due, &mut scene.links);
-        assert_eq!(scene.links.blade_heard, news[usize::from(!leads)..]);
+        assert_eq!(scene.links.blade_heard, arrival[usize::from(!leads)..]);
     }
 }
 
 #[test]
-fn another_rack_s_declaration_puts_a_lull_off_and_lulls_end_one_at_a_time() {
-    let ((mut scene, _), late) = (Scene::declared(false), Time(0) + feed::LULL / 2);
-    // Both lulls would end together, and the lower rack goes first.
+fn another_rack_s_declaration_puts_a_deferral_off_and_deferrals_end_one_at_a_time() {
+    let ((mut scene, _), late) = (Scene::declared(false), Time(0) + feed::DEFERRAL / 2);
+    // Both deferrals would end together, and the lower rack goes first.
     scene.declare_in(RackId(0), late);
-    assert!(!scene.hears_rows_by(Time(0) + feed::LULL) && !scene.hears_rows_by(late + feed::LULL));
-    assert!(scene.hears_rows_by(late + feed::LULL + LULLS_APART));
+    assert!(!scene.hears_rows_by(Time(0) + feed::DEFERRAL) && !scene.hears_rows_by(late + feed::DEFERRAL));
+    assert!(scene.hears_rows_by(late + feed::DEFERRAL + DEFERRALS_APART));
 }
 
 #[test]
-fn a_lull_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
-    for (switch_goes, longest) in [(false, feed::LULL_MAX), (true, feed::LULL)] {
+fn a_deferral_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
+    for (switch_goes, longest) in [(false, feed::DEFERRAL_MAX), (true, feed::DEFERRAL)] {
         let (mut scene, _) = Scene::declared(false);
-        while scene.now + LULLS_APART < Time(0) + longest {
-            scene.declare_in(RackId(7), scene.now + LULLS_APART);
+        while scene.now + DEFERRALS_APART < Time(0) + longest {
+            scene.declare_in(RackId(7), scene.now + DEFERRALS_APART);
         }
         if switch_goes {
             scene.event(Event::Closed { link: SWITCH, refused: false });
@@ -195,7 +195,7 @@ fn a_lull_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
 }
 
 #[test]
-fn a_promotion_or_an_answer_ends_the_lull_and_follows_what_waited() {
+fn a_promotion_or_an_answer_ends_the_deferral_and_follows_what_waited() {
     let changes = vec![Change::Active(Active { switch: INCARNATION, epoch: SwitchEpoch(2), lease_changes: 0 })];
     let promotion = Update { version: Version(2), last_id: 0, changes };
     let answer = FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))));

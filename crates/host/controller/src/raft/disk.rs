@@ -23,7 +23,7 @@ const CACHE_BYTES: usize = 8 << 20;
 /// The first page of the database, which holds its header alone.
 const HEADER_BYTES: u64 = 4096;
 
-const LOCK_PATIENCE: Duration = Duration::from_secs(60);
+const LOCK_TIME_LIMIT: Duration = Duration::from_secs(60);
 const LOCK_POLL: Duration = Duration::from_millis(5);
 
 const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
@@ -31,28 +31,28 @@ const RECORDS: TableDefinition<(u16, u8, u64), &[u8]> = TableDefinition::new("re
 
 /// The kinds of record that a rack has. Only entries use an index.
 #[derive(Clone, Copy, Debug)]
-pub enum Slot {
+pub enum RecordKind {
     Vote = 0,
     Purged = 1,
     Snapshot = 2,
     Entry = 3,
 }
 
-/// One step of a write.
-pub enum Step {
-    Put(Slot, u64, Vec<u8>),
-    Clear(Slot, RangeInclusive<u64>),
+/// One edit of a write.
+pub enum Edit {
+    Put(RecordKind, u64, Vec<u8>),
+    Clear(RecordKind, RangeInclusive<u64>),
 }
 
-impl Step {
+impl Edit {
     /// Stores `value` with a checksum, since the database verifies its own only after a crash.
-    pub fn put(slot: Slot, index: u64, value: &impl Serialize) -> Self {
-        Self::Put(slot, index, seal(value))
+    pub fn put(kind: RecordKind, index: u64, value: &impl Serialize) -> Self {
+        Self::Put(kind, index, seal(value))
     }
 
     /// How much it adds to the log's entries.
     pub fn entry_bytes(&self) -> usize {
-        if let Self::Put(Slot::Entry, _, bytes) = self { bytes.len() } else { 0 }
+        if let Self::Put(RecordKind::Entry, _, bytes) = self { bytes.len() } else { 0 }
     }
 }
 
@@ -86,7 +86,7 @@ pub enum DiskError {
 
 struct Write {
     rack: RackId,
-    steps: Vec<Step>,
+    edits: Vec<Edit>,
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -119,18 +119,18 @@ impl Disk {
     }
 
     /// A rack's records of one kind, in order of index.
-    pub fn read<T: DeserializeOwned>(&self, rack: RackId, slot: Slot) -> Result<Vec<T>, DiskError> {
+    pub fn read<T: DeserializeOwned>(&self, rack: RackId, kind: RecordKind) -> Result<Vec<T>, DiskError> {
         let scan = || -> Result<Option<Vec<T>>, redb::Error> {
             let table = self.database.begin_read()?.open_table(RECORDS)?;
-            let rows = table.range(keys(rack, slot, &(0..=u64::MAX)))?;
+            let rows = table.range(keys(rack, kind, &(0..=u64::MAX)))?;
             rows.map(|row| Ok(unseal(row?.1.value()))).collect()
         };
         scan()?.ok_or(DiskError::Damaged(rack))
     }
 
-    /// Takes the steps as one, after every earlier write, and calls `done` once they are durable.
-    pub fn write(&self, rack: RackId, steps: Vec<Step>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
-        self.writes.send(Write { rack, steps, done: Box::new(done) }).expect("the writer outlives its handles");
+    /// Takes the edits as one, after every earlier write, and calls `done` once they are durable.
+    pub fn write(&self, rack: RackId, edits: Vec<Edit>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        self.writes.send(Write { rack, edits, done: Box::new(done) }).expect("the writer outlives its handles");
     }
 }
 
@@ -163,7 +163,7 @@ fn open_when_free(path: &Path) -> Result<Database, DatabaseError> {
     let start = Instant::now();
     loop {
         match Database::builder().set_cache_size(CACHE_BYTES).create(path) {
-            Err(DatabaseError::DatabaseAlreadyOpen) if start.elapsed() < LOCK_PATIENCE => thread::sleep(LOCK_POLL),
+            Err(DatabaseError::DatabaseAlreadyOpen) if start.elapsed() < LOCK_TIME_LIMIT => thread::sleep(LOCK_POLL),
             opened => return opened,
         }
     }
@@ -191,8 +191,8 @@ fn convert_format_1(database: &Database) -> Result<(), DiskError> {
         let mut entries = Vec::new();
         for row in table.iter()? {
             let (key, sealed) = row?;
-            let key @ (rack, slot, _) = key.value();
-            if slot == Slot::Entry as u8 {
+            let key @ (rack, kind, _) = key.value();
+            if kind == RecordKind::Entry as u8 {
                 let Some(entry) = stored::read_old(|| unseal::<Entry>(sealed.value())) else {
                     return Ok(Err(RackId(rack)));
                 };
@@ -209,8 +209,8 @@ fn convert_format_1(database: &Database) -> Result<(), DiskError> {
     convert()?.map_err(DiskError::Damaged)
 }
 
-fn keys(rack: RackId, slot: Slot, indices: &RangeInclusive<u64>) -> RangeInclusive<(u16, u8, u64)> {
-    (rack.0, slot as u8, *indices.start())..=(rack.0, slot as u8, *indices.end())
+fn keys(rack: RackId, kind: RecordKind, indices: &RangeInclusive<u64>) -> RangeInclusive<(u16, u8, u64)> {
+    (rack.0, kind as u8, *indices.start())..=(rack.0, kind as u8, *indices.end())
 }
 
 fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>) {
@@ -227,11 +227,11 @@ fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>) {
 fn commit(database: &Database, batch: &[Write]) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     let mut table = transaction.open_table(RECORDS)?;
-    for Write { rack, steps, .. } in batch {
-        for step in steps {
-            match step {
-                Step::Put(slot, index, bytes) => drop(table.insert((rack.0, *slot as u8, *index), &bytes[..])?),
-                Step::Clear(slot, indices) => table.retain_in(keys(*rack, *slot, indices), |_, _| false)?,
+    for Write { rack, edits, .. } in batch {
+        for edit in edits {
+            match edit {
+                Edit::Put(kind, index, bytes) => drop(table.insert((rack.0, *kind as u8, *index), &bytes[..])?),
+                Edit::Clear(kind, indices) => table.retain_in(keys(*rack, *kind, indices), |_, _| false)?,
             }
         }
     }

@@ -10,14 +10,14 @@ use super::disk::{Disk, DiskError};
 use super::log::Log;
 use super::machine::{Reader, StateMachine};
 use super::peers::{Network, PeerCall, Peers, Rejection};
-use super::recovery::{Recovery, Standing};
+use super::recovery::{LogStatus, Recovery};
 use super::{LogId, Raft, Record, ReplicaId, Snapshot, Types, voters};
-use crate::admission::{self, Admission};
+use crate::admission::{self, AdmissionQueue};
 use crate::calls::{self, RackReport};
 use crate::front::{Mail, Outbox};
 use fatewire_control_state::{RULES, Rack};
 use fatewire_wire::command::{Command, Outcome, Refusal};
-use fatewire_wire::controller::RequestId;
+use fatewire_wire::controller::{NotLeader, RequestId};
 use fatewire_wire::{Identity, RackId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, LogIdOptionExt, RaftMetrics, ReadPolicy, SnapshotPolicy};
@@ -48,9 +48,6 @@ const LAG_ENTRIES_MAX: u64 = 512;
 /// Bytes of entries after which the log is compacted, however few they are.
 const COMPACTION_BYTES: usize = 16 << 20;
 
-/// Why a replica does not commit: the leader's name, or why it knows of none.
-pub type NotLeader = Result<String, String>;
-
 /// A rack's group.
 pub struct Group {
     rack: RackId,
@@ -60,7 +57,7 @@ pub struct Group {
     recovery: Recovery,
     /// Set once recovery is over.
     raft: OnceLock<Raft>,
-    proposals: Admission,
+    proposals: AdmissionQueue,
     elections: elections::Elections,
     changing_voters: Arc<tokio::sync::Mutex<()>>,
     redirected: relay::Redirected,
@@ -82,7 +79,7 @@ impl Group {
             reader: Reader::new(empty),
             recovery: Recovery::default(),
             raft: OnceLock::new(),
-            proposals: Admission::new(admission::COMMANDS),
+            proposals: AdmissionQueue::new(admission::COMMANDS),
             elections: Default::default(),
             changing_voters: Arc::default(),
             redirected: Default::default(),
@@ -103,7 +100,7 @@ impl Group {
         let config = Arc::new(self.settings().validate()?);
         let raft = Raft::new(self.peers.me, config, network, self.log.clone(), machine).await?;
         let mut changes = self.raft.get_or_init(|| raft).server_metrics();
-        self.hurry(None).await;
+        self.campaign_early(None).await;
         let mut leader = None;
         while changes.changed().await.is_ok() {
             let now = changes.borrow_watched().current_leader;
@@ -153,18 +150,18 @@ impl Group {
     }
 
     /// Stops waiting for a replica's log.
-    pub fn excuse(&self, replica: ReplicaId) {
-        self.recovery.excuse(replica);
+    pub fn abandon(&self, replica: ReplicaId) {
+        self.recovery.abandon(replica);
     }
 
-    fn lately(&self, at: impl Instant) -> bool {
+    fn recently(&self, at: impl Instant) -> bool {
         at.elapsed() < ELECTION_MAX + self.peers.timing.slack()
     }
 
-    /// Whether this replica, as the leader, has had an answer from a follower lately.
+    /// Whether this replica, as the leader, has had an answer from a follower recently.
     fn hears(&self, metrics: &RaftMetrics<Types>, follower: ReplicaId) -> bool {
         let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(&follower)?);
-        answered.is_some_and(|at| self.lately(*at)) && !self.peers.down().contains(&follower)
+        answered.is_some_and(|at| self.recently(*at)) && !self.peers.down().contains(&follower)
     }
 
     /// Whether a follower answers this leader and lacks few of its entries.
@@ -176,18 +173,18 @@ impl Group {
 
     /// The group, if this replica leads it and has no reason to doubt its majority.
     fn leading(&self) -> Result<&Raft, NotLeader> {
-        let (raft, peers) = (self.raft().map_err(Err)?, &self.peers);
+        let (raft, peers) = (self.raft().map_err(NotLeader::NoLeader)?, &self.peers);
         let (me, down) = (peers.name(peers.me), peers.down());
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
         let leads = metrics.state.is_leader();
         let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let lately = heard.map_or(leads, |at| self.lately(*at)) || peers.count() == 1;
+        let recently = heard.map_or(leads, |at| self.recently(*at)) || peers.count() == 1;
         let outnumbered = peers.is_outnumbered();
         let trouble = match metrics.current_leader {
-            _ if leads && lately && !outnumbered => return Ok(raft),
-            Some(leader) if !leads && lately && !outnumbered && !down.contains(&leader) => {
-                return Err(Ok(peers.name(leader).to_owned()));
+            _ if leads && recently && !outnumbered => return Ok(raft),
+            Some(leader) if !leads && recently && !outnumbered && !down.contains(&leader) => {
+                return Err(NotLeader::Redirect(peers.name(leader).to_owned()));
             }
             _ if outnumbered => format!("{me} cannot reach {}; {}", peers.list(down.clone()), peers.fault(&down)),
             _ if leads => {
@@ -196,7 +193,7 @@ impl Group {
                 format!("{me} hears nothing from {silent}; {fault}; a command that it had taken may yet take effect")
             }
             leader => {
-                let mut silent = peers.survey.of(peers.me).unwrap_or_default().unheard;
+                let mut silent = peers.reachability.of(peers.me).unwrap_or_default().unheard;
                 silent.extend(leader.filter(|leader| *leader != peers.me));
                 if silent.is_empty() {
                     format!("{me} hears the other replicas, but none of them has been elected yet")
@@ -207,14 +204,14 @@ impl Group {
             }
         };
         let voters = metrics.membership_config.membership().get_joint_config();
-        Err(Err(match voters::left_out(voters, peers.count()).next() {
+        Err(NotLeader::NoLeader(match voters::left_out(voters, peers.count()).next() {
             Some(id) => format!("{trouble}; {} was away, and has no vote until both others run", peers.name(id)),
             None => trouble,
         }))
     }
 
     fn deposed(&self) -> NotLeader {
-        self.leading().err().unwrap_or_else(|| Err("the leader has just changed".into()))
+        self.leading().err().unwrap_or_else(|| NotLeader::NoLeader("the leader has just changed".into()))
     }
 
     /// Commits a command, unless the caller has a `refusal` that only the leader may give.
@@ -242,7 +239,7 @@ impl Group {
         }
         // The leader may have changed while the command waited for its turn.
         let raft = self.leading()?;
-        if self.reader.wishes().rules < RULES {
+        if self.reader.summary().rules < RULES {
             self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
         }
         let unix_ns = calls::Clocks::read().unix_ns;
@@ -282,8 +279,8 @@ impl Group {
     pub fn why_unconfirmed(&self) -> String {
         let me = self.peers.name(self.peers.me);
         let late = match self.leading() {
-            Err(Err(why)) => return why,
-            Err(Ok(leader)) => format!("{me} got no confirmation from the leader, {leader}, in time"),
+            Err(NotLeader::NoLeader(why)) => return why,
+            Err(NotLeader::Redirect(leader)) => format!("{me} got no confirmation from the leader, {leader}, in time"),
             Ok(_) => format!("no majority answered the leader, {me}, in time"),
         };
         format!("{late}; which replica or link is at fault is not known yet")
@@ -303,7 +300,7 @@ impl Group {
 
     /// Whether the rack waits for time to pass.
     pub fn wants_tick(&self) -> bool {
-        self.reader.wishes().tick
+        self.reader.summary().tick
     }
 
     /// How this replica stands.
@@ -324,11 +321,11 @@ impl Group {
             applied,
             compacted: image.purged.next_index(),
             declared_at: self.reader.declared_at(),
-            trouble: leading.err().and_then(Result::err),
+            trouble: leading.err().and_then(NotLeader::into_trouble),
         }
     }
 
-    fn standing(&self) -> Standing {
+    fn log_status(&self) -> LogStatus {
         let led = self.raft.get().and_then(|raft| {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
@@ -336,7 +333,7 @@ impl Group {
         });
         let (member, image) = (self.raft.get().is_some(), self.log.image());
         let partner = voters::partner(&image.voters(), self.peers.me);
-        Standing { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last(), partner }
+        LogStatus { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last(), partner }
     }
 
     /// The frame that answers another replica. One that has not recovered neither votes nor acknowledges.
@@ -345,7 +342,7 @@ impl Group {
             calls::frame(serial, &answer.map_err(|error| error.to_string()))
         }
         match (call, self.raft()) {
-            (PeerCall::Standing, _) => frame(serial, Ok::<_, String>(self.standing())),
+            (PeerCall::LogStatus, _) => frame(serial, Ok::<_, String>(self.log_status())),
             (PeerCall::Image, _) => {
                 let image = self.log.image().clone();
                 frame(serial, Ok::<_, String>(image.first_piece()))

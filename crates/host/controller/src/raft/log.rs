@@ -1,8 +1,8 @@
 //! One rack's log: all of it in memory for reading, and written through to the disk.
 
-use super::disk::{Disk, DiskError, Slot, Step};
+use super::disk::{Disk, DiskError, Edit, RecordKind};
 use super::voters::Voters;
-use super::{Entry, LogId, Rows, Snapshot, Types, Vote};
+use super::{EncodedState, Entry, LogId, Snapshot, Types, Vote};
 use fatewire_wire::RackId;
 use openraft::alias::SnapshotMetaOf;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -23,7 +23,7 @@ const PIECE_BYTES: usize = 24 << 20;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
     pub vote: Option<Vote>,
-    pub snapshot: Option<(SnapshotMetaOf<Types>, Arc<Rows>)>,
+    pub snapshot: Option<(SnapshotMetaOf<Types>, Arc<EncodedState>)>,
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
 }
@@ -93,11 +93,11 @@ pub struct Log {
 impl Log {
     /// Reads what the disk has.
     pub fn load(disk: &Disk, rack: RackId) -> Result<Self, DiskError> {
-        let entries = disk.read::<Entry>(rack, Slot::Entry)?;
+        let entries = disk.read::<Entry>(rack, RecordKind::Entry)?;
         let image = Image {
-            vote: disk.read(rack, Slot::Vote)?.pop().flatten(),
-            snapshot: disk.read(rack, Slot::Snapshot)?.pop().flatten(),
-            purged: disk.read(rack, Slot::Purged)?.pop().flatten(),
+            vote: disk.read(rack, RecordKind::Vote)?.pop().flatten(),
+            snapshot: disk.read(rack, RecordKind::Snapshot)?.pop().flatten(),
+            purged: disk.read(rack, RecordKind::Purged)?.pop().flatten(),
             entries: entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect(),
         };
         Ok(Self { rack, disk: disk.clone(), image: Arc::new(Mutex::new(image)), growth: Arc::default() })
@@ -113,21 +113,21 @@ impl Log {
         self.growth.try_update(Relaxed, Relaxed, |growth| (growth >= bytes).then_some(0)).is_ok()
     }
 
-    fn count(&self, steps: &[Step]) {
-        self.growth.fetch_add(steps.iter().map(Step::entry_bytes).sum(), Relaxed);
+    fn count(&self, edits: &[Edit]) {
+        self.growth.fetch_add(edits.iter().map(Edit::entry_bytes).sum(), Relaxed);
     }
 
-    /// Replaces everything, in one step.
+    /// Replaces everything, in one edit.
     pub async fn adopt(&self, image: Image) -> io::Result<()> {
-        let mut steps = vec![
-            Step::put(Slot::Vote, 0, &image.vote),
-            Step::put(Slot::Snapshot, 0, &image.snapshot),
-            Step::put(Slot::Purged, 0, &image.purged),
-            Step::Clear(Slot::Entry, 0..=u64::MAX),
+        let mut edits = vec![
+            Edit::put(RecordKind::Vote, 0, &image.vote),
+            Edit::put(RecordKind::Snapshot, 0, &image.snapshot),
+            Edit::put(RecordKind::Purged, 0, &image.purged),
+            Edit::Clear(RecordKind::Entry, 0..=u64::MAX),
         ];
-        steps.extend(image.entries.iter().map(|(index, entry)| Step::put(Slot::Entry, *index, entry)));
-        self.count(&steps);
-        self.write(steps).await?;
+        edits.extend(image.entries.iter().map(|(index, entry)| Edit::put(RecordKind::Entry, *index, entry)));
+        self.count(&edits);
+        self.write(edits).await?;
         *self.image() = image;
         Ok(())
     }
@@ -140,28 +140,28 @@ impl Log {
     /// Keeps a snapshot, unless a later one arrived while it was being built.
     pub async fn save_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
         let stored = Some((snapshot.meta.clone(), snapshot.snapshot.clone()));
-        let step = Step::put(Slot::Snapshot, 0, &stored);
+        let edit = Edit::put(RecordKind::Snapshot, 0, &stored);
         let written = {
             let mut image = self.image();
             if image.snapshot.as_ref().is_some_and(|(meta, _)| meta.last_log_id > snapshot.meta.last_log_id) {
                 return Ok(());
             }
             image.snapshot = stored;
-            self.write(vec![step])
+            self.write(vec![edit])
         };
         written.await
     }
 
-    /// Queues the steps at once. The result comes when they are durable.
-    fn write(&self, steps: Vec<Step>) -> impl Future<Output = io::Result<()>> + use<> {
+    /// Queues the edits at once. The result comes when they are durable.
+    fn write(&self, edits: Vec<Edit>) -> impl Future<Output = io::Result<()>> + use<> {
         let (done, result) = oneshot::channel();
-        self.disk.write(self.rack, steps, |outcome| drop(done.send(outcome)));
+        self.disk.write(self.rack, edits, |outcome| drop(done.send(outcome)));
         async { result.await.map_err(io::Error::other)? }
     }
 
-    /// Queues steps that nothing waits for. After a failure the database refuses the next write too.
-    fn write_behind(&self, steps: Vec<Step>) {
-        self.disk.write(self.rack, steps, drop);
+    /// Queues edits that nothing waits for. After a failure the database refuses the next write too.
+    fn write_behind(&self, edits: Vec<Edit>) {
+        self.disk.write(self.rack, edits, drop);
     }
 }
 
@@ -191,31 +191,34 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.image().vote = Some(*vote);
-        self.write(vec![Step::put(Slot::Vote, 0, &Some(vote))]).await
+        self.write(vec![Edit::put(RecordKind::Vote, 0, &Some(vote))]).await
     }
 
     async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()> {
         let mut image = self.image();
-        let mut steps = Vec::new();
+        let mut edits = Vec::new();
         for entry in entries {
-            steps.push(Step::put(Slot::Entry, entry.log_id.index, &entry));
+            edits.push(Edit::put(RecordKind::Entry, entry.log_id.index, &entry));
             image.entries.insert(entry.log_id.index, entry);
         }
-        self.count(&steps);
-        self.disk.write(self.rack, steps, |result| flushed.io_completed(result));
+        self.count(&edits);
+        self.disk.write(self.rack, edits, |result| flushed.io_completed(result));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         self.image().entries.split_off(&last.next_index());
-        self.write(vec![Step::Clear(Slot::Entry, last.next_index()..=u64::MAX)]).await
+        self.write(vec![Edit::Clear(RecordKind::Entry, last.next_index()..=u64::MAX)]).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         let mut image = self.image();
         image.entries = image.entries.split_off(&(last.index + 1));
         image.purged = Some(last);
-        self.write_behind(vec![Step::put(Slot::Purged, 0, &image.purged), Step::Clear(Slot::Entry, 0..=last.index)]);
+        self.write_behind(vec![
+            Edit::put(RecordKind::Purged, 0, &image.purged),
+            Edit::Clear(RecordKind::Entry, 0..=last.index),
+        ]);
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! and replays what it has missed when someone looks at it, so that a slow reader never delays a commit.
 
 use super::log::Log;
-use super::{Entry, LogId, Membership, Record, Rows, Snapshot, Types};
+use super::{EncodedState, Entry, LogId, Membership, Record, Snapshot, Types};
 use crate::front::{Mail, Outbox};
 use fatewire_control_state::{EarlyVerdict, Rack};
 use fatewire_wire::command::Outcome;
@@ -52,18 +52,18 @@ impl State {
 
 /// What a rack asks of its leader. The apply path keeps it current, so that nobody wakes the reader to learn it.
 #[derive(Clone, Default)]
-pub struct Wishes {
+pub struct RackSummary {
     /// Something waits for time to pass.
     pub tick: bool,
     /// The replicas that the rack would rather not be led by.
-    seats: Vec<(String, Seat)>,
+    penalties: Vec<(String, LeaderPenalty)>,
     /// See [`Rack::rules_in_force`].
     pub rules: u64,
 }
 
 /// What a rack has against a replica as its leader, with the weightiest first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Seat {
+pub struct LeaderPenalty {
     pub drained: bool,
     /// The loss of its host would need an election before the takeover.
     pub beside_active_switch: bool,
@@ -71,25 +71,25 @@ pub struct Seat {
     pub beside_standby: bool,
 }
 
-impl Wishes {
+impl RackSummary {
     fn of(rack: &Rack) -> Self {
         let view = rack.view();
         let of_kind = |kind| view.parts.iter().filter(move |(_, row)| row.kind == kind);
         let active = view.active_switch().map(|(active, _)| active.switch.part);
-        let seats = of_kind(PartKind::Controller).filter_map(|(replica, row)| {
-            let mut seat = Seat { drained: row.drained, ..Seat::default() };
+        let penalties = of_kind(PartKind::Controller).filter_map(|(replica, row)| {
+            let mut penalty = LeaderPenalty { drained: row.drained, ..LeaderPenalty::default() };
             for (switch, _) in of_kind(PartKind::Switch).filter(|(switch, _)| rack.share_a_host(*replica, **switch)) {
-                seat.beside_active_switch |= Some(*switch) == active;
-                seat.beside_standby |= Some(*switch) != active;
+                penalty.beside_active_switch |= Some(*switch) == active;
+                penalty.beside_standby |= Some(*switch) != active;
             }
-            (seat != Seat::default()).then(|| (row.name.clone(), seat))
+            (penalty != LeaderPenalty::default()).then(|| (row.name.clone(), penalty))
         });
-        Self { tick: rack.wants_tick(), seats: seats.collect(), rules: rack.rules_in_force() }
+        Self { tick: rack.wants_tick(), penalties: penalties.collect(), rules: rack.rules_in_force() }
     }
 
     /// What the rack has against the replica with this name.
-    pub fn seat(&self, replica: &str) -> Seat {
-        self.seats.iter().find(|(name, _)| name == replica).map(|(_, seat)| *seat).unwrap_or_default()
+    pub fn penalty(&self, replica: &str) -> LeaderPenalty {
+        self.penalties.iter().find(|(name, _)| name == replica).map(|(_, penalty)| *penalty).unwrap_or_default()
     }
 }
 
@@ -99,7 +99,7 @@ pub struct Reader {
     /// Applied entries that `state` has yet to see. Each snapshot empties it.
     backlog: Mutex<Vec<Entry>>,
     caught_up: AtomicBool,
-    wishes: Mutex<Wishes>,
+    summary: Mutex<RackSummary>,
     declared_at: Mutex<Time>,
     /// The tenant of each task that has not failed. The apply path keeps this current too.
     tenants: Mutex<HashMap<TaskId, String>>,
@@ -109,8 +109,8 @@ impl Reader {
     /// A reader of a rack that has yet to apply anything.
     pub fn new(rack: Rack) -> Arc<Self> {
         let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
-        let (backlog, caught_up, wishes, declared_at, tenants) = Default::default();
-        Arc::new(Self { state, backlog, caught_up, wishes, declared_at, tenants })
+        let (backlog, caught_up, summary, declared_at, tenants) = Default::default();
+        Arc::new(Self { state, backlog, caught_up, summary, declared_at, tenants })
     }
 
     /// Whether this replica has applied all that it could have applied in an earlier incarnation.
@@ -124,8 +124,8 @@ impl Reader {
     }
 
     /// What the rack asks of its leader.
-    pub fn wishes(&self) -> Wishes {
-        self.wishes.lock().clone()
+    pub fn summary(&self) -> RackSummary {
+        self.summary.lock().clone()
     }
 
     /// The tenant of a task that has not failed.
@@ -187,7 +187,7 @@ impl StateMachine {
 }
 
 impl RaftStateMachine<Types> for StateMachine {
-    type SnapshotData = Arc<Rows>;
+    type SnapshotData = Arc<EncodedState>;
     type SnapshotBuilder = Snapshots;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
@@ -202,7 +202,7 @@ impl RaftStateMachine<Types> for StateMachine {
         tokio::task::yield_now().await;
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
-            let mut gave_way = false;
+            let mut lowered_priority = false;
             let (outcome, update) = self.state.apply(&entry, |early_verdict| {
                 let (declares, leads) = (early_verdict.declared.is_some(), responder.is_some());
                 if declares {
@@ -218,10 +218,10 @@ impl RaftStateMachine<Types> for StateMachine {
                 // Whatever carries the notices may be queued on this core, and must not wait for the rows.
                 if declares {
                     fatewire_sys::scheduling::run_boosted();
-                    gave_way = true;
+                    lowered_priority = true;
                 }
             });
-            if gave_way {
+            if lowered_priority {
                 fatewire_sys::scheduling::run_urgently();
             }
             // The front hears first, so that it stops granting an ended switch epoch before anyone can learn of its end.
@@ -233,16 +233,16 @@ impl RaftStateMachine<Types> for StateMachine {
                 (self.outbox)(Mail::Update(self.id, update));
             }
             reader.note_tenants(&self.state.rack, tasks.into_iter());
-            let leapt = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
+            let has_leaped = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
             reader.backlog.lock().push(entry);
-            if leapt || !caught_up {
+            if has_leaped || !caught_up {
                 self.publish_rows();
             }
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
         }
-        *self.snapshots.reader.wishes.lock() = Wishes::of(&self.state.rack);
+        *self.snapshots.reader.summary.lock() = RackSummary::of(&self.state.rack);
         Ok(())
     }
 
@@ -250,10 +250,10 @@ impl RaftStateMachine<Types> for StateMachine {
         self.snapshots.clone()
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<Rows>) -> io::Result<()> {
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<EncodedState>) -> io::Result<()> {
         self.state = State { rack: postcard::from_bytes(&rows).map_err(io::Error::other)?, meta: meta.clone() };
         let copy = self.state.clone();
-        *self.snapshots.reader.wishes.lock() = Wishes::of(&copy.rack);
+        *self.snapshots.reader.summary.lock() = RackSummary::of(&copy.rack);
         self.snapshots.reader.tenants.lock().clear();
         self.snapshots.reader.note_tenants(&copy.rack, copy.rack.view().tasks.keys().copied());
         self.snapshots.reader.with(|state| *state = copy).await;
@@ -275,7 +275,7 @@ pub struct Snapshots {
 }
 
 impl RaftSnapshotBuilder<Types> for Snapshots {
-    type SnapshotData = Arc<Rows>;
+    type SnapshotData = Arc<EncodedState>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, rows) = self.reader.with(|state| (state.meta.clone(), postcard::to_stdvec(&state.rack))).await;

@@ -31,11 +31,11 @@ type Entry = alias::EntryOf<Types>;
 type LogId = alias::LogIdOf<Types>;
 type Vote = alias::VoteOf<Types>;
 type Membership = alias::StoredMembershipOf<Types>;
-type Snapshot = alias::SnapshotOf<Types, Arc<Rows>>;
+type Snapshot = alias::SnapshotOf<Types, Arc<EncodedState>>;
 type Raft = openraft::Raft<Types, machine::StateMachine>;
 
 /// A rack's whole state, encoded.
-type Rows = serde_bytes::ByteBuf;
+type EncodedState = serde_bytes::ByteBuf;
 
 /// What the log holds besides Raft's own entries.
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 
 use super::group::ELECTION_MIN;
 use super::log::Log;
-use super::reach::Survey;
-use super::{LogId, ReplicaId, Rows, Snapshot, Types, Vote, voters};
+use super::reach::Reachability;
+use super::{EncodedState, LogId, ReplicaId, Snapshot, Types, Vote, voters};
 use crate::calls::{self, Call};
 use crate::front::{Mail, Outbox};
 use fatewire_wire::controller::ToController;
@@ -37,10 +37,10 @@ pub enum PeerCall {
     Append(AppendEntriesRequest<Types>),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
-    Install(Vote, SnapshotMetaOf<Types>, Arc<Rows>),
+    Install(Vote, SnapshotMetaOf<Types>, Arc<EncodedState>),
     HandOver(TransferLeaderRequest<Types>),
     /// How far its log reaches.
-    Standing,
+    LogStatus,
     /// Its log, but no more than a piece of its entries.
     Image,
     /// The next piece of entries, if it has this one.
@@ -85,7 +85,7 @@ pub struct Peers {
     /// The cluster's timeouts.
     pub timing: Timing,
     /// Who reaches whom.
-    pub survey: Survey,
+    pub reachability: Reachability,
     names: Vec<String>,
     outbox: Outbox,
     waiting: Mutex<Waiting>,
@@ -96,7 +96,7 @@ impl Peers {
     /// Replica `me` among `names`, which calls the others through `outbox`.
     pub fn new(me: ReplicaId, names: Vec<String>, timing: Timing, outbox: Outbox) -> Self {
         let turns = (0..names.len() as u64).map(|id| (id, Default::default())).collect();
-        Self { me, timing, survey: Survey::default(), names, outbox, waiting: Mutex::default(), turns }
+        Self { me, timing, reachability: Reachability::default(), names, outbox, waiting: Mutex::default(), turns }
     }
 
     /// The number of replicas, this one included.
@@ -142,7 +142,8 @@ impl Peers {
     /// What is known of why this replica does not hear the `silent` ones, for a sentence.
     pub fn fault(&self, silent: &BTreeSet<ReplicaId>) -> String {
         let heard_by = |id: &ReplicaId| {
-            let hears = |other: &ReplicaId| self.survey.of(*other).is_some_and(|reach| !reach.unheard.contains(id));
+            let hears =
+                |other: &ReplicaId| self.reachability.of(*other).is_some_and(|reach| !reach.unheard.contains(id));
             Some((*id, self.others().filter(|other| !silent.contains(other)).find(hears)?))
         };
         let crashed: Vec<_> = silent.iter().copied().filter(|id| self.has_crashed(*id)).collect();
@@ -156,12 +157,12 @@ impl Peers {
     }
 
     /// Pings a replica, and says whether anything came from it in time. The thread that answers waits for no disk.
-    pub async fn answers_within(&self, peer: ReplicaId, patience: Duration) -> bool {
+    pub async fn answers_within(&self, peer: ReplicaId, time_limit: Duration) -> bool {
         let frames = || self.waiting.lock().frames.get(&peer).copied();
         let before = frames();
         (self.outbox)(Mail::Call(peer, encode(&ToController::Ping)));
         for _ in 0..PROBE_STEPS {
-            sleep(patience / PROBE_STEPS).await;
+            sleep(time_limit / PROBE_STEPS).await;
             if frames() != before {
                 return true;
             }
@@ -291,7 +292,7 @@ impl RaftNetworkFactory<Types> for Network {
 type Sent<T> = Result<T, RPCError<Types>>;
 
 impl RaftNetworkV2<Types> for Network {
-    type SnapshotData = Arc<Rows>;
+    type SnapshotData = Arc<EncodedState>;
 
     async fn append_entries(
         &mut self,

@@ -29,13 +29,13 @@ pub struct Reach {
 
 /// This replica's findings, and those of the replicas that answered it.
 #[derive(Default)]
-pub struct Survey {
+pub struct Reachability {
     found: Mutex<BTreeMap<ReplicaId, Reach>>,
     /// Rounds are counted and not time, so that this process's own pause is not held against another.
     missed: Mutex<BTreeMap<ReplicaId, u32>>,
 }
 
-impl Survey {
+impl Reachability {
     /// What a replica found, if it answered in the last round.
     pub fn of(&self, replica: ReplicaId) -> Option<Reach> {
         self.found.lock().get(&replica).cloned()

@@ -32,7 +32,7 @@ const LEAP_TERMS: u64 = 1 << 16;
 
 /// A replica's answer to one that recovers.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct LogStatus {
     /// It has recovered, so its vote and its log can be believed.
     pub member: bool,
     /// It leads, under `vote`.
@@ -43,7 +43,7 @@ pub struct Standing {
     pub partner: Option<ReplicaId>,
 }
 
-impl Standing {
+impl LogStatus {
     /// It holds nothing beyond the entry with which every log begins.
     fn blank(&self) -> bool {
         self.last.next_index() <= 1
@@ -54,9 +54,9 @@ impl Standing {
 struct Round<'a> {
     count: u64,
     me: ReplicaId,
-    /// This replica's own standing, and that of each other that answered.
-    heard: BTreeMap<ReplicaId, Standing>,
-    excused: &'a BTreeSet<ReplicaId>,
+    /// This replica's own log_status, and that of each other that answered.
+    heard: BTreeMap<ReplicaId, LogStatus>,
+    abandoned: &'a BTreeSet<ReplicaId>,
     /// No campaign that this replica voted in before it started can still succeed.
     campaigns_over: bool,
     /// An earlier round met a log that was not blank, so every answer in this one was given after a first election.
@@ -73,7 +73,7 @@ enum Plan {
 
 impl Round<'_> {
     fn vote(&self) -> Option<Vote> {
-        self.heard.values().map(|standing| standing.vote).fold(None, later)
+        self.heard.values().map(|log_status| log_status.vote).fold(None, later)
     }
 
     /// 1. If a majority of the others are members and the latest leader is one of them, its log holds all that this
@@ -81,27 +81,28 @@ impl Round<'_> {
     ///    it may yet count an acknowledgement that only it remembers.
     /// 2. If a member has this replica as its only fellow voter, it has had a part in every election and commit.
     /// 3. If every replica has answered, the best log wins.
-    /// 4. If all that are silent are excused, the best of the rest wins.
+    /// 4. If all that are silent are abandoned, the best of the rest wins.
     ///
     /// A majority has lost its logs if it is blank and recovering after the group has had a leader. Blank members are
     /// only waiting for their first entries, and blank answers may be older than the entries that another one shows.
     fn plan(&self) -> Plan {
         let silent: Vec<_> = (0..self.count).filter(|id| !self.heard.contains_key(id)).collect();
-        let count = |wanted: fn(&Standing) -> bool| self.heard.values().filter(|it| wanted(it)).count() as u64;
-        let led = self.heard.values().any(|standing| standing.leads && standing.vote == self.vote());
-        let vouched = led && count(|standing| standing.member) > (self.count - 1) / 2;
-        let best = self.heard.iter().max_by_key(|(id, standing)| (standing.last, **id == self.me));
+        let count = |wanted: fn(&LogStatus) -> bool| self.heard.values().filter(|it| wanted(it)).count() as u64;
+        let led = self.heard.values().any(|log_status| log_status.leads && log_status.vote == self.vote());
+        let leader_has_all = led && count(|log_status| log_status.member) > (self.count - 1) / 2;
+        let best = self.heard.iter().max_by_key(|(id, log_status)| (log_status.last, **id == self.me));
         let (&from, best) = best.expect("a replica hears itself");
-        let witnessed = self.heard.values().any(|standing| standing.member && standing.partner == Some(self.me));
-        if witnessed || (vouched && (silent.is_empty() || self.campaigns_over)) {
+        let partner_has_all =
+            self.heard.values().any(|log_status| log_status.member && log_status.partner == Some(self.me));
+        if partner_has_all || (leader_has_all && (silent.is_empty() || self.campaigns_over)) {
             Plan::Adopt { from, leap: false }
         } else if silent.is_empty() {
             let most_are_blank = count(|it| it.blank() && !it.member) > self.count / 2 && !best.blank();
             if most_are_blank && !self.begun {
                 return Plan::Wait(silent);
             }
-            Plan::Adopt { from, leap: most_are_blank || !self.excused.is_empty() }
-        } else if !vouched && silent.iter().all(|id| self.excused.contains(id)) {
+            Plan::Adopt { from, leap: most_are_blank || !self.abandoned.is_empty() }
+        } else if !leader_has_all && silent.iter().all(|id| self.abandoned.contains(id)) {
             Plan::Adopt { from, leap: true }
         } else {
             Plan::Wait(silent)
@@ -116,14 +117,14 @@ fn later(one: Option<Vote>, other: Option<Vote>) -> Option<Vote> {
 /// One group's recovery, as the rest of the replica sees it.
 #[derive(Default)]
 pub struct Recovery {
-    excused: Mutex<BTreeSet<ReplicaId>>,
+    abandoned: Mutex<BTreeSet<ReplicaId>>,
     silent: Mutex<Vec<ReplicaId>>,
 }
 
 impl Recovery {
     /// Stops waiting for a replica's log.
-    pub fn excuse(&self, replica: ReplicaId) {
-        self.excused.lock().insert(replica);
+    pub fn abandon(&self, replica: ReplicaId) {
+        self.abandoned.lock().insert(replica);
     }
 
     /// What it waits for, and what the operator can do.
@@ -145,10 +146,11 @@ impl Recovery {
             let campaigns_over = Instant::now() >= campaigns_end;
             let mut heard = ask_around(peers, rack).await;
             let mut image = log.image().clone();
-            heard.insert(peers.me, Standing { vote: image.vote, last: image.last(), ..Standing::default() });
-            let excused = self.excused.lock().clone();
-            let round = Round { count: peers.count(), me: peers.me, heard, excused: &excused, campaigns_over, begun };
-            begun |= !round.heard.values().all(Standing::blank);
+            heard.insert(peers.me, LogStatus { vote: image.vote, last: image.last(), ..LogStatus::default() });
+            let abandoned = self.abandoned.lock().clone();
+            let round =
+                Round { count: peers.count(), me: peers.me, heard, abandoned: &abandoned, campaigns_over, begun };
+            begun |= !round.heard.values().all(LogStatus::blank);
             match round.plan() {
                 Plan::Wait(silent) => *self.silent.lock() = silent,
                 Plan::Adopt { from, leap } => {
@@ -180,9 +182,9 @@ async fn copy_log(peers: &Peers, from: ReplicaId, rack: RackId, last: Option<Log
     Some(copy)
 }
 
-async fn ask_around(peers: &Peers, rack: RackId) -> BTreeMap<ReplicaId, Standing> {
+async fn ask_around(peers: &Peers, rack: RackId) -> BTreeMap<ReplicaId, LogStatus> {
     let deadline = Instant::now() + ROUND + peers.timing.slack() * 2;
-    let ask = |id| async move { Some((id, peers.call(id, rack, PeerCall::Standing, deadline).await.ok()?)) };
+    let ask = |id| async move { Some((id, peers.call(id, rack, PeerCall::LogStatus, deadline).await.ok()?)) };
     join_all(peers.others().map(ask)).await.into_iter().flatten().collect()
 }
 
@@ -214,23 +216,23 @@ mod tests {
     use super::*;
 
     /// A replica that voted for replica 1 in `term`, with `entries` from that term.
-    fn restarted(term: u64, entries: u64) -> Standing {
+    fn restarted(term: u64, entries: u64) -> LogStatus {
         let last = entries.checked_sub(1).map(|index| LogId::new(RaftLeaderId::new(term, 1), index));
-        Standing { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last, partner: None }
+        LogStatus { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last, partner: None }
     }
 
-    fn follower(term: u64, entries: u64) -> Standing {
-        Standing { member: true, ..restarted(term, entries) }
+    fn follower(term: u64, entries: u64) -> LogStatus {
+        LogStatus { member: true, ..restarted(term, entries) }
     }
 
-    fn leader(term: u64, entries: u64) -> Standing {
-        Standing { leads: true, ..follower(term, entries) }
+    fn leader(term: u64, entries: u64) -> LogStatus {
+        LogStatus { leads: true, ..follower(term, entries) }
     }
 
     /// Replica 0's plan, when the first replicas of `count` answer.
-    fn plan(count: u64, heard: &[Standing], excused: &[ReplicaId], campaigns_over: bool) -> Plan {
-        let (heard, excused) = ((0..).zip(heard.iter().copied()).collect(), excused.iter().copied().collect());
-        Round { count, me: 0, heard, excused: &excused, campaigns_over, begun: true }.plan()
+    fn plan(count: u64, heard: &[LogStatus], abandoned: &[ReplicaId], campaigns_over: bool) -> Plan {
+        let (heard, abandoned) = ((0..).zip(heard.iter().copied()).collect(), abandoned.iter().copied().collect());
+        Round { count, me: 0, heard, abandoned: &abandoned, campaigns_over, begun: true }.plan()
     }
 
     const fn adopt(from: ReplicaId, leap: bool) -> Plan {
@@ -244,7 +246,7 @@ mod tests {
 
     #[test]
     fn five_ride_out_a_death_and_a_restart_once_old_campaigns_are_over() {
-        let heard = [Standing::default(), leader(2, 9), follower(2, 8), follower(2, 8)];
+        let heard = [LogStatus::default(), leader(2, 9), follower(2, 8), follower(2, 8)];
         assert_eq!(plan(5, &heard, &[], false), Plan::Wait(vec![4]));
         assert_eq!(plan(5, &heard, &[], true), adopt(1, false));
     }
@@ -265,25 +267,25 @@ mod tests {
 
     #[test]
     fn in_a_cold_start_the_later_term_beats_the_longer_log() {
-        assert_eq!(plan(3, &[restarted(2, 50), Standing::default(), restarted(3, 9)], &[], false), adopt(2, false));
-        assert_eq!(plan(3, &[Standing::default(); 3], &[], false), adopt(0, false));
+        assert_eq!(plan(3, &[restarted(2, 50), LogStatus::default(), restarted(3, 9)], &[], false), adopt(2, false));
+        assert_eq!(plan(3, &[LogStatus::default(); 3], &[], false), adopt(0, false));
         assert_eq!(plan(1, &[restarted(2, 50)], &[], false), adopt(0, false));
     }
 
     #[test]
     fn a_first_start_is_not_taken_for_lost_logs() {
-        let (recovering, waiting) = (Standing::default(), Standing { member: true, ..Standing::default() });
+        let (recovering, waiting) = (LogStatus::default(), LogStatus { member: true, ..LogStatus::default() });
         assert_eq!(plan(5, &[recovering, waiting, waiting, follower(1, 30), waiting], &[], false), adopt(3, false));
         // Two answered before they elected the leader whose entries the next one shows.
         let heard = (0..).zip([recovering, recovering, recovering, follower(1, 30), waiting]).collect();
-        let round = Round { count: 5, me: 0, heard, excused: &BTreeSet::new(), campaigns_over: true, begun: false };
+        let round = Round { count: 5, me: 0, heard, abandoned: &BTreeSet::new(), campaigns_over: true, begun: false };
         assert_eq!(round.plan(), Plan::Wait(Vec::new()));
     }
 
     #[test]
     fn a_recovery_that_may_lose_entries_leaps() {
         assert_eq!(plan(3, &[restarted(2, 8), restarted(2, 9)], &[2], false), adopt(1, true));
-        assert_eq!(plan(3, &[Standing::default(), Standing::default(), follower(2, 9)], &[], false), adopt(2, true));
+        assert_eq!(plan(3, &[LogStatus::default(), LogStatus::default(), follower(2, 9)], &[], false), adopt(2, true));
         assert_eq!(plan(3, &[restarted(2, 8)], &[2], true), Plan::Wait(vec![1, 2]));
     }
 }

@@ -1,6 +1,6 @@
 //! The log and the state machine, against the library's own suite and against damage.
 
-use super::disk::{Disk, DiskError, Slot, Step};
+use super::disk::{Disk, DiskError, Edit, RecordKind};
 use super::group::{Group, HEARTBEAT};
 use super::log::{Image, Log};
 use super::machine::{Reader, StateMachine};
@@ -76,10 +76,10 @@ async fn an_adopted_log_replaces_a_longer_one_and_leaves_other_racks_alone() {
 #[test]
 fn a_flipped_bit_is_found() {
     let (_dir, disk) = disk();
-    let Step::Put(slot, index, mut bytes) = Step::put(Slot::Vote, 0, &image(1, 0).vote) else { unreachable!() };
+    let Edit::Put(kind, index, mut bytes) = Edit::put(RecordKind::Vote, 0, &image(1, 0).vote) else { unreachable!() };
     bytes[1] ^= 2;
     let (done, written) = std::sync::mpsc::channel();
-    disk.write(RACK, vec![Step::Put(slot, index, bytes)], move |result| done.send(result).unwrap());
+    disk.write(RACK, vec![Edit::Put(kind, index, bytes)], move |result| done.send(result).unwrap());
     written.recv().unwrap().unwrap();
     assert!(matches!(Log::load(&disk, RACK), Err(DiskError::Damaged(RACK))));
 }
@@ -177,8 +177,9 @@ fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result
     let (written, path) = (source.path().join("log"), dir.path().join("log"));
     let disk = Disk::open(&written, replicas).unwrap();
     let (done, result) = std::sync::mpsc::channel();
-    let steps = image(1, entries).entries.iter().map(|(index, entry)| Step::put(Slot::Entry, *index, entry)).collect();
-    disk.write(RACK, steps, move |outcome| done.send(outcome).unwrap());
+    let edits =
+        image(1, entries).entries.iter().map(|(index, entry)| Edit::put(RecordKind::Entry, *index, entry)).collect();
+    disk.write(RACK, edits, move |outcome| done.send(outcome).unwrap());
     result.recv().unwrap().unwrap();
     let mut bytes = std::fs::read(written).unwrap();
     damage(&mut bytes);

@@ -59,23 +59,23 @@ async fn scrape(replica: &Replica) -> String {
             (ask(Query::Status { tasks: false }), ask(Query::Rules), switch::active(rack.view()))
         });
         let Ok((Answer::Status(mut status), Answer::Rules(rules), active)) = look.await else { return None };
-        let health = switch::health(&replica.credentials, replica.config.timing, active, switch::PATIENCE).await;
+        let health = switch::health(&replica.credentials, replica.config.timing, active, switch::TIME_LIMIT).await;
         status.merge_health(health.as_ref());
         Some((status, rules, health))
     }));
-    let mut sheet = Sheet { registry: Registry::with_prefix("fatewire"), ..Sheet::default() };
+    let mut samples = Samples { registry: Registry::with_prefix("fatewire"), ..Samples::default() };
     let help = "Time from proposing a command to applying it, on the leader";
-    sheet.registry.register("controller_commit_seconds", help, replica.commit_seconds.clone());
+    samples.registry.register("controller_commit_seconds", help, replica.commit_seconds.clone());
     for ((rack, group), look) in groups.iter().zip(looks.await) {
-        sheet.rack = *rack;
-        sheet.replica(&group.report());
+        samples.rack = *rack;
+        samples.replica(&group.report());
         if let Some((status, rules, health)) = look {
-            sheet.rows(&status, &rules);
-            health.inspect(|health| sheet.switch(&status, health));
+            samples.rows(&status, &rules);
+            health.inspect(|health| samples.switch(&status, health));
         }
     }
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &sheet.registry).expect("a string has room");
+    prometheus_client::encoding::text::encode(&mut text, &samples.registry).expect("a string has room");
     text
 }
 
@@ -83,7 +83,7 @@ type Labels = Vec<(&'static str, String)>;
 
 /// One scrape's samples. Each gets the label of the rack that is being filled in.
 #[derive(Default)]
-struct Sheet {
+struct Samples {
     rack: RackId,
     registry: Registry,
     gauges: BTreeMap<&'static str, Family<Labels, Gauge<u64, AtomicU64>>>,
@@ -94,7 +94,7 @@ fn word(variant: impl Debug) -> String {
     format!("{variant:?}").to_lowercase()
 }
 
-impl Sheet {
+impl Samples {
     fn labels(&self, more: &[(&'static str, &str)]) -> Labels {
         let more = more.iter().map(|(name, value)| (*name, (*value).to_owned()));
         [("rack", self.rack.to_string())].into_iter().chain(more).collect()

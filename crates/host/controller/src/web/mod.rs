@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 const CONNECTIONS_MAX: usize = 128;
 const HEADER_DEADLINE: Duration = Duration::from_secs(5);
 /// A connection ends after this long, whatever it is doing.
-const CONNECTION_INCARNATION: Duration = Duration::from_secs(300);
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Only the page's own files run or load, and no string is ever parsed as markup.
@@ -80,7 +80,7 @@ impl Server {
                 let service = service_fn(async |request| Ok::<_, Infallible>(respond(server.route(&request).await)));
                 let mut http = http1::Builder::new();
                 http.timer(TokioTimer::new()).header_read_timeout(HEADER_DEADLINE);
-                drop(timeout(CONNECTION_INCARNATION, http.serve_connection(TokioIo::new(stream), service)).await);
+                drop(timeout(CONNECTION_LIFETIME, http.serve_connection(TokioIo::new(stream), service)).await);
                 drop(place);
             });
         }

@@ -20,8 +20,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 /// How long other replicas and the switch have to answer. With the processor blades' share, it stays under a second.
-const PATIENCE: Duration = Duration::from_millis(550);
-const PROCESSOR_PATIENCE: Duration = Duration::from_millis(250);
+const TIME_LIMIT: Duration = Duration::from_millis(550);
+const PROCESSOR_TIME_LIMIT: Duration = Duration::from_millis(250);
 
 #[derive(Serialize)]
 pub struct Fleet {
@@ -111,7 +111,7 @@ struct Region {
 
 /// A [`Description`], in which those that share a cause and a pattern of name are gathered.
 #[derive(Serialize)]
-pub struct Toll {
+pub struct Impact {
     tasks: Vec<Casualties>,
     broken: Vec<Casualties>,
     unavailable: Vec<Casualties>,
@@ -127,7 +127,7 @@ struct Casualties {
     names: Vec<String>,
 }
 
-impl From<Description> for Toll {
+impl From<Description> for Impact {
     fn from(mut told: Description) -> Self {
         told.hurt = told.hurt_but_available();
         let gather = |casualties: Vec<Casualty>| {
@@ -154,7 +154,7 @@ fn status_in(answer: Answer) -> Status {
 /// Every rack, with its parts.
 pub async fn fleet(replica: &Arc<Replica>, viewer: Identity) -> Fleet {
     let (groups, is_tenant) = (replica.groups(), viewer != Identity::Operator);
-    let within = PATIENCE + replica.config.timing.slack() * 2;
+    let within = TIME_LIMIT + replica.config.timing.slack() * 2;
     let readings = join_all(groups.keys().map(|rack| replica.status(*rack, viewer.clone(), is_tenant, within)));
     let (readings, reports) = tokio::join!(readings, replica.reports(within));
     let mut racks = Vec::new();
@@ -191,8 +191,8 @@ fn problems(status: &Status) -> Vec<String> {
 pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Selection) -> Result<Detail, String> {
     let (group, slack) = (replica.running(rack)?, replica.config.timing.slack() * 2);
     let (status, touches, incidents) = tokio::join!(
-        replica.query_within(rack, viewer.clone(), Query::Status { tasks: true }, PATIENCE),
-        timeout(PATIENCE + slack, replica.ask_switch(rack, Question::Touches)),
+        replica.query_within(rack, viewer.clone(), Query::Status { tasks: true }, TIME_LIMIT),
+        timeout(TIME_LIMIT + slack, replica.ask_switch(rack, Question::Touches)),
         group.read(move |rack| rack.timelines(&viewer)),
     );
     let (mut status, incidents, credentials) = (status_in(status?), incidents?, replica.credentials.clone());
@@ -203,7 +203,7 @@ pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Sel
     let assemble = move || {
         status.tasks.retain(|task| wanted.matches(task));
         let cohorts = cohorts(&status.tasks, touches.as_ref().unwrap_or(&BTreeMap::new()), wanted.is_filtered());
-        let tasks = tasks::list(&credentials, &mut status, &wanted, PROCESSOR_PATIENCE + slack);
+        let tasks = tasks::list(&credentials, &mut status, &wanted, PROCESSOR_TIME_LIMIT + slack);
         let named = status.regions.into_iter().map(|it| (it, false));
         let regions = named.chain(status.volumes.into_iter().map(|it| (it, true))).map(|(it, volume)| {
             let RegionStatus { tenant, name, state, cause, class, bytes, blades, .. } = it;
@@ -248,21 +248,21 @@ fn cohorts(tasks: &[TaskStatus], touches: &BTreeMap<MapId, Edge>, with_names: bo
 }
 
 /// Who would die with a part.
-pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Toll, String> {
+pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Impact, String> {
     let (name, missing) = (part.to_owned(), format!("{part} is not a live part of rack {rack}"));
     let incarnation =
         replica.running(rack)?.read(move |rack| rack.view().incarnation(rack.view().part_named(&name)?.0)).await?;
     let parts = [(incarnation.ok_or(missing)?, Verdict::Failed("what if".into()))].into();
     let told = replica.what_if(rack, viewer, Seeds { parts, ..Seeds::default() });
     let late = |_| "only the active switch knows who touched what, and it did not answer in time".to_owned();
-    timeout(PATIENCE + PROCESSOR_PATIENCE + replica.config.timing.slack() * 2, told)
+    timeout(TIME_LIMIT + PROCESSOR_TIME_LIMIT + replica.config.timing.slack() * 2, told)
         .await
         .map_err(late)?
-        .map(Toll::from)
+        .map(Impact::from)
 }
 
 /// Who died in one declaration.
-pub async fn incident(replica: &Replica, viewer: Identity, rack: RackId, seq: u64) -> Result<Toll, String> {
+pub async fn incident(replica: &Replica, viewer: Identity, rack: RackId, seq: u64) -> Result<Impact, String> {
     let told = replica.running(rack)?.read(move |rack| rack.casualties(&viewer, seq)).await?;
-    told.map(Toll::from).ok_or_else(|| "the rack no longer remembers this incident".to_owned())
+    told.map(Impact::from).ok_or_else(|| "the rack no longer remembers this incident".to_owned())
 }

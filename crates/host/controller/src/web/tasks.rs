@@ -96,10 +96,10 @@ impl<'a> Copies<'a> {
 }
 
 /// Takes the tasks out of `status`, and asks the processor blades about those on the wanted page. That blocks for at
-/// most `patience`.
+/// most `time_limit`.
 ///
 /// A task whose whole name is the filter comes first, then those that need attention, and those that have ended last.
-pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, patience: Duration) -> TaskList {
+pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, time_limit: Duration) -> TaskList {
     let mut tasks = std::mem::take(&mut status.tasks);
     let (copies, total) = (Copies::new(status), tasks.len());
     tasks.sort_by_cached_key(|task| {
@@ -114,7 +114,7 @@ pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, 
     let parts = status.parts.iter().filter(|part| tasks.iter().any(|task| task.processor == part.name));
     let mut shown = Status { parts: parts.cloned().collect(), tasks, ..Status::default() };
     // Without an answer a task has no pid, from which the page knows that its figures are missing.
-    if let Err(error) = crate::add_usage(credentials, &mut shown, patience) {
+    if let Err(error) = crate::add_usage(credentials, &mut shown, time_limit) {
         tracing::warn!(%error, "cannot ask the processor blades about their tasks");
     }
     let row = |task| Row { one_copy: copies.used_with(&task, 1), no_copy: copies.used_with(&task, 0), task };

@@ -7,7 +7,7 @@
 //! slow link are therefore not offered as destinations either.
 
 use crate::mail::{Activity, Lag};
-use fatewire_wire::command::{Shift, Way};
+use fatewire_wire::command::{MoveRequest, MoveRoute};
 use fatewire_wire::view::{PartKind, View};
 use fatewire_wire::{GroupId, Incarnation, PartId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,7 +63,7 @@ impl Disks {
         length: Duration,
         view: &View,
         has_slow_link: impl Fn(PartId) -> bool,
-    ) -> Vec<Shift> {
+    ) -> Vec<MoveRequest> {
         self.scores.retain(|(group, incarnation), _| {
             view.groups.get(group).is_some_and(|row| row.members.contains(incarnation))
         });
@@ -76,12 +76,12 @@ impl Disks {
         let trusted =
             disks.filter_map(|(id, _)| view.incarnation(*id)).filter(|it| !self.excluded_until.contains_key(it));
         let to: Vec<_> = trusted.map(|incarnation| incarnation.part).collect();
-        let shift = |(region, from): (_, Incarnation)| Shift {
+        let request = |(region, from): (_, Incarnation)| MoveRequest {
             region,
             neighbours: 0,
-            way: Way::SlowDisk { from: from.part, to: to.clone() },
+            route: MoveRoute::SlowDisk { from: from.part, to: to.clone() },
         };
-        slow.into_iter().map(shift).collect()
+        slow.into_iter().map(request).collect()
     }
 }
 

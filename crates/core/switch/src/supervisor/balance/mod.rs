@@ -11,7 +11,7 @@ mod disks;
 use super::Base;
 use crate::Map;
 use crate::mail::Activity;
-use fatewire_wire::command::{Command, Shift, Way};
+use fatewire_wire::command::{Command, MoveRequest, MoveRoute};
 use fatewire_wire::view::{PartKind, PartState, View};
 use fatewire_wire::{GroupId, PartId, PipelineId, RegionId, SwitchEpoch, Time};
 use std::cmp::Reverse;
@@ -160,18 +160,18 @@ impl Balancer {
         if !calm {
             requests.clear();
         }
-        if let Some(shift) = self.choose(now, base.uplink.view(), &requests) {
-            tracing::info!(?shift, "asking to move a region away from busy neighbours");
-            base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, shift });
+        if let Some(request) = self.choose(now, base.uplink.view(), &requests) {
+            tracing::info!(?request, "asking to move a region away from busy neighbours");
+            base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, request });
         }
         let has_slow_link = |part| base.watch.has_slow_link(part);
-        for shift in self.disks.choose(now, self.settings.window, base.uplink.view(), has_slow_link) {
-            tracing::warn!(?shift, "asking to move a volume's copy off a slow disk or link");
-            base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, shift });
+        for request in self.disks.choose(now, self.settings.window, base.uplink.view(), has_slow_link) {
+            tracing::warn!(?request, "asking to move a volume's copy off a slow disk or link");
+            base.uplink.propose(now, Command::Balance { switch: self.switch_epoch, request });
         }
     }
 
-    fn choose(&mut self, now: Time, view: &View, requests: &Map<GroupId, u64>) -> Option<Shift> {
+    fn choose(&mut self, now: Time, view: &View, requests: &Map<GroupId, u64>) -> Option<MoveRequest> {
         let open = view.parts.iter().filter(|(_, it)| it.kind == PartKind::Memory && it.state == PartState::Live);
         let mut blades: Loads<_> = open.filter(|(_, it)| !it.drained).map(|(id, _)| (*id, BTreeMap::new())).collect();
         let mut pipelines: Loads<_> =
@@ -191,16 +191,16 @@ impl Balancer {
         let pipeline = self.pipelines.weigh(now, &pipelines, |region| groups(region).map(|row| row.pipeline).collect());
         let copies = |region| groups(region).flat_map(|row| row.copies()).map(|incarnation| incarnation.part).collect();
         let blade = self.blades.weigh(now, &blades, copies);
-        let (region, neighbours, way) = if let Some(choice) = pipeline {
+        let (region, neighbours, route) = if let Some(choice) = pipeline {
             self.pipelines.moved(now, &choice);
-            (choice.region, choice.neighbours, Way::Pipeline { from: choice.from, to: choice.to })
+            (choice.region, choice.neighbours, MoveRoute::Pipeline { from: choice.from, to: choice.to })
         } else {
             let choice = blade?;
             self.blades.moved(now, &choice);
-            (choice.region, choice.neighbours, Way::Blade { from: choice.from, to: choice.to })
+            (choice.region, choice.neighbours, MoveRoute::Blade { from: choice.from, to: choice.to })
         };
         let neighbours = u64::try_from(u128::from(neighbours) * 1000 / self.settings.window.as_millis().max(1));
-        Some(Shift { region, neighbours: neighbours.unwrap_or(u64::MAX), way })
+        Some(MoveRequest { region, neighbours: neighbours.unwrap_or(u64::MAX), route })
     }
 }
 

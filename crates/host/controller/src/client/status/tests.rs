@@ -14,7 +14,7 @@ const WITHIN: Duration = Duration::from_secs(2);
 
 /// What a mock does when it is asked for a status.
 #[derive(Clone, Copy)]
-enum Habit {
+enum Behaviour {
     Answers,
     AnswersStale,
     /// It answers nothing from then on, as if it had been paused or cut off.
@@ -24,7 +24,7 @@ enum Habit {
 }
 
 /// Serves as the replica with this number until `is_over`. Replica 0 leads, and each gives its number as the version.
-fn mock(number: u64, habit: Habit, credentials: &Credentials, listener: Listener, is_over: &AtomicBool) {
+fn mock(number: u64, behaviour: Behaviour, credentials: &Credentials, listener: Listener, is_over: &AtomicBool) {
     let mut driver = Driver::<()>::new(credentials).unwrap();
     driver.listen(listener).unwrap();
     let (leads, declared_at, without_vote, trouble) = (number == 0, Time(0), None, None);
@@ -33,18 +33,18 @@ fn mock(number: u64, habit: Habit, credentials: &Credentials, listener: Listener
         RackReport { rack, recovering, caught_up, without_vote, leads, term, applied, compacted, declared_at, trouble };
     let report = Report { pid: 1, data_dir: String::new(), unheard: Vec::new(), racks: vec![mine] };
     let racks = vec![RackStatus { version: Version(number), ..RackStatus::default() }];
-    let stale = matches!(habit, Habit::AnswersStale).then(|| "unconfirmed".to_owned());
+    let stale = matches!(behaviour, Behaviour::AnswersStale).then(|| "unconfirmed".to_owned());
     let reading = Reading { answer: Answer::Status(Status { racks, ..Status::default() }), stale };
     let (mut is_silent, mut owed) = (false, None);
     while !is_over.load(Relaxed) {
         driver.poll(now() + WAIT_STEP, |now, event, driver| {
             let Event::Frame(link, frame) = event else { return };
             let (serial, body) = calls::split(frame).unwrap();
-            match (postcard::from_bytes(body).unwrap(), habit) {
+            match (postcard::from_bytes(body).unwrap(), behaviour) {
                 _ if is_silent => {}
                 (Call::Report, _) => driver.send(link, &calls::frame(serial, &Ok::<_, String>(&report)), &[]),
-                (_, Habit::FallsSilent) => is_silent = true,
-                (_, Habit::IsSlow) => owed = Some((now + WITHIN + WITHIN / 4, link, serial)),
+                (_, Behaviour::FallsSilent) => is_silent = true,
+                (_, Behaviour::IsSlow) => owed = Some((now + WITHIN + WITHIN / 4, link, serial)),
                 _ => owed = Some((now, link, serial)),
             }
         });
@@ -55,11 +55,11 @@ fn mock(number: u64, habit: Habit, credentials: &Credentials, listener: Listener
 }
 
 /// The status that these replicas yield. It must come before the client's last resort, which is the command deadline.
-fn status_from(habits: [Habit; 3]) -> Status {
+fn status_from(behaviours: [Behaviour; 3]) -> Status {
     let (dir, authority, is_over) = (tempfile::tempdir().unwrap(), Authority::generate(), &AtomicBool::new(false));
     let mut config = Config::new(Folder::at(dir.path()).unwrap(), "here");
     let (status, waited) = std::thread::scope(|scope| {
-        for (number, habit) in (0..).zip(habits) {
+        for (number, behaviour) in (0..).zip(behaviours) {
             let (name, listener) = (format!("c{number}"), Listener::bind(([127, 0, 0, 1], 0).into()).unwrap());
             let (credentials, bind) = (authority.part(&name), listener.address());
             let (kind, host, advertise) = (PartKind::Controller, "here".to_owned(), bind.ip());
@@ -74,7 +74,7 @@ fn status_from(habits: [Habit; 3]) -> Status {
                 capacity: 0,
                 data_dir: None,
             });
-            scope.spawn(move || mock(number, habit, &credentials, listener, is_over));
+            scope.spawn(move || mock(number, behaviour, &credentials, listener, is_over));
         }
         let start = now();
         let status = Client::new(&config, &authority.operator()).unwrap().status_within(&[RACK], true, WITHIN);
@@ -87,25 +87,25 @@ fn status_from(habits: [Habit; 3]) -> Status {
 
 #[test]
 fn another_replica_speaks_for_a_leader_that_falls_silent_in_mid_call() {
-    let status = status_from([Habit::FallsSilent, Habit::FallsSilent, Habit::Answers]);
+    let status = status_from([Behaviour::FallsSilent, Behaviour::FallsSilent, Behaviour::Answers]);
     assert_eq!((status.stale, status.racks[0].version), (false, Version(2)));
 }
 
 #[test]
 fn a_stale_answer_comes_with_the_name_of_the_silent_leader() {
-    let status = status_from([Habit::FallsSilent, Habit::AnswersStale, Habit::AnswersStale]);
+    let status = status_from([Behaviour::FallsSilent, Behaviour::AnswersStale, Behaviour::AnswersStale]);
     assert_eq!((status.stale, status.racks[0].version), (true, Version(1)));
     assert_eq!((&*status.parts[0].name, status.parts[0].state), ("c0", PartHealth::Suspect));
 }
 
 #[test]
 fn a_caller_that_is_cut_off_in_mid_call_says_that_the_fault_is_not_known() {
-    let why = status_from([Habit::FallsSilent; 3]).racks.remove(0).stale.unwrap();
+    let why = status_from([Behaviour::FallsSilent; 3]).racks.remove(0).stale.unwrap();
     assert!(why.contains("c0 or c1 or c2") && why.contains("not known"), "{why}");
 }
 
 #[test]
 fn a_leader_that_is_slow_to_build_a_large_status_is_waited_for() {
-    let status = status_from([Habit::IsSlow, Habit::AnswersStale, Habit::AnswersStale]);
+    let status = status_from([Behaviour::IsSlow, Behaviour::AnswersStale, Behaviour::AnswersStale]);
     assert_eq!((status.stale, status.racks[0].version), (false, Version(0)));
 }

@@ -8,7 +8,7 @@ use openraft::{EntryPayload, Membership};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Rounds of the survey, of half a second each, that a silent replica may miss. One that is only cut off could still
+/// Rounds of the reachability, of half a second each, that a silent replica may miss. One that is only cut off could still
 /// form a majority with either of the others, and gives that up with its vote. One whose process has gone could not.
 const MISSED_ROUNDS_MAX: u32 = 8;
 
@@ -42,7 +42,7 @@ impl Group {
         let left_out = voters::left_out(now, self.peers.count()).next();
         let absent = match left_out {
             Some(replica) => Some(replica).filter(|id| *id != self.peers.me && !self.keeps_up(&metrics, *id)),
-            None => self.peers.others().find(|id| self.is_long_gone(*id) && !self.hears(&metrics, *id)),
+            None => self.peers.others().find(|id| self.is_long_absent(*id) && !self.hears(&metrics, *id)),
         };
         let goal: BTreeSet<_> = (0..self.peers.count()).filter(|id| Some(*id) != absent).collect();
         // The change needs both that stay, and would otherwise hold up every later entry.
@@ -53,10 +53,10 @@ impl Group {
         Some((voters::next_step(now, &goal)?, Precondition::LastMembershipLogId { last_membership_log_id }))
     }
 
-    fn is_long_gone(&self, replica: ReplicaId) -> bool {
-        let survey = &self.peers.survey;
+    fn is_long_absent(&self, replica: ReplicaId) -> bool {
+        let reachability = &self.peers.reachability;
         let mut others = self.peers.others().filter(|id| *id != replica);
-        let nobody_hears = others.all(|id| survey.of(id).is_some_and(|reach| reach.unheard.contains(&replica)));
-        nobody_hears && (self.peers.has_crashed(replica) || survey.missed(replica) >= MISSED_ROUNDS_MAX)
+        let nobody_hears = others.all(|id| reachability.of(id).is_some_and(|reach| reach.unheard.contains(&replica)));
+        nobody_hears && (self.peers.has_crashed(replica) || reachability.missed(replica) >= MISSED_ROUNDS_MAX)
     }
 }

@@ -1,11 +1,11 @@
 //! What a follower does for a caller that cannot reach the leader.
 
-use super::{Group, NotLeader, ReplicaId};
+use super::{Group, ReplicaId};
 use crate::calls::Call;
 use crate::raft::peers::PeerCall;
 use fatewire_wire::Identity;
 use fatewire_wire::command::{Command, Outcome};
-use fatewire_wire::controller::RequestId;
+use fatewire_wire::controller::{NotLeader, RequestId};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -67,14 +67,14 @@ impl Group {
 
     /// Waits until this replica has applied as much as the leader had, so that an answer does not overtake its rows.
     async fn ask_leader<T: DeserializeOwned>(&self, leader: ReplicaId, call: &Call) -> Result<T, NotLeader> {
-        let (raft, patience) = (self.raft().map_err(Err)?, self.peers.timing.command_deadline());
+        let (raft, time_limit) = (self.raft().map_err(NotLeader::NoLeader)?, self.peers.timing.command_deadline());
         let answered = async {
             let (answer, length): Relayed<T> =
-                self.peers.request(leader, call, Instant::now() + patience).await.ok()?;
-            raft.wait(Some(patience)).applied_index_at_least(length.checked_sub(1), "relay").await.ok()?;
+                self.peers.request(leader, call, Instant::now() + time_limit).await.ok()?;
+            raft.wait(Some(time_limit)).applied_index_at_least(length.checked_sub(1), "relay").await.ok()?;
             Some(answer)
         };
-        let changes = raft.wait(Some(patience * 2));
+        let changes = raft.wait(Some(time_limit * 2));
         let answer = tokio::select! {
             answer = answered => answer,
             _ = changes.metrics(|metrics| metrics.current_leader != Some(leader), "relay") => None,

@@ -4,7 +4,7 @@
 //! its answer are one step that may come at any time or never, which covers every partition. A candidate keeps the votes,
 //! and a leader the acknowledgements, of a replica that has restarted since.
 
-use super::{Plan, Round, Standing};
+use super::{LogStatus, Plan, Round};
 use crate::raft::voters::{self, Voters};
 use crate::raft::{LogId, ReplicaId, Vote};
 use openraft::vote::RaftLeaderId;
@@ -104,11 +104,11 @@ impl Replica {
         !matches!(self.role, Role::Recovering(_))
     }
 
-    fn standing(&self, id: usize, rules: Rules) -> Standing {
+    fn log_status(&self, id: usize, rules: Rules) -> LogStatus {
         let log_id = |((term, leader), length): (Ballot, usize)| {
             LogId::new(RaftLeaderId::new(term.into(), leader.into()), length as u64)
         };
-        Standing {
+        LogStatus {
             member: self.is_member(),
             leads: matches!(self.role, Role::Leader(_)),
             vote: Some(Vote::new(self.vote.0.into(), self.vote.1.into())),
@@ -243,9 +243,9 @@ impl World {
     fn recoveries(&self, me: usize, rules: Rules, next: &mut Vec<Self>) -> Result<(), &'static str> {
         for answering in (0..=ALL).filter(|bits| bits >> me & 1 == 1) {
             let answering = (0..REPLICAS).filter(|id| answering >> id & 1 == 1);
-            let heard = answering.clone().map(|id| (id as u64, self.replicas[id].standing(id, rules))).collect();
-            let excused = &BTreeSet::new();
-            let round = Round { count: 3, me: me as u64, heard, excused, campaigns_over: true, begun: true };
+            let heard = answering.clone().map(|id| (id as u64, self.replicas[id].log_status(id, rules))).collect();
+            let abandoned = &BTreeSet::new();
+            let round = Round { count: 3, me: me as u64, heard, abandoned, campaigns_over: true, begun: true };
             let Plan::Adopt { from, .. } = round.plan() else { continue };
             let log = self.replicas[usize::try_from(from).unwrap()].log.clone();
             // A replica grants leases once it has applied this log, so the log must hold every committed promotion.
@@ -299,9 +299,10 @@ fn no_longer_history_loses_a_committed_entry() {
 fn one_of_two_voters_recovers_from_the_other_alone() {
     let world = World::settled(0b011, QUICK);
     let plan = |me: usize, other: usize| {
-        let heard = [(me as u64, Standing::default()), (other as u64, world.replicas[other].standing(other, SHIPPED))];
-        let excused = &BTreeSet::new();
-        Round { count: 3, me: me as u64, heard: heard.into(), excused, campaigns_over: false, begun: true }.plan()
+        let heard =
+            [(me as u64, LogStatus::default()), (other as u64, world.replicas[other].log_status(other, SHIPPED))];
+        let abandoned = &BTreeSet::new();
+        Round { count: 3, me: me as u64, heard: heard.into(), abandoned, campaigns_over: false, begun: true }.plan()
     };
     assert_eq!(plan(0, 1), Plan::Adopt { from: 1, leap: false });
     assert_eq!(plan(1, 0), Plan::Adopt { from: 0, leap: false });

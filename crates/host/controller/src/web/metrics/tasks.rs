@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 /// How long processor blades have to tell of their tasks. The tasks of one that is silent are left out.
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIME_LIMIT: Duration = Duration::from_millis(500);
 
 /// A metric's name and help, and a task's sample if it has one.
 type Metric = (&'static str, &'static str, fn(&TaskStatus) -> Option<f64>);
@@ -44,8 +44,8 @@ pub async fn scrape(replica: &Replica, viewer: &Identity) -> Result<String, Stri
             status.append(rack);
         }
     }
-    let (credentials, patience) = (replica.credentials.clone(), PATIENCE + replica.config.timing.slack() * 2);
-    let work = move || crate::add_usage(&credentials, &mut status, patience).map(|()| text(&status.tasks));
+    let (credentials, time_limit) = (replica.credentials.clone(), TIME_LIMIT + replica.config.timing.slack() * 2);
+    let work = move || crate::add_usage(&credentials, &mut status, time_limit).map(|()| text(&status.tasks));
     let text = tokio::task::spawn_blocking(work).await.map_err(|error| error.to_string())?;
     text.map_err(|error| format!("cannot ask the processor blades: {error}"))
 }

@@ -14,9 +14,9 @@ const LISTS = {
 const size = (...lists) => sum(lists.flat(), (it) => it.names.length);
 
 /** The entries of a forecast or an incident, the gravest kind first, and within each kind the largest. */
-function entries(toll) {
+function entries(impact) {
   return Object.entries(LISTS).flatMap(([list, words]) =>
-    toll[list].toSorted((one, other) => other.names.length - one.names.length).map((it) => ({ ...it, note: words(it.names.length) })));
+    impact[list].toSorted((one, other) => other.names.length - one.names.length).map((it) => ({ ...it, note: words(it.names.length) })));
 }
 
 function entry(it, inFull) {
@@ -30,35 +30,35 @@ function whole(id, words, draw) {
   return html("details", { id, class: "whole" }, html("summary", {}, words), document.getElementById(id)?.open && draw());
 }
 
-export function forecastPanel(picked, toll, trouble) {
+export function forecastPanel(picked, impact, trouble) {
   if (!picked) return [html("h2", {}, "What if"), quiet("Pick a part to see who would die with it. Nothing is harmed.")];
   const title = html("h2", {}, `If ${picked} died now`);
-  if (!toll) return [title, quiet(trouble ?? "Asking the switch…")];
+  if (!impact) return [title, quiet(trouble ?? "Asking the switch…")];
   const figure = (value, tone, one, many) => html("div", { class: value ? tone : "quiet" }, html("b", {}, number(value)), value === 1 ? one : many);
-  const all = entries(toll);
+  const all = entries(impact);
   const isCut = all.length > PREVIEW_MAX || all.some((it) => it.names.length > 1);
   return [
     title,
     trouble && html("p", { class: "warn" }, `This may be out of date: ${trouble}.`),
     html("div", { class: "figures" },
-      figure(size(toll.tasks), "bad", "task dies", "tasks die"),
-      figure(size(toll.broken), "bad", "region breaks", "regions break"),
-      toll.unavailable.length > 0 && figure(size(toll.unavailable), "bad", "volume unavailable", "volumes unavailable"),
-      figure(size(toll.hurt, toll.private), "warn", "loses a copy", "lose a copy")),
+      figure(size(impact.tasks), "bad", "task dies", "tasks die"),
+      figure(size(impact.broken), "bad", "region breaks", "regions break"),
+      impact.unavailable.length > 0 && figure(size(impact.unavailable), "bad", "volume unavailable", "volumes unavailable"),
+      figure(size(impact.hurt, impact.private), "warn", "loses a copy", "lose a copy")),
     html("ul", {}, all.slice(0, PREVIEW_MAX).map((it) => entry(it, false))),
     isCut && whole("forecast-whole", `All ${number(size(all))} by name`, () => html("ul", {}, all.map((it) => entry(it, true)))),
   ];
 }
 
-/** `tollOf` gives an incident's casualties, an error, or nothing while they are on their way. */
-export function incident(it, rack, tollOf) {
+/** `impactOf` gives an incident's casualties, an error, or nothing while they are on their way. */
+export function incident(it, rack, impactOf) {
   const when = (ms) => (ms === null ? "waiting" : ms === 0 ? "0" : `${ms < 0 ? "−" : "+"}${duration(Math.abs(ms))}`);
   const names = it.examples.join(", ") + (it.tasks > it.examples.length ? ", …" : "");
   const broke = it.regions > 0 ? `${count(it.regions, "region")} broke · ` : "";
   const died = it.tasks ? `${count(it.tasks, "task")} died: ${names}` : "No task died";
   const list = () => {
-    const toll = tollOf(`racks/${rack}/incidents/${it.seq}`);
-    return toll?.tasks ? html("ul", {}, entries(toll).map((one) => entry(one, true))) : quiet(toll?.message ?? "Asking…");
+    const impact = impactOf(`racks/${rack}/incidents/${it.seq}`);
+    return impact?.tasks ? html("ul", {}, entries(impact).map((one) => entry(one, true))) : quiet(impact?.message ?? "Asking…");
   };
   return html("article", { id: `incident-${rack}-${it.seq}`, "data-parts": it.parts.join(" ") },
     html("h3", {}, it.parts.join(", ") || "A task failed", html("time", {}, new Date(it.unix_ms).toLocaleTimeString("en-GB"))),

@@ -3,7 +3,7 @@
 const POLL_MS = 1000;
 /** The replica answers within a second whatever else is silent, so a later answer says that it is in trouble itself. */
 const LATE_MS = 1000;
-const PATIENCE_MS = 8000;
+const TIME_LIMIT_MS = 8000;
 const SILENT = "this controller replica does not answer, and whether it or the network is at fault is not known; " +
   "`fatewire page` prints the address of one that does";
 
@@ -11,7 +11,7 @@ export async function get(path) {
   const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.getItem("token"))}` };
   let response, text;
   try {
-    response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    response = await fetch(`api/${path}`, { headers, signal: AbortSignal.timeout(TIME_LIMIT_MS) });
     text = await response.text();
   } catch {
     throw new Error(SILENT);

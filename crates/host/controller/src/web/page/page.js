@@ -14,7 +14,7 @@ const GRAPH_WIDTH_MIN = 680;
 
 const element = (id) => document.getElementById(id);
 const filter = () => element("filter").value.trim();
-const state = { measuredAt: 0, page: 0, tolls: new Map() };
+const state = { measuredAt: 0, page: 0, impacts: new Map() };
 
 const fleet = new Feed(() => "fleet", (answer, before) => {
   if (answer) measure(answer, before);
@@ -53,16 +53,16 @@ function measure(answer, before) {
 }
 
 /** An incident's casualties never change, so they are fetched once. */
-function tollOf(path) {
-  if (!state.tolls.has(path)) {
-    state.tolls.set(path, null);
-    get(path).catch((error) => error).then((toll) => {
-      state.tolls.set(path, toll);
+function impactOf(path) {
+  if (!state.impacts.has(path)) {
+    state.impacts.set(path, null);
+    get(path).catch((error) => error).then((impact) => {
+      state.impacts.set(path, impact);
       draw();
-      if (toll instanceof Error) state.tolls.delete(path);
+      if (impact instanceof Error) state.impacts.delete(path);
     });
   }
-  return state.tolls.get(path);
+  return state.impacts.get(path);
 }
 
 const load = (part) => (part.kind === "processor" ? part.tasks : part.rate);
@@ -137,12 +137,12 @@ function draw() {
 
   const told = detail.path?.startsWith(`racks/${rack.rack}?`) && detail.value;
   const isAlive = rack.parts.some((part) => part.name === picked && part.state !== "dead");
-  const toll = isAlive && forecast.path === forecast.wanted() ? forecast.value : null;
+  const impact = isAlive && forecast.path === forecast.wanted() ? forecast.value : null;
   const width = Math.max(GRAPH_WIDTH_MIN, element("graph").clientWidth);
   show("tasks", told && taskList(told.tasks, filter()));
-  show("graph", told && graph({ detail: told, forecast: toll, parts: rack.parts, picked, filter: filter(), width }));
-  show("forecast", forecastPanel(picked, toll, forecast.trouble));
-  show("incidents", told && (told.incidents.length ? told.incidents.map((it) => incident(it, rack.rack, tollOf)) : quiet("None so far.")));
+  show("graph", told && graph({ detail: told, forecast: impact, parts: rack.parts, picked, filter: filter(), width }));
+  show("forecast", forecastPanel(picked, impact, forecast.trouble));
+  show("incidents", told && (told.incidents.length ? told.incidents.map((it) => incident(it, rack.rack, impactOf)) : quiet("None so far.")));
 }
 
 function refresh() {

@@ -14,7 +14,7 @@ const REASONS = {
 
 const percent = (share) => `${Number((share * 100).toPrecision(2))}%`;
 
-function standing(task) {
+function stateCell(task) {
   const badge = (tone, words) => html("b", { class: ["badge", tone] }, words);
   if (task.state !== "running") {
     return [badge(task.cause ? "bad" : "quiet", task.state), html("small", {}, task.cause ?? `status ${task.exit_status}`)];
@@ -55,7 +55,7 @@ function row(task) {
   return html("tr", { id: `task-${id}`, "data-task": task.name },
     html("td", { class: "wide" }, html("b", {}, task.name), html("small", {}, `${task.tenant} · class ${task.class}`)),
     html("td", { "data-label": "Processor" }, task.processor),
-    html("td", { "data-label": "State" }, standing(task)),
+    html("td", { "data-label": "State" }, stateCell(task)),
     paging(task, id));
 }
 

@@ -61,7 +61,7 @@ fn a_rebuild_reports_the_data_that_it_copied() {
     rig.create(NewRegion { bytes: GIB, ..region("r", "mirrored", &["m0", "m1"]) });
     rig.kill(&["m0"]);
     let (group, row) = rig.rebuilding().pop().unwrap();
-    rig.ok(Command::Whole {
+    rig.ok(Command::FinishRebuild {
         switch: rig.switch_epoch(),
         group,
         epoch: row.epoch,

@@ -48,7 +48,7 @@ fn command(rig: &mut Rig, random: &mut StdRng) -> Option<Command> {
         17 => [Command::Drain, Command::Undrain, Command::Undrain].choose(random)?(part.into()),
         18 | 19 => {
             let (group, row) = rig.rebuilding().choose(random)?.clone();
-            Command::Whole { switch, group, epoch: row.epoch, floor, copied: 0 }
+            Command::FinishRebuild { switch, group, epoch: row.epoch, floor, copied: 0 }
         }
         20 => {
             let (group, row) = some_group?;

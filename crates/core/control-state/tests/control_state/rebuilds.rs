@@ -49,7 +49,7 @@ fn a_rebuild_target_that_dies_is_replaced_and_its_late_report_refused() {
     let victim = rig.shown("r").extents[0].rebuilding_on.clone().unwrap();
     rig.kill(&[&victim]);
     rig.refused(
-        Command::Whole {
+        Command::FinishRebuild {
             switch: rig.switch_epoch(),
             group,
             epoch: before.epoch,

@@ -40,7 +40,7 @@ fn counts(rig: &Rig) -> (u64, u64) {
 fn finish_moves(rig: &mut Rig) {
     while let Some((group, row)) = rig.rebuilding().pop() {
         assert!(rig.rack.view().groups.values().all(|row| row.members.len() == usize::from(row.replicas)));
-        rig.ok(Command::Whole {
+        rig.ok(Command::FinishRebuild {
             switch: rig.switch_epoch(),
             group,
             epoch: row.epoch,
@@ -163,9 +163,9 @@ fn balancing_keeps_each_group_of_a_region_on_as_many_hosts() {
     let extents = rig.status().tasks[0].private.clone().unwrap().extents;
     assert_eq!(extents.iter().map(|it| it.blades.join(",")).collect::<Vec<_>>(), ["m0,m3,m1", "m0,m3,m4"]);
     let region = rig.rack.view().groups[&extents[0].group].region;
-    let way = Way::Blade { from: rig.incarnation("m0").part, to: vec![rig.incarnation("m5").part] };
+    let route = MoveRoute::Blade { from: rig.incarnation("m0").part, to: vec![rig.incarnation("m5").part] };
     rig.refused(
-        Command::Balance { switch: rig.switch_epoch(), shift: Shift { region, neighbours: 1, way } },
+        Command::Balance { switch: rig.switch_epoch(), request: MoveRequest { region, neighbours: 1, route } },
         "none of those",
     );
 }
@@ -220,7 +220,7 @@ fn a_missing_copy_is_rebuilt_before_copies_are_separated() {
     rig.create(region("short", "mirrored", &["m2", "m3"]));
     rig.kill(&["m2"]);
     let (group, row) = rig.rebuilding().remove(0);
-    rig.ok(Command::Whole {
+    rig.ok(Command::FinishRebuild {
         switch: rig.switch_epoch(),
         group,
         epoch: row.epoch,

@@ -6,7 +6,7 @@ mod departures;
 mod derived;
 mod hosts;
 mod ids;
-mod lives;
+mod incarnations;
 mod local_memory;
 mod mounts;
 mod placement;

@@ -1,7 +1,7 @@
 //! Each declaration with what followed from it, for the page. Its names and words are those of its events.
 
 use super::Incident;
-use super::aftermath::Rebuild;
+use super::follow_up::Rebuild;
 use crate::Rack;
 use crate::authority::may_see;
 use crate::query::{Casualty, Description, Event, EventKind};
@@ -72,7 +72,7 @@ impl Rack {
     }
 
     fn timeline(&self, asker: &Identity, seq: u64, incident: &Incident) -> Option<Timeline> {
-        let (history, aftermath) = (&self.state.history, &incident.aftermath);
+        let (history, follow_up) = (&self.state.history, &incident.follow_up);
         let events = incident.events(asker, self.blank_event(EventKind::Declared, seq, incident.unix_ns));
         let Event { tasks, regions, silent_ns, .. } = events.first()?;
         let millis = |ns: u64| ns as f64 / 1e6;
@@ -81,26 +81,27 @@ impl Rack {
         let (mut steps, mut remarks) = (Vec::new(), Vec::new());
         steps.extend(silent_ns.filter(|ns| *ns > 0).map(|ns| ("last heard", Some(-millis(ns)))));
         steps.push(("declared", Some(0.0)));
-        let later = || history.notes.range(seq..).map(|(_, note)| note);
+        let later = || history.logged.range(seq..).map(|(_, note)| note);
         let mut together = later().take_while(|note| note.unix_ns == incident.unix_ns);
         steps.extend(together.find(|note| note.kind == EventKind::Promoted).map(|_| ("standby promoted", Some(0.0))));
 
-        let fallen = || incident.fallen.iter().map(|(task, _)| task).filter(|it| may_see(asker, &it.info.tenant));
-        let unnotified = fallen().filter(|task| aftermath.unnotified.contains(&task.id)).count();
-        if fallen().any(|task| history.awaited.contains_key(&task.id)) {
+        let failed_tasks =
+            || incident.failed_tasks.iter().map(|(task, _)| task).filter(|it| may_see(asker, &it.info.tenant));
+        let unnotified = failed_tasks().filter(|task| follow_up.unnotified.contains(&task.id)).count();
+        if failed_tasks().any(|task| history.awaited.contains_key(&task.id)) {
             steps.push(("notices confirmed", None));
         } else if unnotified < tasks.len() {
-            steps.extend(aftermath.confirmed_ns.map(|ns| ("notices confirmed", Some(after(ns)))));
+            steps.extend(follow_up.confirmed_ns.map(|ns| ("notices confirmed", Some(after(ns)))));
         }
         if unnotified > 0 {
             remarks.push(format!("{} died with a processor, which confirmed no notice", count(unnotified, "task")));
         }
-        if let Some(rebuild) = &aftermath.rebuild {
+        if let Some(rebuild) = &follow_up.rebuild {
             steps.extend(rebuild.step().map(|name| (name, rebuild.ended_ns.map(after))));
             remarks.push(rebuild.remark());
         }
         let rejoined = |name: &String| {
-            let is_it = |note: &&super::Note| note.part.as_ref().is_some_and(|(part, _)| part == name);
+            let is_it = |note: &&super::LoggedEvent| note.part.as_ref().is_some_and(|(part, _)| part == name);
             later().filter(is_it).find(|note| note.kind == EventKind::Rejoined).map(|note| note.unix_ns)
         };
         let returns: Option<Vec<_>> = incident.deaths.iter().map(|death| rejoined(&death.part)).collect();
@@ -122,12 +123,13 @@ impl Rack {
 
     /// Every task and region that one declaration ended and that `asker` may see, if the rack still knows.
     pub fn casualties(&self, asker: &Identity, seq: u64) -> Option<Description> {
-        let Incident { fallen, broken, broken_links, chain, .. } = self.state.history.incidents.get(&seq)?;
+        let Incident { failed_tasks, broken, broken_links, chain, .. } = self.state.history.incidents.get(&seq)?;
         let casualty = |tenant: &String, name: &String, link: Option<&usize>| {
             let cause = || link.map(|link| chain.line("it", *link)).unwrap_or_default();
             may_see(asker, tenant).then(|| Casualty { name: name.clone(), tenant: tenant.clone(), cause: cause() })
         };
-        let tasks = fallen.iter().filter_map(|(task, link)| casualty(&task.info.tenant, &task.info.name, Some(link)));
+        let tasks =
+            failed_tasks.iter().filter_map(|(task, link)| casualty(&task.info.tenant, &task.info.name, Some(link)));
         let regions = broken.iter().enumerate();
         let regions = regions.filter_map(|(index, (tenant, name))| casualty(tenant, name, broken_links.get(index)));
         Some(Description { tasks: tasks.collect(), regions: regions.collect(), ..Description::default() })

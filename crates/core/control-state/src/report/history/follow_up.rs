@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 const REBUILDS_FOLLOWED_MAX: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Aftermath {
+pub(crate) struct FollowUp {
     /// When a processor last confirmed one of its notices.
     pub confirmed_ns: Option<u64>,
     /// Failed tasks whose processor died before it confirmed a notice.
@@ -40,7 +40,7 @@ pub(crate) struct Rebuild {
 
 /// Why a group no longer waits for a copy.
 #[derive(Clone, Copy)]
-pub(crate) enum Outcome {
+pub(crate) enum CopyOutcome {
     Rebuilt,
     Lost,
     NotNeeded,
@@ -53,12 +53,12 @@ impl History {
         let Some(incident) = self.incidents.get_mut(&seq) else { return };
         incident.unconfirmed -= 1;
         if is_confirmed {
-            incident.aftermath.confirmed_ns = Some(self.unix_ns);
+            incident.follow_up.confirmed_ns = Some(self.unix_ns);
         } else {
-            incident.aftermath.unnotified.insert(task);
+            incident.follow_up.unnotified.insert(task);
         }
         if incident.unconfirmed == 0 {
-            let text = match incident.aftermath.unnotified.len() {
+            let text = match incident.follow_up.unnotified.len() {
                 0 => "every failed task has had its notice".to_owned(),
                 missed => format!("no notice is outstanding; {} died with a processor first", count(missed, "task")),
             };
@@ -69,26 +69,26 @@ impl History {
     /// Follows the rebuilding of `groups` for the newest incident.
     fn await_copies(&mut self, groups: BTreeSet<GroupId>) {
         let Some((seq, incident)) = self.incidents.iter_mut().next_back() else { return };
-        incident.aftermath.rebuild = Some(Rebuild { groups: groups.len(), waiting: groups, ..Rebuild::default() });
+        incident.follow_up.rebuild = Some(Rebuild { groups: groups.len(), waiting: groups, ..Rebuild::default() });
         self.rebuilding.insert(*seq);
         if self.rebuilding.len() > REBUILDS_FOLLOWED_MAX
             && let Some(oldest) = self.rebuilding.pop_first().and_then(|seq| self.incidents.get_mut(&seq))
         {
-            oldest.aftermath.rebuild = None;
+            oldest.follow_up.rebuild = None;
         }
     }
 
     /// Notes for every incident that `group` no longer waits for a copy.
-    pub fn settle_copy(&mut self, group: GroupId, outcome: Outcome) {
+    pub fn settle_copy(&mut self, group: GroupId, outcome: CopyOutcome) {
         self.rebuilding.retain(|seq| {
-            let Some(rebuild) = self.incidents.get_mut(seq).and_then(|it| it.aftermath.rebuild.as_mut()) else {
+            let Some(rebuild) = self.incidents.get_mut(seq).and_then(|it| it.follow_up.rebuild.as_mut()) else {
                 return false;
             };
             if rebuild.waiting.remove(&group) {
                 match outcome {
-                    Outcome::Rebuilt => rebuild.rebuilt += 1,
-                    Outcome::Lost => rebuild.lost += 1,
-                    Outcome::NotNeeded => {}
+                    CopyOutcome::Rebuilt => rebuild.rebuilt += 1,
+                    CopyOutcome::Lost => rebuild.lost += 1,
+                    CopyOutcome::NotNeeded => {}
                 }
             }
             rebuild.ended_ns = rebuild.waiting.is_empty().then_some(self.unix_ns);
@@ -117,7 +117,7 @@ impl Rack {
         }
         let changed = self.changes.iter().filter_map(|it| if let Change::Group(id, _) = it { Some(*id) } else { None });
         for id in changed.filter(|id| !self.lacks_a_copy(*id)).collect::<Vec<_>>() {
-            self.state.history.settle_copy(id, Outcome::NotNeeded);
+            self.state.history.settle_copy(id, CopyOutcome::NotNeeded);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A domain in words. Notices, errors, events, `why` and `what-if` all read from the one chain built here.
 
-use crate::state::{Shelf, State};
+use crate::state::{RegionKind, State};
 use crate::tasks::one_line;
 use fatewire_wire::domain::{Break, Cause, Domain, Seeds};
 use fatewire_wire::*;
@@ -12,7 +12,7 @@ const LINE_LINKS_MAX: usize = 6;
 
 /// One step from a casualty towards the first death: "task a" "depends on region r".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Link {
+struct ChainLink {
     /// Empty for a link that no other leads to, which all the tasks with its cause share.
     subject: String,
     predicate: String,
@@ -27,10 +27,10 @@ struct Link {
 /// Links that all lead to first deaths. Casualties share the links that they have in common, so the whole is no
 /// larger than the domain however long its chains are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Chain(Vec<Link>);
+pub(crate) struct Chain(Vec<ChainLink>);
 
 impl Chain {
-    fn walk(&self, from: usize) -> impl Iterator<Item = &Link> {
+    fn walk(&self, from: usize) -> impl Iterator<Item = &ChainLink> {
         std::iter::successors(self.0.get(from), |link| self.0.get(link.next?))
     }
 
@@ -48,7 +48,7 @@ impl Chain {
     pub fn line(&self, subject: &str, from: usize) -> String {
         let clauses =
             |from, most| self.walk(from).take(most).map(|link| &*link.predicate).collect::<Vec<_>>().join(", which ");
-        let Link { length, near_end, .. } = self.0[from];
+        let ChainLink { length, near_end, .. } = self.0[from];
         if length <= LINE_LINKS_MAX {
             return format!("{subject} {}", clauses(from, length));
         }
@@ -60,14 +60,14 @@ impl Chain {
         let at = self.0.len();
         let length = 1 + next.map_or(0, |next| self.0[next].length);
         let near_end = next.filter(|_| length > 2).map_or(at, |next| self.0[next].near_end);
-        self.0.push(Link { subject, predicate, next, length, near_end });
+        self.0.push(ChainLink { subject, predicate, next, length, near_end });
         at
     }
 }
 
 /// A chain, with the link at which each casualty enters it.
 #[derive(Default)]
-pub(crate) struct Story {
+pub(crate) struct Explanation {
     pub chain: Chain,
     pub parts: BTreeMap<PartId, usize>,
     pub tasks: BTreeMap<TaskId, usize>,
@@ -82,17 +82,17 @@ enum Node {
     Region(RegionId),
 }
 
-impl Story {
+impl Explanation {
     /// Tells `domain` in the names of `state`. What has gone from `state` since the domain was computed is left out.
     pub fn of(state: &State, seeds: &Seeds, domain: &Domain) -> Self {
-        let mut story = Self::default();
+        let mut explanation = Self::default();
         for (incarnation, verdict) in &seeds.parts {
-            let link = story.chain.push(
+            let link = explanation.chain.push(
                 state.part_title(incarnation.part),
                 format!("died ({})", one_line(&verdict.to_string())),
                 None,
             );
-            story.parts.insert(incarnation.part, link);
+            explanation.parts.insert(incarnation.part, link);
         }
         // A link needs the one that it leads to, so the domain is walked outwards from its first deaths.
         let mut follows = BTreeMap::<_, Vec<_>>::new();
@@ -122,16 +122,16 @@ impl Story {
                 Node::Task(id) => {
                     let cause = &domain.failed[&id];
                     let link = match followers {
-                        Some(_) => story.task(state, task_title(state, id), cause),
-                        None => *shared.entry(cause).or_insert_with(|| story.task(state, String::new(), cause)),
+                        Some(_) => explanation.task(state, task_title(state, id), cause),
+                        None => *shared.entry(cause).or_insert_with(|| explanation.task(state, String::new(), cause)),
                     };
-                    story.tasks.insert(id, link);
+                    explanation.tasks.insert(id, link);
                 }
-                Node::Region(id) => story.region(state, id, &domain.broken[&id]),
+                Node::Region(id) => explanation.region(state, id, &domain.broken[&id]),
             }
             ready.extend(followers.unwrap_or_default());
         }
-        story
+        explanation
     }
 
     /// Each failed task, with its link and the line that its notice carries.
@@ -143,7 +143,7 @@ impl Story {
 
     fn task(&mut self, state: &State, subject: String, cause: &Cause) -> usize {
         let depends = |region: &RegionId| match state.regions.get(region) {
-            Some(info) if info.shelf == Shelf::Private => "depends on its private memory".to_owned(),
+            Some(info) if info.kind == RegionKind::Private => "depends on its private memory".to_owned(),
             _ => format!("depends on {}", region_title(state, *region)),
         };
         let (predicate, next) = match cause {

@@ -8,9 +8,9 @@ use fatewire_wire::command::*;
 use fatewire_wire::*;
 
 /// Asks for the newest region to go this way.
-fn shift(rig: &Rig, way: Way) -> Command {
+fn balance(rig: &Rig, route: MoveRoute) -> Command {
     let region = *rig.rack.view().regions.keys().last().unwrap();
-    Command::Balance { switch: rig.switch_epoch(), shift: Shift { region, neighbours: 90_000, way } }
+    Command::Balance { switch: rig.switch_epoch(), request: MoveRequest { region, neighbours: 90_000, route } }
 }
 
 fn newest(rig: &Rig) -> &[view::Extent] {
@@ -18,12 +18,12 @@ fn newest(rig: &Rig) -> &[view::Extent] {
 }
 
 fn off_pipeline(rig: &Rig) -> Command {
-    shift(rig, Way::Pipeline { from: newest(rig)[0].pipeline, to: (0..4).map(PipelineId).collect() })
+    balance(rig, MoveRoute::Pipeline { from: newest(rig)[0].pipeline, to: (0..4).map(PipelineId).collect() })
 }
 
 fn off_blade(rig: &Rig, to: &[&str]) -> Command {
     let from = rig.rack.view().groups[&newest(rig)[0].group].members[0].part;
-    shift(rig, Way::Blade { from, to: to.iter().map(|name| rig.incarnation(name).part).collect() })
+    balance(rig, MoveRoute::Blade { from, to: to.iter().map(|name| rig.incarnation(name).part).collect() })
 }
 
 const ANY: [&str; 4] = ["m0", "m1", "m2", "m3"];
@@ -35,7 +35,7 @@ fn a_task_s_stripes_move_together_and_stay_apart() {
     rig.ok(Command::Grow { task: id, pages: 8192, lanes: 2 });
     let pipelines = |rig: &Rig| newest(rig).iter().map(|extent| extent.pipeline.0).collect::<Vec<_>>();
     assert_eq!(pipelines(&rig), [0, 0, 2]);
-    rig.refused(shift(&rig, Way::Pipeline { from: PipelineId(0), to: vec![PipelineId(2)] }), "already");
+    rig.refused(balance(&rig, MoveRoute::Pipeline { from: PipelineId(0), to: vec![PipelineId(2)] }), "already");
     rig.ok(off_pipeline(&rig));
     assert_eq!(pipelines(&rig), [3, 3, 2]);
     rig.ok(off_blade(&rig, &["m3"]));
@@ -99,7 +99,10 @@ fn a_copy_does_not_move_to_its_mirror_s_host_or_into_the_room_for_rebuilding() {
     let blades = rig.shown("r").blades;
     let from = rig.incarnation(blades.iter().find(|name| *name == "m0").expect("it has room")).part;
     for to in ["m1", "m2", "m3"] {
-        rig.refused(shift(&rig, Way::Blade { from, to: vec![rig.incarnation(to).part] }), "none of those blades");
+        rig.refused(
+            balance(&rig, MoveRoute::Blade { from, to: vec![rig.incarnation(to).part] }),
+            "none of those blades",
+        );
     }
 }
 
@@ -108,9 +111,9 @@ fn a_copy_leaves_a_slow_disk_only_once_another_is_whole_and_never_while_it_is_th
     let mut rig = Rig::shaped(Shape::default());
     rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
     let off = |rig: &Rig, from: &str, to: &[&str]| {
-        shift(
+        balance(
             rig,
-            Way::SlowDisk {
+            MoveRoute::SlowDisk {
                 from: rig.incarnation(from).part,
                 to: to.iter().map(|it| rig.incarnation(it).part).collect(),
             },

@@ -1,23 +1,23 @@
 //! The recent past: events, and the tasks that have ended. Each list is bounded, and drops its oldest entry when full.
 
-pub(crate) mod aftermath;
+pub(crate) mod follow_up;
 pub(crate) mod timeline;
 
-use self::aftermath::Aftermath;
+use self::follow_up::FollowUp;
 use crate::Rack;
 use crate::authority::may_see;
 use crate::query::{Event, EventKind, Why};
+use crate::report::explanation::Chain;
 use crate::state::{RegionInfo, TaskInfo, count};
-use crate::story::Chain;
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Events other than declarations. They are kept apart, so that a busy day does not push out its one incident.
-const NOTES_MAX: usize = 2048;
+const EVENTS_MAX: usize = 2048;
 const INCIDENTS_MAX: usize = 2048;
 /// Failed tasks in all incidents. The last incident stays whole, whatever its size.
-const FALLEN_MAX: usize = 16_384;
+const FAILED_TASKS_MAX: usize = 16_384;
 const EXITED_MAX: usize = 2048;
 
 /// What is remembered of a task that has ended.
@@ -52,7 +52,7 @@ pub(crate) struct Incident {
     pub silent_for: Option<std::time::Duration>,
     pub deaths: Vec<Death>,
     /// Each failed task, with its link in `chain`, in the order of their ids.
-    pub fallen: Vec<(Ended, usize)>,
+    pub failed_tasks: Vec<(Ended, usize)>,
     /// The tenant and name of each region that broke.
     pub broken: Vec<(String, String)>,
     pub chain: Chain,
@@ -62,11 +62,11 @@ pub(crate) struct Incident {
     #[serde(deserialize_with = "stored::since_5")]
     pub broken_links: Vec<usize>,
     #[serde(deserialize_with = "stored::since_5")]
-    pub aftermath: Aftermath,
+    pub follow_up: FollowUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Note {
+struct LoggedEvent {
     kind: EventKind,
     unix_ns: u64,
     text: String,
@@ -81,9 +81,9 @@ struct Note {
 pub(crate) struct History {
     unix_ns: u64,
     last_seq: u64,
-    notes: BTreeMap<u64, Note>,
+    logged: BTreeMap<u64, LoggedEvent>,
     incidents: BTreeMap<u64, Incident>,
-    fallen: usize,
+    failed_tasks: usize,
     /// The incident of each failed task whose notice has not been confirmed.
     awaited: BTreeMap<TaskId, u64>,
     exited: VecDeque<Exit>,
@@ -101,13 +101,14 @@ impl History {
         self.last_seq += seqs;
     }
 
-    fn note(&mut self, kind: EventKind, text: String) -> &mut Note {
-        if self.notes.len() == NOTES_MAX {
-            self.notes.pop_first();
+    fn note(&mut self, kind: EventKind, text: String) -> &mut LoggedEvent {
+        if self.logged.len() == EVENTS_MAX {
+            self.logged.pop_first();
         }
         self.last_seq += 1;
-        let note = Note { kind, unix_ns: self.unix_ns, text, part: None, tenant: None, region: None, follows: None };
-        self.notes.entry(self.last_seq).or_insert(note)
+        let note =
+            LoggedEvent { kind, unix_ns: self.unix_ns, text, part: None, tenant: None, region: None, follows: None };
+        self.logged.entry(self.last_seq).or_insert(note)
     }
 
     pub fn exited(&mut self, exit: Exit) {
@@ -118,11 +119,11 @@ impl History {
     /// `unconfirmed` says which of the incident's tasks are to get a notice.
     pub fn declared(&mut self, mut incident: Incident, unconfirmed: Vec<TaskId>) {
         self.last_seq += 1;
-        self.fallen += incident.fallen.len();
-        while (self.incidents.len() >= INCIDENTS_MAX || self.fallen > FALLEN_MAX)
+        self.failed_tasks += incident.failed_tasks.len();
+        while (self.incidents.len() >= INCIDENTS_MAX || self.failed_tasks > FAILED_TASKS_MAX)
             && let Some((_, oldest)) = self.incidents.pop_first()
         {
-            self.fallen -= oldest.fallen.len();
+            self.failed_tasks -= oldest.failed_tasks.len();
         }
         (incident.unix_ns, incident.unconfirmed) = (self.unix_ns, unconfirmed.len());
         self.awaited.extend(unconfirmed.into_iter().map(|task| (task, self.last_seq)));
@@ -132,13 +133,13 @@ impl History {
     /// Failed tasks, newest first, each with its incident and link.
     pub fn failed(&self) -> impl Iterator<Item = (&Ended, &Incident, usize)> {
         let incidents = self.incidents.values().rev();
-        incidents.flat_map(|incident| incident.fallen.iter().map(move |(task, link)| (task, incident, *link)))
+        incidents.flat_map(|incident| incident.failed_tasks.iter().map(move |(task, link)| (task, incident, *link)))
     }
 
     /// The processor of a task that failed, and the cause.
     pub fn failure(&self, id: TaskId) -> Option<(PartId, String)> {
-        self.incidents.values().rev().find_map(|Incident { fallen, chain, .. }| {
-            let (task, link) = &fallen[fallen.binary_search_by_key(&id, |(task, _)| task.id).ok()?];
+        self.incidents.values().rev().find_map(|Incident { failed_tasks, chain, .. }| {
+            let (task, link) = &failed_tasks[failed_tasks.binary_search_by_key(&id, |(task, _)| task.id).ok()?];
             Some((task.processor, chain.line("it", *link)))
         })
     }
@@ -160,16 +161,17 @@ impl History {
 impl Incident {
     /// One event for each dead part, and one for the tasks that failed by themselves if no part died.
     fn events(&self, asker: &Identity, blank: Event) -> Vec<Event> {
-        let fallen: Vec<_> = self.fallen.iter().filter(|(task, _)| may_see(asker, &task.info.tenant)).collect();
+        let failed_tasks: Vec<_> =
+            self.failed_tasks.iter().filter(|(task, _)| may_see(asker, &task.info.tenant)).collect();
         let broken = self.broken.iter().filter(|(tenant, _)| may_see(asker, tenant));
         let event = Event {
-            tasks: fallen.iter().map(|(task, _)| task.info.name.clone()).collect(),
+            tasks: failed_tasks.iter().map(|(task, _)| task.info.name.clone()).collect(),
             regions: broken.map(|(_, name)| name.clone()).collect(),
             silent_ns: self.silent_for.and_then(|time| time.as_nanos().try_into().ok()),
             ..blank
         };
         if self.deaths.is_empty() {
-            let mut first = fallen.iter().filter(|(_, link)| self.chain.is_first_death(*link));
+            let mut first = failed_tasks.iter().filter(|(_, link)| self.chain.is_first_death(*link));
             let Some((task, link)) = first.next() else { return Vec::new() };
             let cause = match (self.chain.line(&format!("task {}", task.info.name), *link), first.count()) {
                 (line, 0) => line,
@@ -229,16 +231,16 @@ impl Rack {
 
     /// The events that are still kept and that `asker` may see, with a sequence number above `after`, oldest first.
     pub fn events(&self, asker: &Identity, after: u64) -> Vec<Event> {
-        let History { notes, incidents, .. } = &self.state.history;
+        let History { logged, incidents, .. } = &self.state.history;
         let later = after.saturating_add(1)..;
         let blank = |event, seq: &u64, unix_ns| self.blank_event(event, *seq, unix_ns);
         let mut events = Vec::new();
         for (seq, incident) in incidents.range(later.clone()) {
             events.extend(incident.events(asker, blank(EventKind::Declared, seq, incident.unix_ns)));
         }
-        let visible = |note: &Note| note.tenant.as_ref().is_none_or(|tenant| may_see(asker, tenant));
-        for (seq, note) in notes.range(later).filter(|(_, note)| visible(note)) {
-            let Note { kind, unix_ns, text: cause, part, region, follows, .. } = note.clone();
+        let visible = |note: &LoggedEvent| note.tenant.as_ref().is_none_or(|tenant| may_see(asker, tenant));
+        for (seq, note) in logged.range(later).filter(|(_, note)| visible(note)) {
+            let LoggedEvent { kind, unix_ns, text: cause, part, region, follows, .. } = note.clone();
             let (part, epoch) = part.unzip();
             let regions = region.into_iter().collect();
             events.push(Event { cause, part, epoch, regions, follows, ..blank(kind, seq, unix_ns) });

@@ -183,7 +183,7 @@ pub struct TaskStatus {
     pub remote_bytes: u64,
     /// Local memory that cannot be evicted.
     pub pinned_bytes: u64,
-    /// The faults that its pager has answered.
+    /// The faults that its pager has outcome_cache.
     pub faults: u64,
     /// Those of them that were on evicted pages.
     pub remote_faults: u64,
@@ -282,7 +282,7 @@ impl PartStatus {
 
 impl RegionStatus {
     /// Takes `state`, for that reason, if it is worse than what is known.
-    pub(crate) fn worsen(&mut self, state: RegionHealth, cause: impl FnOnce() -> String) {
+    pub(crate) fn degrade_to(&mut self, state: RegionHealth, cause: impl FnOnce() -> String) {
         if state > self.state {
             (self.state, self.cause) = (state, Some(cause()));
         }
@@ -312,7 +312,7 @@ impl Status {
     /// Adds what the active switch knows to the status of its one rack. `None` means that it did not answer.
     pub fn merge_health(&mut self, health: Option<&Health>) {
         let silent = Health::default();
-        let answered = health.is_some();
+        let outcome_cache = health.is_some();
         let health = health.unwrap_or(&silent);
         let copied = crate::state::bytes(health.pipelines.iter().map(|counters| counters.copied).sum());
         for rack in &mut self.racks {
@@ -325,7 +325,7 @@ impl Status {
             part.operations = operations.get(&part.id).copied().unwrap_or(0);
             let cause = if health.suspects.contains(&part.id) {
                 "the active switch does not hear it"
-            } else if !answered && part.role == Some(Role::Active) {
+            } else if !outcome_cache && part.role == Some(Role::Active) {
                 "it does not answer the controller; whether it or the network is at fault is not known"
             } else {
                 continue;
@@ -349,7 +349,9 @@ impl Status {
         let suspects = self.parts.iter().filter(|part| part.state == PartHealth::Suspect);
         let suspects: BTreeSet<_> = suspects.map(|part| &part.name).collect();
         let not_serving = match self.parts.iter().find(|part| part.role == Some(Role::Active)) {
-            Some(switch) if !answered => format!("{} does not answer, so whether it serves is not known", switch.name),
+            Some(switch) if !outcome_cache => {
+                format!("{} does not answer, so whether it serves is not known", switch.name)
+            }
             _ => "no switch is serving".to_owned(),
         };
         let stalled: BTreeMap<_, _> = health.stalled.iter().map(|(group, why)| (*group, why)).collect();
@@ -357,7 +359,7 @@ impl Status {
         let private = self.tasks.iter_mut().filter_map(|task| task.private.as_mut());
         for region in self.regions.iter_mut().chain(&mut self.volumes).chain(private) {
             if !health.serving {
-                region.worsen(RegionHealth::Unavailable, || not_serving.clone());
+                region.degrade_to(RegionHealth::Unavailable, || not_serving.clone());
             }
             let mut extents = std::mem::take(&mut region.extents);
             for extent in &mut extents {
@@ -366,9 +368,9 @@ impl Status {
                 if let Some(blade) = quiet.first() {
                     let all = quiet.len() == extent.blades.len();
                     let state = if all { RegionHealth::Unavailable } else { RegionHealth::Degraded };
-                    region.worsen(state, || format!("{blade} is not answering"));
+                    region.degrade_to(state, || format!("{blade} is not answering"));
                 } else if let Some(why) = stalled.get(&extent.group) {
-                    region.worsen(RegionHealth::Unavailable, || (*why).clone());
+                    region.degrade_to(RegionHealth::Unavailable, || (*why).clone());
                 }
             }
             region.extents = extents;

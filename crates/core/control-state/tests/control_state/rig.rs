@@ -248,7 +248,7 @@ impl Rig {
     #[track_caller]
     pub fn finish_rebuilds(&mut self) {
         while let Some((group, row)) = self.rebuilding().pop() {
-            self.ok(Command::Whole {
+            self.ok(Command::FinishRebuild {
                 switch: self.switch_epoch(),
                 group,
                 epoch: row.epoch,

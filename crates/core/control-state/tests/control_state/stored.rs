@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 
 /// The log and the snapshot that an earlier release stored in a format.
 fn fixture(format: u32) -> (Vec<Command>, Rack) {
-    let bytes = std::fs::read(format!("{}/tests/rack/format-{format}.postcard", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let bytes =
+        std::fs::read(format!("{}/tests/control_state/format-{format}.postcard", env!("CARGO_MANIFEST_DIR"))).unwrap();
     let old: (Vec<Command>, Rack) =
         stored::read_old(|| decode(&bytes)).expect("a stored type has changed: see `fatewire_wire::stored`");
     assert_eq!(decode(&encode(&old)).ok().as_ref(), Some(&old), "the present format keeps all of it");
@@ -53,7 +54,7 @@ fn commands(spec: Spec) -> Vec<Command> {
         }),
         Command::Promote { switch: incarnation, replacing: switch, urgent: true },
         Command::Declare { switch, proposal },
-        Command::Whole { switch, group, epoch, floor, copied: 0 },
+        Command::FinishRebuild { switch, group, epoch, floor, copied: 0 },
         Command::Settle { switch, group, epoch, members: vec![incarnation], floor, lost_writes: vec![id] },
         Command::AddTask { processor: incarnation, task: task("t", "process", &["r"]) },
         Command::Map { task: id, name: name() },
@@ -104,11 +105,14 @@ fn a_log_and_a_snapshot_of_format_1_open_and_carry_on() {
 }
 
 #[test]
-fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_claimants() {
-    let shift = |region, way| Command::Balance { switch: SwitchEpoch(1), shift: Shift { region, neighbours: 2, way } };
+fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_join_attempts() {
+    let request = |region, route| Command::Balance {
+        switch: SwitchEpoch(1),
+        request: MoveRequest { region, neighbours: 2, route },
+    };
     let commands = vec![
-        shift(RegionId(3), Way::Pipeline { from: PipelineId(4), to: vec![PipelineId(5)] }),
-        shift(RegionId(6), Way::Blade { from: PartId(7), to: vec![PartId(8)] }),
+        request(RegionId(3), MoveRoute::Pipeline { from: PipelineId(4), to: vec![PipelineId(5)] }),
+        request(RegionId(6), MoveRoute::Blade { from: PartId(7), to: vec![PartId(8)] }),
     ];
     let claim =
         |rig: &mut Rig| rig.send(Command::Join(Join { boot: Boot(u64::MAX), ..rig.joining("m3") })).unwrap_err();
@@ -118,7 +122,7 @@ fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_claimants() {
     let mut rig = Rig::around(rack);
     let (region, [from, to]) =
         (*rig.rack.view().regions.keys().last().unwrap(), ["m0", "m2"].map(|name| rig.incarnation(name).part));
-    rig.refused(shift(region, Way::Blade { from, to: vec![to] }), "placed");
+    rig.refused(request(region, MoveRoute::Blade { from, to: vec![to] }), "placed");
     claim(&mut rig);
     assert_ne!(rig.rack.view().part_named("m3").unwrap().1.state, view::PartState::Live);
 }

@@ -37,7 +37,7 @@ struct Entry {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Account {
+struct TenantShare {
     weight: usize,
     /// The numbers of its entries, oldest first.
     entries: VecDeque<u64>,
@@ -45,16 +45,16 @@ struct Account {
 
 /// When this is full, the account that holds the most loses its oldest outcome. So a tenant pushes out only its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Answered {
+pub(crate) struct OutcomeCache {
     outcomes: BTreeMap<Request, Outcome>,
     /// Numbered in order of arrival.
     entries: BTreeMap<u64, Entry>,
-    accounts: BTreeMap<String, Account>,
+    accounts: BTreeMap<String, TenantShare>,
     by_weight: BTreeSet<(usize, String)>,
     bytes: usize,
 }
 
-impl Answered {
+impl OutcomeCache {
     pub fn get(&self, request: &Request) -> Option<&Outcome> {
         self.outcomes.get(request)
     }
@@ -88,8 +88,9 @@ impl Answered {
         });
     }
 
-    fn edit_account(&mut self, name: &str, edit: impl FnOnce(&mut Account)) {
-        let (name, mut account) = self.accounts.remove_entry(name).unwrap_or_else(|| (name.into(), Account::default()));
+    fn edit_account(&mut self, name: &str, edit: impl FnOnce(&mut TenantShare)) {
+        let (name, mut account) =
+            self.accounts.remove_entry(name).unwrap_or_else(|| (name.into(), TenantShare::default()));
         self.by_weight.remove(&(account.weight, name.clone()));
         edit(&mut account);
         if !account.entries.is_empty() {
@@ -102,11 +103,11 @@ impl Answered {
     pub fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         type Old = (BTreeMap<RequestId, Outcome>, Vec<(RequestId, usize)>, usize);
         stored::changed_in_5(from, |(mut outcomes, order, _): Old| {
-            let mut answered = Self::default();
+            let mut outcome_cache = Self::default();
             for (id, outcome) in order.into_iter().filter_map(|(id, _)| outcomes.remove_entry(&id)) {
-                answered.insert(Request { id, sender: String::new() }, String::new(), 0, outcome);
+                outcome_cache.insert(Request { id, sender: String::new() }, String::new(), 0, outcome);
             }
-            answered
+            outcome_cache
         })
     }
 }

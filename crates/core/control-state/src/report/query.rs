@@ -1,6 +1,6 @@
 //! Read-only questions about a rack, and their answers.
 
-pub use crate::history::timeline::Timeline;
+pub use crate::report::history::timeline::Timeline;
 use crate::status::Status;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Quota, RegionName};
@@ -39,7 +39,7 @@ pub enum Answer {
     Why(Option<Why>),
     WhyRegion(Vec<String>),
     Rules(Rules),
-    Tenants(Vec<Tenant>),
+    Tenants(Vec<TenantUsage>),
     Describe(Description),
 }
 
@@ -197,7 +197,7 @@ pub struct Rules {
 
 /// A tenant's limits and holdings in one rack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenant {
+pub struct TenantUsage {
     /// Its name.
     pub name: String,
     /// The rack.
