@@ -2,7 +2,7 @@
 
 use crate::session::Waiter;
 use crate::{Error, Task};
-use fatewire_port::control_page::{Doorbell, State};
+use fatewire_wire::control_page::State;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
@@ -42,7 +42,7 @@ impl Events {
     pub fn try_next(&mut self) -> Option<Event> {
         self.look().or_else(|| {
             self.waiter.wait(Some(Duration::ZERO));
-            self.task.session().answer();
+            self.task.session().drain_doorbell();
             self.look()
         })
     }
@@ -60,7 +60,7 @@ impl Events {
             self.waiter.wait(left);
             // A notice is in the control page, and need not wait for the ring to be read.
             if self.task.control_page().state() != State::Failed {
-                self.task.session().answer();
+                self.task.session().drain_doorbell();
             }
         }
     }

@@ -7,6 +7,7 @@
 mod error;
 mod events;
 mod options;
+pub mod pipelined;
 mod port;
 mod service;
 mod session;
@@ -21,14 +22,6 @@ pub use options::Options;
 pub use port::Port;
 pub use service::detach;
 pub use task::Task;
-
-/// Many requests in flight at once, through [`Port::pipelined`].
-pub mod pipelined {
-    pub use fatewire_net::now;
-    pub use fatewire_port::control_page::Gauge;
-    pub use fatewire_port::{Completion, Error, Op, Options, Port, split};
-    pub use fatewire_wire::Time;
-}
 
 /// Compiles the guide's examples.
 #[cfg(doctest)]

@@ -1,6 +1,6 @@
 //! Reads and writes of byte ranges.
 
-use crate::{Attachment, Error, PAGE_SIZE, Task};
+use crate::{Attachment, Error, PAGE_SIZE, Task, pipelined};
 use fatewire_port::{Op, split};
 use fatewire_wire::Time;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::ops::Range;
 /// What a call does within one page is atomic. Its pages take effect in any order, and after an error each of
 /// them has taken effect once or not at all. A failover shows only as delay.
 pub struct Port {
-    pipelined: fatewire_port::Port,
+    pipelined: pipelined::Port,
     // Dropped last, so that the next port with this index starts after this one's links have closed.
     seat: Seat,
 }
@@ -34,7 +34,7 @@ impl Drop for Port {
 }
 
 impl Port {
-    pub(crate) fn new(pipelined: fatewire_port::Port, seat: Seat) -> Self {
+    pub(crate) fn new(pipelined: pipelined::Port, seat: Seat) -> Self {
         Self { pipelined, seat }
     }
 
@@ -44,7 +44,7 @@ impl Port {
     }
 
     /// The same port, for many requests in flight at once. Let them complete before the next blocking call.
-    pub fn pipelined(&mut self) -> &mut fatewire_port::Port {
+    pub fn pipelined(&mut self) -> &mut pipelined::Port {
         &mut self.pipelined
     }
 

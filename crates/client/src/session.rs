@@ -4,8 +4,8 @@
 //! whatever has arrived to the inbox before it looks for what it wants.
 
 use crate::Error;
-use fatewire_port::Watermarks;
-use fatewire_port::control_page::{ControlPage, Doorbell, State};
+use fatewire_sys::control_page;
+use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::local::{
@@ -172,6 +172,17 @@ impl Session {
         lock(&self.inbox).advice.pop_front()
     }
 
+    /// Reads the packets that have arrived, without blocking. If the processor blade has died, this fails the task.
+    ///
+    /// The socket is also the task's doorbell: the processor blade sends a packet when it has changed the control page.
+    /// A waiter registers the socket edge-triggered for *both* reading and writing, so that every packet wakes every
+    /// waiter, even if another thread has already read that packet. After each wake-up the waiter calls this function,
+    /// and then reads the control page.
+    pub fn drain_doorbell(&self) {
+        // `read` can fail only while it maps the control page, and every caller has that page already.
+        let _ = self.read();
+    }
+
     /// Moves what has arrived to the inbox. Only the mapping of the control page can fail.
     fn read(&self) -> io::Result<()> {
         let inbox = &mut *lock(&self.inbox);
@@ -187,11 +198,11 @@ impl Session {
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.control_page(), file) {
                         (Ok(Answer::Welcome(welcome)), None, Some(file)) => {
-                            drop(self.control_page.set(ControlPage::open(file, &welcome.admission.maps)?));
+                            drop(self.control_page.set(control_page::open(file, &welcome.admission.maps)?));
                         }
                         // If the watermarks cannot be mapped, the caller finds none and gives the volume back.
                         (Ok(Answer::Attached(volume)), Some(control_page), Some(file)) => {
-                            if let Ok(watermarks) = Watermarks::open(file, volume.extents.len()) {
+                            if let Ok(watermarks) = control_page::open_watermarks(file, volume.extents.len()) {
                                 control_page.keep_watermarks(volume.mapping, watermarks);
                             }
                         }
@@ -214,20 +225,13 @@ impl Session {
     }
 }
 
-impl Doorbell for Session {
-    fn answer(&self) {
-        // Whoever rings the doorbell has its control page already.
-        let _ = self.read();
-    }
-}
-
 impl AsFd for Session {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
 }
 
-/// One thread's way to sleep until the session has had a packet. See [`Doorbell`].
+/// One thread's way to sleep until the session has had a packet. See [`Session::drain_doorbell`].
 pub(crate) struct Waiter(OwnedFd);
 
 impl Waiter {

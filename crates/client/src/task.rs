@@ -5,7 +5,7 @@ use crate::port::Seat;
 use crate::session::{Session, lock};
 use crate::{Error, Events, Options, Port, pipelined};
 use fatewire_config::Config;
-use fatewire_port::control_page::ControlPage;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::command::{Admission, Attachment, Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
@@ -182,47 +182,56 @@ impl Task {
     }
 
     /// The memory that the task shares with its processor blade: its lease, and the numbers for `status`.
+    #[doc(hidden)]
     pub fn control_page(&self) -> &ControlPage {
         &self.0.control_page
     }
 
     /// For a mount: says that its file system is now in place, or is about to be unmounted.
+    #[doc(hidden)]
     pub fn set_mounted(&self, mounted: bool) -> Result<(), Error> {
         self.session().call(Call::SetMounted(mounted)).map(drop)
     }
 
     /// For a mount: makes the `run` task that process `pid` has opened, if there is one, depend on this task.
+    #[doc(hidden)]
     pub fn add_mount_user(&self, pid: u32) -> Result<(), Error> {
         self.session().call(Call::UseMount(pid)).map(drop)
     }
 
     /// For a `run` task whose cap is automatic: asks for room for so many bytes. [`ControlPage::cap`] shows what it gets.
+    #[doc(hidden)]
     pub fn reserve_local(&self, bytes: u64) {
         self.session().say(&FromTask::ReserveLocal(bytes));
     }
 
     /// For a `run` task: confirms that its program is frozen for [`crate::Event::Held`] with this number.
+    #[doc(hidden)]
     pub fn frozen(&self, hold: u32) {
         self.session().say(&FromTask::Frozen(hold));
     }
 
     /// For a `run` task: confirms that its program has had the signal for [`crate::Event::Failed`].
+    #[doc(hidden)]
     pub fn signalled(&self) {
         self.session().say(&FromTask::Signalled);
     }
 
     /// For a `run` task without privilege: borrows the processor blade's `/dev/userfaultfd`.
+    #[doc(hidden)]
     pub fn userfaultfd_device(&self) -> Result<OwnedFd, Error> {
         self.session().borrow_device()?.ok_or_else(|| garbled(self.session()))
     }
 
     /// For a `run` task without privilege: asks the processor blade to enable a userfaultfd. It does not wait, since
     /// the caller has a lease to watch. Returns false if it must be asked again.
+    #[doc(hidden)]
     pub fn enable_userfaultfd(&self, userfaultfd: BorrowedFd<'_>, is_for_shared: bool) -> bool {
         self.session().send_userfaultfd(userfaultfd, is_for_shared)
     }
 
     /// For a `run` task without privilege: has the processor blade say which pages of a shared memory file have no pin.
+    #[doc(hidden)]
     pub fn find_unpinned(&self, file: BorrowedFd<'_>, pages: &[u64]) -> std::io::Result<Vec<bool>> {
         self.session().find_unpinned(file, pages)
     }

@@ -1,9 +1,9 @@
 //! A port's logic, with no I/O.
 
-use crate::control_page::{Cell, ControlPage, Pass, State};
+use fatewire_wire::control_page::{Cell, ControlPage, Pass, State};
 use crate::links::Links;
 use crate::op::{Completion, Error, Op};
-use crate::watermarks::Watermarks;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status, Watermark};
@@ -191,7 +191,8 @@ impl Core {
             .map(|(_, slot)| (slot.token, &slot.body[..]))
     }
 
-    pub(crate) fn is_scattered(&self) -> bool {
+    /// Whether recent requests were for more pipelines than the port may have links to.
+    pub fn is_scattered(&self) -> bool {
         self.links.is_scattered(&self.options)
     }
 

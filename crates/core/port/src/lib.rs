@@ -1,17 +1,13 @@
-//! A task's path to the switch.
+//! The logic of a port, which is one thread's queue of page requests to the switch.
 //!
-//! A [`Port`] belongs to one thread. It takes [`Op`]s without blocking, and later hands back one [`Completion`] for
-//! each. Failovers, lost links and holds show only as delay. [`Core`] is the same logic with no I/O.
+//! A [`Core`] takes [`Op`]s without blocking, and later returns one [`Completion`] for each. It resends requests after
+//! failovers, lost links and holds, so its caller sees those only as delay. This crate does no I/O:
+//! `fatewire_client::pipelined::Port` runs a `Core` on sockets, and the simulator runs one on simulated links.
 
-pub mod control_page;
 mod core;
 mod links;
 mod op;
-mod shell;
 pub mod split;
-mod watermarks;
 
 pub use self::core::{Core, Options};
 pub use op::{Completion, Error, Op};
-pub use shell::Port;
-pub use watermarks::Watermarks;

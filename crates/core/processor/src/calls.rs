@@ -5,7 +5,7 @@ use crate::host::{ClientId, Host, Local};
 use crate::machine::Errand;
 use crate::resize::Sizing;
 use crate::task::{Stage, Task};
-use fatewire_port::control_page::{Gauge, MAPPINGS_PER_TASK_MAX, State};
+use fatewire_wire::control_page::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::domain::Cause;

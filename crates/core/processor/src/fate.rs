@@ -5,7 +5,7 @@
 use crate::Processor;
 use crate::host::{Host, Signal};
 use crate::task::{Stage, Task};
-use fatewire_port::control_page::State;
+use fatewire_wire::control_page::State;
 use fatewire_wire::local::FromProcessor;
 use fatewire_wire::{TaskId, Time};
 use std::collections::BTreeSet;

@@ -1,7 +1,7 @@
 //! What a processor blade needs from the machine that its tasks run on.
 
-use fatewire_port::Watermarks;
-use fatewire_port::control_page::ControlPage;
+use fatewire_wire::watermarks::Watermarks;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::processor::{Answer, LogRange};

@@ -1,7 +1,7 @@
 //! The processor blade: it admits tasks, control pages them, and delivers their notices. Pages do not pass through it.
 //!
 //! [`Processor`] is the protocol, with no I/O inside. It reaches other parts through [`fatewire_wire::Io`], and its own
-//! tasks through a [`Host`]. [`run`] drives it on real sockets.
+//! tasks through a [`Host`]. The crate `fatewire-node` drives it on real sockets.
 
 mod askers;
 mod calls;
@@ -13,7 +13,6 @@ mod pending;
 mod questions;
 mod resize;
 mod services;
-mod shell;
 mod shutdown;
 mod stops;
 mod strays;
@@ -23,4 +22,3 @@ mod volumes;
 
 pub use host::{Chore, ClientId, Host, Local, Signal};
 pub use machine::Processor;
-pub use shell::{Error, run};

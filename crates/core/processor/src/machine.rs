@@ -12,7 +12,7 @@ use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
 use crate::volumes::Volumes;
-use fatewire_port::control_page::Switch;
+use fatewire_wire::control_page::Switch;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, TaskEnd};
 use fatewire_wire::controller::RequestId;

@@ -3,7 +3,7 @@
 use crate::Processor;
 use crate::host::{Chore, Host, Local};
 use crate::task::{Stage, Task};
-use fatewire_port::control_page::{Gauge, Switch};
+use fatewire_wire::control_page::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Identity, Io, LinkId, TaskId, Time, encode};

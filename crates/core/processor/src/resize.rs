@@ -7,7 +7,7 @@ use crate::calls::refusal_in;
 use crate::host::Host;
 use crate::machine::Errand;
 use crate::task::Stage;
-use fatewire_port::control_page::ControlPage;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::processor::Answer;

@@ -9,7 +9,7 @@ use crate::host::{Chore, Host};
 use crate::machine::Errand;
 use crate::questions::acts_for;
 use crate::task::Stage;
-use fatewire_port::control_page::Gauge;
+use fatewire_wire::control_page::Gauge;
 use fatewire_wire::command::{Command, NewTask};
 use fatewire_wire::service::{Ending, Progress, ServiceRow};
 use fatewire_wire::{Identity, ServiceId, TaskId, Time};

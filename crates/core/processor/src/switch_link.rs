@@ -2,7 +2,7 @@
 //!
 //! The switch takes a closed link for a death, so this end closes one only for a later switch epoch or a malformed frame.
 
-use fatewire_port::control_page::Switch;
+use fatewire_wire::control_page::Switch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::{Endpoint, Incarnation, Io, Lane, LinkId, Time};

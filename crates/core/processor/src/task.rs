@@ -2,7 +2,7 @@
 
 use crate::host::{ClientId, Signal};
 use crate::resize::Sizing;
-use fatewire_port::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
+use fatewire_wire::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::domain::{Edge, Touch};

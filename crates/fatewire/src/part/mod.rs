@@ -1,9 +1,6 @@
 //! `fatewire part`: one part, in this process.
 
-mod fabric;
 pub mod lock;
-mod log;
-mod roaming;
 
 use crate::cli::Global;
 use crate::faults::{agent, link_file};
@@ -11,7 +8,7 @@ use anyhow::{Context, bail};
 use fatewire_config::{Config, Part};
 use fatewire_net::emulation::Emulator;
 use fatewire_wire::machine::Exit;
-use fatewire_wire::view::PartKind;
+use fatewire_node::log;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -70,11 +67,5 @@ fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let folder = config.folder.clone();
     let emulator = Emulator::new(&part.name, move || agent::spawn(&folder));
     link_file::follow(&config.folder, emulator.clone()).context("cannot watch for injected faults")?;
-    match part.kind {
-        PartKind::Controller => Ok(fatewire_controller::run(config, &part.name, &emulator)?),
-        PartKind::Processor => Ok(fatewire_processor::run(config, &part.name, &emulator)?),
-        PartKind::Switch => fabric::switch(config, part, emulator),
-        PartKind::Memory => fabric::memory_blade(config, part, emulator),
-        PartKind::Storage => fabric::storage_blade(config, part, emulator),
-    }
+    fatewire_node::run(config, part, emulator)
 }

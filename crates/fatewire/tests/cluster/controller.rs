@@ -146,7 +146,7 @@ fn lose_the_leader(step: Step, for_good: bool) {
     }
     cluster.kill("r0-mem2");
     if step == Step::BetweenHoldAndNotice {
-        wait_until("the hold", || victim.control_page().state() != fatewire_port::control_page::State::Open);
+        wait_until("the hold", || victim.control_page().state() != fatewire_wire::control_page::State::Open);
         lose();
     }
     let cause = wait_for("the notice", || match notices.next(Some(PATIENCE))? {

@@ -6,7 +6,7 @@ use crate::witness::Witness;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Outcome};
 use fatewire_control_state::status::{PartHealth, RegionHealth, Role};
-use fatewire_port::control_page::{ControlPage, State};
+use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_wire::view::PartKind;
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};

@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 pub mod account;
+pub mod control_page;
 pub mod boost;
 pub mod folder;
 pub mod inherit;

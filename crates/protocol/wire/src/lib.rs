@@ -7,6 +7,7 @@ pub mod blade;
 pub mod cap;
 pub mod class;
 pub mod command;
+pub mod control_page;
 pub mod controller;
 pub mod derived;
 pub mod domain;
@@ -26,6 +27,7 @@ mod tests;
 pub mod time;
 pub mod usage;
 pub mod view;
+pub mod watermarks;
 
 pub use ids::*;
 pub use machine::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malformed, decode, encode};

@@ -1,7 +1,7 @@
 //! One processor between a scripted controller, a scripted switch and scripted clients.
 
-use fatewire_port::Watermarks;
-use fatewire_port::control_page::ControlPage;
+use fatewire_wire::watermarks::Watermarks;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_processor::{ClientId, Host, Local, Processor, Signal};
 use fatewire_wire::command::*;
 use fatewire_wire::controller::{FromController, RequestId, ToController};
@@ -49,7 +49,7 @@ impl Host for Machinery {
         let open = self
             .control_pages
             .values()
-            .filter(|control_page| control_page.state() == fatewire_port::control_page::State::Open)
+            .filter(|control_page| control_page.state() == fatewire_wire::control_page::State::Open)
             .count();
         self.sent.push((client, message, open));
     }

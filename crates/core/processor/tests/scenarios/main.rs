@@ -3,7 +3,7 @@
 mod bench;
 
 use bench::*;
-use fatewire_port::control_page::{MAPPINGS_PER_TASK_MAX, Pass, State};
+use fatewire_wire::control_page::{MAPPINGS_PER_TASK_MAX, Pass, State};
 use fatewire_processor::{ClientId, Signal};
 use fatewire_wire::command::TaskKind::{Library, Run};
 use fatewire_wire::command::{Admission, Attachment, Command, Refusal, Reply, TaskEnd};

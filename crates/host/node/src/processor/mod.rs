@@ -8,7 +8,8 @@ mod favours;
 mod keeper;
 mod logs;
 
-use crate::{ClientId, Local, Processor};
+use fatewire_processor::{ClientId, Local, Processor};
+use anyhow::Context;
 use clients::Clients;
 use fatewire_config::{Config, socket};
 use fatewire_net::emulation::{Emulated, Emulator};
@@ -41,26 +42,12 @@ const READING_PER_TURN: Duration = Duration::from_millis(1);
 /// How long new connections wait while the closing of earlier ones is behind.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
-/// Why a processor blade cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The cluster's folder cannot be used.
-    #[error(transparent)]
-    Config(#[from] fatewire_config::Error),
-    /// It cannot listen for its tasks or for other parts.
-    #[error("cannot listen at {0}: {1}")]
-    Listen(String, io::Error),
-    /// The kernel refused something that the event loop needs.
-    #[error("cannot serve: {0}")]
-    Io(#[from] io::Error),
-}
-
 /// Runs one incarnation of the processor blade `name` on the calling thread.
-pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit, Error> {
+pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Result<Exit> {
     let (part, authority) = (config.part(name)?, config.authority()?);
-    let links = Listener::bind(part.bind).map_err(|error| Error::Listen(part.bind.to_string(), error))?;
+    let links = Listener::bind(part.bind).with_context(|| format!("cannot listen at {}", part.bind))?;
     let path = config.folder.socket(name);
-    let listener = listen(&path).map_err(|error| Error::Listen(path.display().to_string(), error))?;
+    let listener = listen(&path).with_context(|| format!("cannot listen at {}", path.display()))?;
     let join = config.join(part, links.address());
 
     let mut driver = Driver::new(&authority.part(name))?;

@@ -4,7 +4,7 @@
 //!
 //! [`FromTask::Favour`]: fatewire_wire::local::FromTask::Favour
 
-use crate::ClientId;
+use fatewire_processor::ClientId;
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::pins::find_unpinned;
 use fatewire_sys::uffd::{MemoryKind, Uffd, open_device};

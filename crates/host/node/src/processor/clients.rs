@@ -1,13 +1,13 @@
 //! The connections of local processes, as a [`Host`].
 
 use super::favours::Favours;
-use crate::{ClientId, Host, Local, Signal};
+use fatewire_processor::{ClientId, Host, Local, Signal};
 use fatewire_net::{Authority, Driver, Interest};
-use fatewire_port::Watermarks;
-use fatewire_port::control_page::ControlPage;
+use fatewire_wire::watermarks::Watermarks;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
-use fatewire_sys::untrusted;
+use fatewire_sys::{control_page, untrusted};
 use fatewire_wire::command::{Attachment, Refusal};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
 use fatewire_wire::service::Account;
@@ -189,11 +189,11 @@ impl Host for Clients {
     }
 
     fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String> {
-        self.share(client, ControlPage::create(maps))
+        self.share(client, control_page::create(maps))
     }
 
     fn new_watermarks(&mut self, client: ClientId, extents: usize) -> Result<Watermarks, String> {
-        self.share(client, Watermarks::create(extents))
+        self.share(client, control_page::create_watermarks(extents))
     }
 
     fn ticket(&self, task: TaskId) -> Vec<u8> {

@@ -9,12 +9,8 @@
 //! comes with a file of its own.
 
 use crate::control_page::Words;
-use fatewire_sys::shared::SharedWords;
-use fatewire_wire::Generation;
-use fatewire_wire::page::Watermark;
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use crate::Generation;
+use crate::page::Watermark;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// A handle to the watermarks of one mapping.
@@ -25,49 +21,39 @@ pub struct Watermarks {
     first: usize,
 }
 
-/// The words for so many extents. Each has its watermark and then its generation.
-pub(crate) const fn words(extents: usize) -> usize {
-    2 * extents
-}
-
 impl Watermarks {
-    pub(crate) fn within(words: Words, first: usize) -> Self {
+    /// The size, in words, of the watermarks for `extents` extents. Each extent has a watermark and then a generation.
+    pub const fn words(extents: usize) -> usize {
+        2 * extents
+    }
+
+    /// Interprets `words`, from index `first` on, as watermarks.
+    pub fn new(words: Words, first: usize) -> Self {
         Self { words, first }
     }
 
     /// Watermarks for one process, as in the simulator.
     pub fn on_heap(extents: usize) -> Self {
-        Self::within(crate::control_page::on_heap(words(extents)), 0)
+        Self::new(crate::control_page::on_heap(Self::words(extents)), 0)
     }
 
-    /// New watermarks, and the descriptor to pass to their task.
-    pub fn create(extents: usize) -> io::Result<(Self, OwnedFd)> {
-        let (words, file) = SharedWords::create("fatewire-watermarks", words(extents))?;
-        Ok((Self::within(Arc::new(words), 0), file))
-    }
-
-    /// The watermarks that a processor blade has passed.
-    pub fn open(file: impl AsFd, extents: usize) -> io::Result<Self> {
-        Ok(Self::within(Arc::new(SharedWords::open(file, words(extents))?), 0))
-    }
-
-    /// An extent's watermark, and the generation for its writes: see [`fatewire_wire::retry_table::Gap`].
+    /// An extent's watermark, and the generation for its writes: see [`crate::retry_table::Gap`].
     #[inline]
     pub fn get(&self, extent: usize) -> (Watermark, Generation) {
-        let generation = self.word(words(extent) + 1).load(SeqCst).try_into().unwrap_or(u32::MAX);
-        (Watermark(self.word(words(extent)).load(SeqCst)), Generation(generation))
+        let generation = self.word(Self::words(extent) + 1).load(SeqCst).try_into().unwrap_or(u32::MAX);
+        (Watermark(self.word(Self::words(extent)).load(SeqCst)), Generation(generation))
     }
 
     /// See [`Watermark::and`]. Most answers of a batch have one watermark, and so write nothing.
     #[inline]
-    pub(crate) fn raise(&self, extent: usize, watermark: Watermark, before: Watermark) {
+    pub fn raise(&self, extent: usize, watermark: Watermark, before: Watermark) {
         let later = |old| Some(Watermark(old).and(watermark, before).0).filter(|new| *new != old);
-        let _ = self.word(words(extent)).fetch_update(SeqCst, SeqCst, later);
+        let _ = self.word(Self::words(extent)).fetch_update(SeqCst, SeqCst, later);
     }
 
     /// Has writes to the extent that begin from now on carry `generation`.
     pub fn date(&self, extent: usize, generation: Generation) {
-        self.word(words(extent) + 1).store(generation.0.into(), SeqCst);
+        self.word(Self::words(extent) + 1).store(generation.0.into(), SeqCst);
     }
 
     #[inline]

@@ -8,21 +8,19 @@
 //! So each answer from an old switch is either in the report to the new one, or is never handed over.
 //! The task can write anything here, so the processor keeps its own copy of all that it decides by.
 
-use crate::watermarks::{self, Watermarks};
-use fatewire_sys::shared::SharedWords;
-use fatewire_wire::cap::{Cap, Share};
-use fatewire_wire::command::Attachment;
-use fatewire_wire::domain::Edge;
-use fatewire_wire::usage::Paging;
-use fatewire_wire::{Generation, MapId, SwitchEpoch, Time};
+use crate::watermarks::Watermarks;
+use crate::cap::{Cap, Share};
+use crate::command::Attachment;
+use crate::domain::Edge;
+use crate::usage::Paging;
+use crate::{Generation, MapId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::{fmt, io};
+use std::fmt;
 
 /// The regions and volumes that one task may map at once.
 pub const MAPPINGS_PER_TASK_MAX: usize = 1024;
@@ -104,16 +102,8 @@ pub enum Gauge {
     Pid,
 }
 
-/// How a port hears that its control page has changed, or that its processor blade has died.
-///
-/// Register the descriptor edge-triggered for *both* reading and writing. Then every ring wakes every waiter, even when
-/// another has already read it. After each wake call [`Doorbell::answer`], and then look at the control page.
-pub trait Doorbell: AsFd + Send + Sync {
-    /// Takes the rings that have arrived, without blocking. If the processor has gone, this fails the control page.
-    fn answer(&self);
-}
-
-pub(crate) type Words = Arc<dyn AsRef<[AtomicU64]> + Send + Sync>;
+/// The memory behind a control page or watermarks: a shared mapping on a real host, and a vector in the simulator.
+pub type Words = Arc<dyn AsRef<[AtomicU64]> + Send + Sync>;
 
 pub(crate) fn on_heap(words: usize) -> Words {
     Arc::new((0..words).map(|_| AtomicU64::new(0)).collect::<Vec<_>>())
@@ -127,38 +117,30 @@ pub struct ControlPage {
     watermarks: Arc<Mutex<BTreeMap<MapId, Watermarks>>>,
 }
 
-/// The words of a control page that is followed by the watermarks of the volumes among `maps`.
-fn words_with(maps: &[Attachment]) -> usize {
-    WORDS + maps.iter().filter(|it| it.durable).map(|volume| watermarks::words(volume.extents.len())).sum::<usize>()
-}
-
 impl ControlPage {
-    fn of(words: Words, maps: &[Attachment]) -> Self {
+    /// The size, in words, of a control page together with the watermarks of the volumes in `maps`, which follow it.
+    pub fn words(maps: &[Attachment]) -> usize {
+        WORDS + maps.iter().filter(|it| it.durable).map(|volume| Watermarks::words(volume.extents.len())).sum::<usize>()
+    }
+
+    /// Interprets `words`, of the size given by [`ControlPage::words`], as the control page of a task that was admitted
+    /// with `maps`. Zeroed memory is an open control page.
+    pub fn new(words: Words, maps: &[Attachment]) -> Self {
         let (mut all, mut first) = (BTreeMap::new(), WORDS);
         for volume in maps.iter().filter(|it| it.durable) {
-            all.insert(volume.mapping, Watermarks::within(words.clone(), first));
-            first += watermarks::words(volume.extents.len());
+            all.insert(volume.mapping, Watermarks::new(words.clone(), first));
+            first += Watermarks::words(volume.extents.len());
         }
         Self { words, watermarks: Arc::new(Mutex::new(all)) }
     }
 
     /// An open control page for one process, as in the simulator.
     pub fn on_heap(maps: &[Attachment]) -> Self {
-        Self::of(on_heap(words_with(maps)), maps)
-    }
-
-    /// An open control page for a task that was admitted with `maps`, and the descriptor to pass to that task.
-    pub fn create(maps: &[Attachment]) -> io::Result<(Self, OwnedFd)> {
-        let (words, file) = SharedWords::create("fatewire-control_page", words_with(maps))?;
-        Ok((Self::of(Arc::new(words), maps), file))
-    }
-
-    /// The control page that a processor blade has passed along with an admission that has `maps`.
-    pub fn open(file: impl AsFd, maps: &[Attachment]) -> io::Result<Self> {
-        Ok(Self::of(Arc::new(SharedWords::open(file, words_with(maps))?), maps))
+        Self::new(on_heap(Self::words(maps)), maps)
     }
 
     /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `switch_epoch`.
+    #[inline]
     pub fn pass(&self, cell: Cell, generation: Generation, edge: Edge, switch_epoch: SwitchEpoch) -> Pass {
         if edge != Edge::NONE {
             let fresh = cell.mapping.0 << TAG_SHIFT | u64::from(generation.0) << GENERATION_SHIFT;
@@ -176,6 +158,7 @@ impl ControlPage {
     }
 
     /// Where the task stands.
+    #[inline]
     pub fn state(&self) -> State {
         match halves(self.word(STATE).load(SeqCst)) {
             (_, 0) => State::Open,
@@ -210,6 +193,7 @@ impl ControlPage {
     }
 
     /// The switch epoch whose answers may be handed over. Zero until there has been a switch.
+    #[inline]
     pub fn switch_epoch(&self) -> SwitchEpoch {
         SwitchEpoch(halves(self.word(SWITCH_EPOCH).load(SeqCst)).1)
     }
@@ -286,6 +270,7 @@ impl ControlPage {
     }
 
     /// What has been done through a mapping, in the latest generation that its ports have seen.
+    #[inline]
     pub fn touch(&self, cell: Cell) -> (Generation, Edge) {
         let word = self.word(CELLS + 2 * cell.index + 1).load(SeqCst);
         (Generation(halves(word >> GENERATION_SHIFT).1), Edge(word.to_le_bytes()[0] & Edge::TOUCHED.0))
@@ -337,6 +322,7 @@ impl ControlPage {
         self.write_text(WAITING, reason);
     }
 
+    #[inline]
     fn word(&self, index: usize) -> &AtomicU64 {
         &(*self.words).as_ref()[index]
     }
@@ -378,6 +364,7 @@ impl fmt::Debug for ControlPage {
 
 /// The high and low halves of a word.
 #[allow(clippy::cast_possible_truncation, reason = "that is the point")]
+#[inline]
 fn halves(word: u64) -> (u32, u32) {
     ((word >> 32) as u32, word as u32)
 }
@@ -387,44 +374,6 @@ mod tests {
     use super::*;
 
     const CELL: Cell = Cell { index: 3, mapping: MapId(77) };
-
-    fn switch(switch_epoch: u32) -> Switch {
-        Switch {
-            switch_epoch: SwitchEpoch(switch_epoch),
-            name: "r0 switch".into(),
-            address: "[::1]:7000".parse().unwrap(),
-        }
-    }
-
-    #[test]
-    fn both_ends_of_a_shared_control_page_see_the_same() {
-        let (processor, file) = ControlPage::create(&[]).unwrap();
-        let task = ControlPage::open(&file, &[]).unwrap();
-        processor.set_switch(&switch(2));
-        processor.assign(CELL);
-        assert_eq!((task.switch(), task.cell(MapId(77)), task.cell(MapId(78))), (Some(switch(2)), Some(CELL), None));
-        assert_eq!(task.pass(CELL, Generation(0), Edge::READ, SwitchEpoch(2)), Pass::Deliver);
-        assert_eq!(task.pass(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Pass::OtherSwitchEpoch);
-        assert_eq!(processor.touch(CELL), (Generation(0), Edge::TOUCHED));
-        assert!(rustix::fs::ftruncate(&file, 0).is_err(), "a task could fault its processor");
-    }
-
-    #[test]
-    fn each_volume_of_an_admission_has_watermarks_of_its_own_that_both_ends_see() {
-        use fatewire_wire::{GroupId, PipelineId, RegionId, page::Watermark, view::Extent};
-        let maps = [(1, true, 2), (2, false, 5), (3, true, 1)].map(|(id, durable, extents)| {
-            let extents = vec![Extent { first: 0, pages: 1, group: GroupId(1), pipeline: PipelineId(0) }; extents];
-            Attachment { mapping: MapId(id), region: RegionId(id), bytes: 4096, durable, extents }
-        });
-        let (processor, file) = ControlPage::create(&maps).unwrap();
-        let (task, places) = (ControlPage::open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);
-        for (seq, (id, extent)) in (1..).zip(places) {
-            task.watermarks(MapId(id)).unwrap().raise(extent, Watermark::at(seq), Watermark(0));
-        }
-        let seen = places.map(|(id, extent)| processor.watermarks(MapId(id)).unwrap().get(extent));
-        assert_eq!(seen, [1, 2, 3].map(|seq| (Watermark::at(seq), Generation(0))));
-        assert!(task.watermarks(MapId(2)).is_none());
-    }
 
     #[test]
     fn a_cell_keeps_only_its_own_mapping_in_the_latest_generation() {

@@ -1,7 +1,7 @@
 //! The slow work behind detached tasks, on threads of its own: starting processes, waiting for them, reading logs.
 
 use super::logs::Logs;
-use crate::{Chore, Local};
+use fatewire_processor::{Chore, Local};
 use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
 use fatewire_net::{Authority, Mailbox};
 use fatewire_sys::account;

@@ -1,14 +1,21 @@
-//! A port on real sockets.
+//! Many requests in flight at once, through [`Port::pipelined`](crate::Port::pipelined).
 
-use crate::control_page::{ControlPage, Doorbell};
-use crate::{Completion, Core, Error, Op, Options};
-use fatewire_net::{Driver, Interest, Mailbox, Ticket, now};
+use crate::session::Session;
+use fatewire_net::{Driver, Interest, Mailbox, Ticket};
+use fatewire_port::Core;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::command::Attachment;
-use fatewire_wire::{MapId, Time};
+use fatewire_wire::MapId;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
+
+pub use fatewire_net::now;
+pub use fatewire_port::{Completion, Error, Op, Options, split};
+pub use fatewire_wire::Time;
+#[doc(hidden)]
+pub use fatewire_wire::control_page::Gauge;
 
 /// The token of the control page's doorbell, above any of the owner's.
 const DOORBELL: u64 = 1 << 62;
@@ -24,7 +31,7 @@ const POLLED_REQUESTS_MAX: usize = 64;
 pub struct Port {
     core: Core,
     driver: Driver,
-    doorbell: Arc<dyn Doorbell>,
+    session: Arc<Session>,
     ready: Vec<fatewire_net::Ready>,
     next_tick: Time,
     spin: Duration,
@@ -33,17 +40,17 @@ pub struct Port {
 impl Port {
     /// Port `index` of the task that holds `ticket`. No two ports of a task may have one index at the same time.
     /// It dials when it gets its first request.
-    pub fn new(
+    pub(crate) fn new(
         control_page: ControlPage,
-        doorbell: Arc<dyn Doorbell>,
+        session: Arc<Session>,
         ticket: &[u8],
         index: u16,
         options: Options,
     ) -> io::Result<Self> {
         let driver = Driver::new(&Ticket::from_bytes(ticket).map_err(io::Error::other)?.port(index))?;
-        driver.watch(doorbell.as_fd(), DOORBELL, Interest::Changes)?;
+        driver.watch(session.as_fd(), DOORBELL, Interest::Changes)?;
         let (spin, core) = (options.spin, Core::new(now(), control_page, options));
-        Ok(Self { core, driver, doorbell, ready: Vec::new(), next_tick: Time::NEVER, spin })
+        Ok(Self { core, driver, session, ready: Vec::new(), next_tick: Time::NEVER, spin })
     }
 
     /// See [`Core::attach`].
@@ -117,7 +124,7 @@ impl Port {
         });
         self.ready = driver.take_ready();
         if self.ready.extract_if(.., |ready| ready.token == DOORBELL).count() > 0 {
-            self.doorbell.answer();
+            self.session.drain_doorbell();
         }
         self.next_tick = core.tick(now(), driver, &mut done);
         driver.send_queued();

@@ -1,0 +1,81 @@
+//! Puts control pages and watermarks into memory that a processor blade shares with a task.
+//!
+//! Their layouts are protocols, and are defined in [`fatewire_wire::control_page`] and [`fatewire_wire::watermarks`].
+
+use crate::shared::SharedWords;
+use fatewire_wire::command::Attachment;
+use fatewire_wire::control_page::ControlPage;
+use fatewire_wire::watermarks::Watermarks;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+
+/// Creates the control page of a task that was admitted with `maps`, and returns the descriptor to send to that task.
+pub fn create(maps: &[Attachment]) -> io::Result<(ControlPage, OwnedFd)> {
+    let (words, file) = SharedWords::create("fatewire-control-page", ControlPage::words(maps))?;
+    Ok((ControlPage::new(Arc::new(words), maps), file))
+}
+
+/// Maps the control page that a processor blade sent with an admission that has `maps`.
+pub fn open(file: impl AsFd, maps: &[Attachment]) -> io::Result<ControlPage> {
+    Ok(ControlPage::new(Arc::new(SharedWords::open(file, ControlPage::words(maps))?), maps))
+}
+
+/// Creates the watermarks of a volume that a task maps after its admission, and returns the descriptor to send to it.
+pub fn create_watermarks(extents: usize) -> io::Result<(Watermarks, OwnedFd)> {
+    let (words, file) = SharedWords::create("fatewire-watermarks", Watermarks::words(extents))?;
+    Ok((Watermarks::new(Arc::new(words), 0), file))
+}
+
+/// Maps the watermarks that a processor blade sent.
+pub fn open_watermarks(file: impl AsFd, extents: usize) -> io::Result<Watermarks> {
+    Ok(Watermarks::new(Arc::new(SharedWords::open(file, Watermarks::words(extents))?), 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::control_page::{Cell, Pass, Switch};
+    use fatewire_wire::domain::Edge;
+    use fatewire_wire::{Generation, MapId, SwitchEpoch};
+
+    const CELL: Cell = Cell { index: 3, mapping: MapId(77) };
+
+    fn switch(switch_epoch: u32) -> Switch {
+        Switch {
+            switch_epoch: SwitchEpoch(switch_epoch),
+            name: "r0 switch".into(),
+            address: "[::1]:7000".parse().unwrap(),
+        }
+    }
+
+    #[test]
+    fn both_ends_of_a_shared_control_page_see_the_same() {
+        let (processor, file) = create(&[]).unwrap();
+        let task = open(&file, &[]).unwrap();
+        processor.set_switch(&switch(2));
+        processor.assign(CELL);
+        assert_eq!((task.switch(), task.cell(MapId(77)), task.cell(MapId(78))), (Some(switch(2)), Some(CELL), None));
+        assert_eq!(task.pass(CELL, Generation(0), Edge::READ, SwitchEpoch(2)), Pass::Deliver);
+        assert_eq!(task.pass(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Pass::OtherSwitchEpoch);
+        assert_eq!(processor.touch(CELL), (Generation(0), Edge::TOUCHED));
+        assert!(rustix::fs::ftruncate(&file, 0).is_err(), "a task could fault its processor");
+    }
+
+    #[test]
+    fn each_volume_of_an_admission_has_watermarks_of_its_own_that_both_ends_see() {
+        use fatewire_wire::{GroupId, PipelineId, RegionId, page::Watermark, view::Extent};
+        let maps = [(1, true, 2), (2, false, 5), (3, true, 1)].map(|(id, durable, extents)| {
+            let extents = vec![Extent { first: 0, pages: 1, group: GroupId(1), pipeline: PipelineId(0) }; extents];
+            Attachment { mapping: MapId(id), region: RegionId(id), bytes: 4096, durable, extents }
+        });
+        let (processor, file) = create(&maps).unwrap();
+        let (task, places) = (open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);
+        for (seq, (id, extent)) in (1..).zip(places) {
+            task.watermarks(MapId(id)).unwrap().raise(extent, Watermark::at(seq), Watermark(0));
+        }
+        let seen = places.map(|(id, extent)| processor.watermarks(MapId(id)).unwrap().get(extent));
+        assert_eq!(seen, [1, 2, 3].map(|seq| (Watermark::at(seq), Generation(0))));
+        assert!(task.watermarks(MapId(2)).is_none());
+    }
+}
