@@ -26,4 +26,4 @@ pub use task::Task;
 /// Compiles the guide's examples.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]
-struct Guide;
+struct Manual;

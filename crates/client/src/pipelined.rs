@@ -3,9 +3,9 @@
 use crate::session::Session;
 use fatewire_net::{Driver, Interest, Mailbox, Ticket};
 use fatewire_port::Core;
-use fatewire_wire::control_page::ControlPage;
-use fatewire_wire::command::Attachment;
 use fatewire_wire::MapId;
+use fatewire_wire::command::Attachment;
+use fatewire_wire::control_page::ControlPage;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;

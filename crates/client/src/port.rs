@@ -12,35 +12,35 @@ use std::ops::Range;
 pub struct Port {
     pipelined: pipelined::Port,
     // Dropped last, so that the next port with this index starts after this one's links have closed.
-    seat: Seat,
+    port_index: PortIndex,
 }
 
 /// A port's index among its task's.
-pub(crate) struct Seat {
+pub(crate) struct PortIndex {
     pub task: Task,
     pub index: u16,
 }
 
-impl Drop for Seat {
+impl Drop for PortIndex {
     fn drop(&mut self) {
-        self.task.free_seat(self.index);
+        self.task.free_port_index(self.index);
     }
 }
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.seat.task.make_way();
+        self.port_index.task.make_way();
     }
 }
 
 impl Port {
-    pub(crate) fn new(pipelined: pipelined::Port, seat: Seat) -> Self {
-        Self { pipelined, seat }
+    pub(crate) fn new(pipelined: pipelined::Port, port_index: PortIndex) -> Self {
+        Self { pipelined, port_index }
     }
 
     /// Its task.
     pub fn task(&self) -> &Task {
-        &self.seat.task
+        &self.port_index.task
     }
 
     /// The same port, for many requests in flight at once. Let them complete before the next blocking call.
@@ -105,7 +105,7 @@ impl Port {
         if port.outstanding() > 0 {
             return Err(Error::Invalid("the port has pipelined requests in flight; let them complete first".into()));
         }
-        self.seat.task.session().verdict().map_or(Ok(()), Err)?;
+        self.port_index.task.session().verdict().map_or(Ok(()), Err)?;
         port.attach(attachment)?;
         let (mut ops, mut failure) = ((0..).zip(ops), None);
         loop {

@@ -5,9 +5,9 @@
 
 use crate::Error;
 use fatewire_sys::control_page;
-use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_wire::command::Refusal;
+use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_wire::local::{
     Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, PrivilegedStep, STEP_BYTES_MAX, Unpinned,
 };
@@ -29,8 +29,8 @@ pub(crate) struct Session {
     /// How long a call waits. The processor refuses sooner, unless it is itself paused.
     patience: Duration,
     control_page: OnceLock<ControlPage>,
-    /// The channel of [`FromTask::Favour`].
-    favours: OnceLock<PacketSocket>,
+    /// The channel of [`FromTask::PrivilegedChannel`].
+    privileged_channel: OnceLock<PacketSocket>,
     /// Held by the thread that waits for an answer on that channel.
     checking_pins: Mutex<()>,
     inbox: Mutex<Inbox>,
@@ -41,7 +41,7 @@ pub(crate) struct Session {
 struct Inbox {
     buffer: Vec<u8>,
     answer: Option<Result<Answer, Refusal>>,
-    favour: Option<Result<Option<OwnedFd>, String>>,
+    channel_answer: Option<Result<Option<OwnedFd>, String>>,
     advice: VecDeque<String>,
     ended: bool,
 }
@@ -51,17 +51,17 @@ impl Session {
         let inbox = Inbox {
             buffer: vec![0; PACKET_BYTES_MAX],
             answer: None,
-            favour: None,
+            channel_answer: None,
             advice: VecDeque::new(),
             ended: false,
         };
-        let (control_page, favours, calling, checking_pins) = Default::default();
+        let (control_page, privileged_channel, calling, checking_pins) = Default::default();
         Self {
             socket,
             processor: processor.into(),
             patience,
             control_page,
-            favours,
+            privileged_channel,
             inbox: Mutex::new(inbox),
             calling,
             checking_pins,
@@ -101,14 +101,14 @@ impl Session {
         Ok(answer)
     }
 
-    /// Opens the channel of [`FromTask::Favour`], and returns the device that comes first on it.
+    /// Opens the channel of [`FromTask::PrivilegedChannel`], and returns the device that comes first on it.
     pub fn borrow_device(&self) -> Result<Option<OwnedFd>, Error> {
         let waiter = Waiter::new(self)?;
         self.read()?;
-        self.socket.send(&encode(&FromTask::Favour), None)?;
-        let done = self.await_mail(&waiter, Instant::now() + self.patience, |inbox| inbox.favour.take())?;
+        self.socket.send(&encode(&FromTask::PrivilegedChannel), None)?;
+        let done = self.await_mail(&waiter, Instant::now() + self.patience, |inbox| inbox.channel_answer.take())?;
         let Some(channel) = done.map_err(Refusal::Invalid)? else { return Ok(None) };
-        match self.favours.get_or_init(|| channel.into()).receive(&mut [0]) {
+        match self.privileged_channel.get_or_init(|| channel.into()).receive(&mut [0]) {
             Received::Packet(_, device) => Ok(device),
             Received::Nothing | Received::End => Ok(None),
         }
@@ -117,12 +117,12 @@ impl Session {
     /// Sends a userfaultfd to be enabled, and says whether it went. [`Session::borrow_device`] must come first.
     pub fn send_userfaultfd(&self, userfaultfd: BorrowedFd<'_>, is_for_shared: bool) -> bool {
         let step = encode(&PrivilegedStep::Enable { is_for_shared });
-        self.favours.get().is_some_and(|channel| channel.send(&step, Some(userfaultfd)).is_ok())
+        self.privileged_channel.get().is_some_and(|channel| channel.send(&step, Some(userfaultfd)).is_ok())
     }
 
     /// Has the processor blade check pages for pins, and waits for as long as the blade lives.
     pub fn find_unpinned(&self, file: BorrowedFd<'_>, pages: &[u64]) -> io::Result<Vec<bool>> {
-        let channel = self.favours.get().ok_or(io::ErrorKind::NotConnected)?;
+        let channel = self.privileged_channel.get().ok_or(io::ErrorKind::NotConnected)?;
         let _turn = lock(&self.checking_pins);
         channel.send(&encode(&PrivilegedStep::FindUnpinned(pages.to_vec())), Some(file))?;
         let mut packet = [0; STEP_BYTES_MAX];
@@ -194,7 +194,7 @@ impl Session {
             };
             match message {
                 Some(FromProcessor::Ring | FromProcessor::Stopping(_) | FromProcessor::Stopped(_)) => {}
-                Some(FromProcessor::Favour(done)) => inbox.favour = Some(done.map(|()| file)),
+                Some(FromProcessor::PrivilegedChannel(done)) => inbox.channel_answer = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.control_page(), file) {
                         (Ok(Answer::Welcome(welcome)), None, Some(file)) => {

@@ -1,12 +1,12 @@
 //! A task: what dies as one.
 
 use crate::options::first_to_accept;
-use crate::port::Seat;
+use crate::port::PortIndex;
 use crate::session::{Session, lock};
 use crate::{Error, Events, Options, Port, pipelined};
 use fatewire_config::Config;
-use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::command::{Admission, Attachment, Refusal, TaskKind};
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
@@ -29,7 +29,7 @@ struct Shared {
     welcome: Welcome,
     kind: TaskKind,
     /// The indexes of its ports.
-    seats: Mutex<BTreeSet<u16>>,
+    port_indexes: Mutex<BTreeSet<u16>>,
 }
 
 impl Shared {
@@ -59,8 +59,8 @@ impl Task {
         let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
             return Err(garbled(&session));
         };
-        let (session, welcome, seats) = (Arc::new(session), *welcome, Mutex::default());
-        Ok(Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, seats })))
+        let (session, welcome, port_indexes) = (Arc::new(session), *welcome, Mutex::default());
+        Ok(Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, port_indexes })))
     }
 
     /// Its name.
@@ -139,13 +139,13 @@ impl Task {
 
     /// A new port with options of the caller's own.
     pub fn port_with(&self, options: pipelined::Options) -> Result<Port, Error> {
-        let index = (0..PORTS_PER_TASK_MAX).find(|index| lock(&self.0.seats).insert(*index));
+        let index = (0..PORTS_PER_TASK_MAX).find(|index| lock(&self.0.port_indexes).insert(*index));
         let full = || Refusal::Full(format!("a task has at most {PORTS_PER_TASK_MAX} ports; drop one first"));
-        let seat = Seat { task: self.clone(), index: index.ok_or_else(full)? };
+        let port_index = PortIndex { task: self.clone(), index: index.ok_or_else(full)? };
         let Shared { session, control_page, welcome, .. } = &*self.0;
         Ok(Port::new(
-            pipelined::Port::new(control_page.clone(), session.clone(), &welcome.ticket, seat.index, options)?,
-            seat,
+            pipelined::Port::new(control_page.clone(), session.clone(), &welcome.ticket, port_index.index, options)?,
+            port_index,
         ))
     }
 
@@ -240,8 +240,8 @@ impl Task {
         &self.0.session
     }
 
-    pub(crate) fn free_seat(&self, index: u16) {
-        lock(&self.0.seats).remove(&index);
+    pub(crate) fn free_port_index(&self, index: u16) {
+        lock(&self.0.port_indexes).remove(&index);
     }
 
     fn attach(&self, call: Call) -> Result<Attachment, Error> {

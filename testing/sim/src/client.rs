@@ -6,14 +6,14 @@ use crate::world::{Clock, ProcessId, Shared, WorldHandle};
 use crate::{MILLISECOND, RACK, log_uniform};
 use fatewire_check::record::{self, Action, Mapping, NEVER, Nanos, Outcome, RegionIndex, Span, TaskIndex};
 use fatewire_check::{Promise, stamp};
-use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_port::{Completion, Core, Error, Op, Options};
-use fatewire_wire::watermarks::Watermarks;
-use fatewire_processor::{ClientId, Host, Local, Signal};
+use fatewire_processor::{ClientId, Host, HostEvent, Signal};
 use fatewire_wire::command::{Attachment, NewTask, Refusal, TaskKind};
+use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::machine::Exit;
 use fatewire_wire::view::Extent;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{Event, GroupId, Identity, Io, Machine, MapId, PAGE_SIZE, PROTOCOL_VERSION, PortId, TaskId, Time};
 use rand::prelude::*;
 use std::collections::{BTreeMap, VecDeque};
@@ -220,7 +220,7 @@ impl Client {
     }
 
     fn tell(&self, message: FromTask) {
-        self.world_handle.post(self.setup.processor, Local::Message(self.setup.id, message));
+        self.world_handle.post(self.setup.processor, HostEvent::Message(self.setup.id, message));
     }
 
     fn call(&mut self, asked: Asked, call: Call) {
@@ -237,7 +237,7 @@ impl Client {
 
     fn leave(&mut self) {
         self.over = true;
-        self.world_handle.post(self.setup.processor, Local::Gone(self.setup.id));
+        self.world_handle.post(self.setup.processor, HostEvent::Gone(self.setup.id));
     }
 
     fn answered(&mut self, now: Time, answer: Result<Answer, Refusal>, control_page: Option<ControlPage>) {

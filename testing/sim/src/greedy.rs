@@ -5,7 +5,7 @@ use crate::Rig;
 use crate::client::{Order, client_of};
 use crate::parts::PartIndex;
 use crate::world::{Launch, ProcessId, Shared, WorldHandle, share};
-use fatewire_processor::Local;
+use fatewire_processor::HostEvent;
 use fatewire_wire::command::{NewTask, Refusal, TaskKind};
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::processor::Question;
@@ -58,8 +58,8 @@ impl Greedy {
             let task =
                 NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps, ..NewTask::default() };
             let open = Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task };
-            process.world_handle.post(process.processor.0, Local::Message(client, FromTask::Call(open)));
-            process.world_handle.post(process.processor.0, Local::Gone(client));
+            process.world_handle.post(process.processor.0, HostEvent::Message(client, FromTask::Call(open)));
+            process.world_handle.post(process.processor.0, HostEvent::Gone(client));
         }
     }
 

@@ -11,7 +11,7 @@ use fatewire_check::Promise;
 use fatewire_check::oracle::{Class, DependsOn};
 use fatewire_check::record::{Mapping, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
 use fatewire_control_state::{Rack, Settings};
-use fatewire_processor::{ClientId, Local};
+use fatewire_processor::{ClientId, HostEvent};
 use fatewire_wire::command::{
     Command, DEFAULT_TENANT, Destination, NewRegion, NewTask, Outcome, Refusal, RegionName, TaskKind,
 };
@@ -446,7 +446,7 @@ impl Rig {
             let TaskProcess { process, client } = &self.tasks[task];
             let Setup { id, processor, .. } = client.borrow().setup;
             self.world.kill(*process);
-            self.world.world_handle().post(processor, Local::Gone(id));
+            self.world.world_handle().post(processor, HostEvent::Gone(id));
             let crashed = &mut self.history.borrow_mut().record.tasks[task].crashed;
             *crashed = self.now().min(*crashed);
         }

@@ -2,9 +2,9 @@
 
 use crate::placement::Placement;
 use crate::{Catalog, Pages, Session, Tag};
+use fatewire_client::pipelined::{Error, Op, Port};
 use fatewire_net::{Interest, now};
 use fatewire_wire::control_page::{ControlPage, State};
-use fatewire_client::pipelined::{Error, Op, Port};
 use fatewire_wire::{MapId, Time};
 use socket2::Socket;
 use std::io::{self, ErrorKind, Read};

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 
 use fatewire_client::pipelined::now;
 use fatewire_client::{Cause, Event, Events, Task};
-use fatewire_wire::control_page::{Gauge, State};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::cap::Cap;
+use fatewire_wire::control_page::{Gauge, State};
 use fatewire_wire::usage::{LocalMemory, Paging};
 
 use self::sizing::Sizing;

@@ -1,13 +1,13 @@
 //! A port's logic, with no I/O.
 
-use fatewire_wire::control_page::{Cell, ControlPage, Pass, State};
 use crate::links::Links;
 use crate::op::{Completion, Error, Op};
-use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::command::Attachment;
+use fatewire_wire::control_page::{Cell, ControlPage, Delivery, State};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status, Watermark};
 use fatewire_wire::view::Extent;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -437,7 +437,9 @@ impl Core {
         {
             watermarks.raise(*extent, watermark, *before);
         }
-        if self.control_page.pass(slot.cell, Generation(reply.generation.get()), edge, switch_epoch) == Pass::Deliver {
+        if self.control_page.check_delivery(slot.cell, Generation(reply.generation.get()), edge, switch_epoch)
+            == Delivery::Deliver
+        {
             return Ok(Some(self.complete(now, index, result)));
         }
         // The answer is dropped. The tick asks again if the control page reopens, and a write is not applied twice.

@@ -4,8 +4,8 @@
 //! the switch a descriptor. So a port starts with one link, and a pipeline earns its own by taking a good share of the
 //! port's requests. Traffic that is spread thin stays on one link, where it travels in batches.
 
-use fatewire_wire::control_page::Switch;
 use crate::core::Options;
+use fatewire_wire::control_page::Switch;
 use fatewire_wire::{Endpoint, Io, Lane, LinkId, PipelineId, Time};
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -1,12 +1,12 @@
 //! The port's state machine against a scripted switch.
 
-use fatewire_wire::control_page::{Cell, ControlPage, State, Switch};
 use fatewire_port::{Core, Error, Op, Options, split};
-use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::command::Attachment;
+use fatewire_wire::control_page::{Cell, ControlPage, State, Switch};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{Greeting, Reply, Request, SLOTS_PER_PORT, Status, Watermark};
 use fatewire_wire::view::Extent;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::*;
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use std::time::Duration;

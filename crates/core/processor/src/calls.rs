@@ -1,13 +1,13 @@
 //! What tasks ask for: admission, mappings, and their own end.
 
 use crate::Processor;
-use crate::host::{ClientId, Host, Local};
-use crate::machine::Errand;
+use crate::host::{ClientId, Host, HostEvent};
+use crate::machine::Proposal;
 use crate::resize::Sizing;
 use crate::task::{Stage, Task};
-use fatewire_wire::control_page::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
+use fatewire_wire::control_page::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
 use fatewire_wire::service::Account;
@@ -29,15 +29,15 @@ pub(crate) struct Admitting {
 }
 
 impl<H: Host> Processor<H> {
-    pub(crate) fn on_local(&mut self, now: Time, local: Local) {
+    pub(crate) fn on_local(&mut self, now: Time, local: HostEvent) {
         let (client, message) = match local {
-            Local::Message(client, message) => (client, message),
-            Local::Gone(client) => return self.on_gone(now, client),
-            Local::Shutdown => return self.shut_down(now, None, None),
-            Local::OperatorShutdown(client, timeout) => return self.shut_down(now, Some(client), timeout),
-            Local::Exited { service, attempt, status } => return self.services.on_exit(service, attempt, status),
-            Local::Reply(link, answer) => return self.replies.push((link, answer)),
-            Local::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
+            HostEvent::Message(client, message) => (client, message),
+            HostEvent::Gone(client) => return self.on_gone(now, client),
+            HostEvent::Shutdown => return self.shut_down(now, None, None),
+            HostEvent::OperatorShutdown(client, timeout) => return self.shut_down(now, Some(client), timeout),
+            HostEvent::Exited { service, attempt, status } => return self.services.on_exit(service, attempt, status),
+            HostEvent::Reply(link, answer) => return self.replies.push((link, answer)),
+            HostEvent::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
         };
         match (message, self.clients.get(&client).copied()) {
             // A second call before the answer is ignored, which bounds what one client can have in flight.
@@ -66,7 +66,7 @@ impl<H: Host> Processor<H> {
         self.on_signalled(now, id);
         self.crash(now, id, Cause::Crashed("its connection ended without a close".into()));
         if self.tasks[&id].forgotten {
-            self.answer_stoppers(id, None);
+            self.answer_stop_waiters(id, None);
         }
         self.drop_if_done(id);
     }
@@ -74,7 +74,7 @@ impl<H: Host> Processor<H> {
     fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
         let id = match (id, &call) {
             (None, Call::Open { credential, task, .. }) => {
-                let processor = self.greet(client, &task.tenant, credential)?;
+                let processor = self.check_first_call(client, &task.tenant, credential)?;
                 return self.open(now, client, processor, task);
             }
             (None, _) => return Err(Refusal::Invalid("open a task first".into())),
@@ -95,19 +95,21 @@ impl<H: Host> Processor<H> {
                 return Err(Refusal::Invalid("a connection carries one task".into()));
             }
             Call::Map(_) if !self.tasks[&id].has_free_cell() => return Err(too_many_mappings()),
-            Call::Map(name) => self.propose(now, Command::Map { task: id, name }, Errand::Attach(id)),
+            Call::Map(name) => self.propose(now, Command::Map { task: id, name }, Proposal::Attach(id)),
             Call::Grow { .. } if !self.tasks[&id].has_private && !self.tasks[&id].has_free_cell() => {
                 return Err(too_many_mappings());
             }
             Call::Grow { pages, lanes } => {
-                self.propose(now, Command::Grow { task: id, pages, lanes }, Errand::Attach(id))
+                self.propose(now, Command::Grow { task: id, pages, lanes }, Proposal::Attach(id))
             }
-            Call::Shrink(pages) => self.propose(now, Command::Shrink { task: id, pages }, Errand::Attach(id)),
-            Call::Unmap(mapping) => self.propose(now, Command::Unmap { task: id, mapping }, Errand::Unmap(id, mapping)),
+            Call::Shrink(pages) => self.propose(now, Command::Shrink { task: id, pages }, Proposal::Attach(id)),
+            Call::Unmap(mapping) => {
+                self.propose(now, Command::Unmap { task: id, mapping }, Proposal::Unmap(id, mapping))
+            }
             Call::SetMounted(mounted) => {
-                self.propose(now, Command::SetMounted { task: id, mounted }, Errand::Call(client))
+                self.propose(now, Command::SetMounted { task: id, mounted }, Proposal::Call(client))
             }
-            Call::UseMount(pid) => self.propose(now, Command::UseMount { task: id, pid }, Errand::Call(client)),
+            Call::UseMount(pid) => self.propose(now, Command::UseMount { task: id, pid }, Proposal::Call(client)),
             Call::Close(status) => {
                 self.closers.insert(client);
                 self.close(now, id, status);
@@ -117,7 +119,7 @@ impl<H: Host> Processor<H> {
     }
 
     /// Checks a client's first call, and returns this incarnation. `Busy` and `Fenced` say that another processor may do better.
-    fn greet(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<Incarnation, Refusal> {
+    fn check_first_call(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<Incarnation, Refusal> {
         let name = &self.name;
         self.host.authenticate(client, tenant, credential).map_err(Refusal::Invalid)?;
         let Some((processor, row)) = self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?))) else {
@@ -132,12 +134,12 @@ impl<H: Host> Processor<H> {
         if row.drained {
             return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
         }
-        let is_tenants = |errand: &&Errand| match errand {
-            Errand::Admit(admitting) => admitting.task.tenant == tenant,
-            Errand::Detach(_, owner) => owner == tenant,
+        let is_tenants = |proposal: &&Proposal| match proposal {
+            Proposal::Admit(admitting) => admitting.task.tenant == tenant,
+            Proposal::Detach(_, owner) => owner == tenant,
             _ => false,
         };
-        if self.errands.values().filter(is_tenants).count() >= ADMISSIONS_PER_TENANT_MAX {
+        if self.proposals.values().filter(is_tenants).count() >= ADMISSIONS_PER_TENANT_MAX {
             return Err(Refusal::Busy(format!(
                 "{name} is already starting {ADMISSIONS_PER_TENANT_MAX} tasks of tenant {tenant}; try again"
             )));
@@ -148,10 +150,10 @@ impl<H: Host> Processor<H> {
     fn on_detach(&mut self, now: Time, client: ClientId, caller: Account, call: Call) {
         let Call::Detach { credential, service, .. } = call else { return };
         if self.callers.insert(client) {
-            match self.greet(client, &service.tenant, &credential) {
+            match self.check_first_call(client, &service.tenant, &credential) {
                 Ok(processor) => {
-                    let errand = Errand::Detach(client, service.tenant.clone());
-                    self.propose(now, Command::AddService { processor, caller, service }, errand)
+                    let proposal = Proposal::Detach(client, service.tenant.clone());
+                    self.propose(now, Command::AddService { processor, caller, service }, proposal)
                 }
                 Err(refusal) => self.answer(client, Err(refusal)),
             }
@@ -171,8 +173,8 @@ impl<H: Host> Processor<H> {
         }
         let task = NewTask { pid: self.host.pid(client), ..task.clone() };
         let request = self.uplink.propose(now, Command::AddTask { processor, task: task.clone() });
-        self.strays.admission_opened(request.serial);
-        self.errands.insert(request, Errand::Admit(Box::new(Admitting { client, task })));
+        self.unclaimed_rows.admission_opened(request.serial);
+        self.proposals.insert(request, Proposal::Admit(Box::new(Admitting { client, task })));
         Ok(())
     }
 
@@ -183,7 +185,7 @@ impl<H: Host> Processor<H> {
             other => return self.answer(client, Err(refusal_in(other))),
         };
         let id = admission.task;
-        let failure = self.strays.claim(id);
+        let failure = self.unclaimed_rows.claim(id);
         if !self.callers.contains(&client) {
             // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
             return self.ends.add(now, (id, TaskEnd::Confirmed));
@@ -210,11 +212,11 @@ impl<H: Host> Processor<H> {
             stage: Stage::Running,
             holds: 0,
             forgotten: false,
-            chase: None,
+            pending_signal: None,
             stop_timeout: admission.mitigation.stop_timeout,
             stop_at: None,
             killed: None,
-            stoppers: Vec::new(),
+            stop_waiters: Vec::new(),
         };
         admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
         for attachment in &admission.maps {

@@ -2,7 +2,7 @@
 
 use crate::Processor;
 use crate::host::Host;
-use crate::machine::Errand;
+use crate::machine::Proposal;
 use crate::task::Stage;
 use fatewire_wire::command::{Command, Outcome, Refusal, TaskEnd};
 use fatewire_wire::local::Answer;
@@ -52,7 +52,7 @@ impl<H: Host> Processor<H> {
 
     /// Proposes what is due, and returns when more will be.
     pub(crate) fn propose_endings(&mut self, now: Time) -> Time {
-        for orphan in self.strays.orphans() {
+        for orphan in self.unclaimed_rows.orphans() {
             self.ends.add(now + CONFIRM_DELAY, (orphan, TaskEnd::Confirmed));
         }
         // Each batch of crashes makes the switch compute a domain, so the next gathers until the last is committed.
@@ -60,10 +60,10 @@ impl<H: Host> Processor<H> {
             && let Some(tasks) = self.crashes.take(now)
         {
             self.condemning = true;
-            self.propose(now, Command::Condemn { tasks: tasks.clone() }, Errand::Condemn(tasks));
+            self.propose(now, Command::Condemn { tasks: tasks.clone() }, Proposal::Condemn(tasks));
         }
         if let Some(tasks) = self.ends.take(now) {
-            self.propose(now, Command::EndTasks { tasks: tasks.clone() }, Errand::End(tasks));
+            self.propose(now, Command::EndTasks { tasks: tasks.clone() }, Proposal::End(tasks));
         }
         if self.condemning { self.ends.due } else { self.crashes.due.min(self.ends.due) }
     }
@@ -91,7 +91,7 @@ impl<H: Host> Processor<H> {
             };
             task.forgotten |= refusal.is_none();
             let closer = task.client.filter(|client| self.closers.remove(client));
-            self.answer_stoppers(id, answer.as_ref().err());
+            self.answer_stop_waiters(id, answer.as_ref().err());
             closer.into_iter().for_each(|client| self.answer(client, answer.clone()));
             self.drop_if_done(id);
         }

@@ -52,7 +52,7 @@ impl<H: Host> Processor<H> {
         if task.runs_program() && task.client.is_some() {
             self.unfrozen.insert(id);
             self.to_ring.push(id);
-            self.chase(id, now + WAKE_AFTER, Signal::Continue);
+            self.schedule_signal(id, now + WAKE_AFTER, Signal::Continue);
         }
     }
 
@@ -62,22 +62,23 @@ impl<H: Host> Processor<H> {
         {
             task.control_page.set_lease(self.lease);
             task.control_page.set_state(State::Open);
-            task.chase = None;
+            task.pending_signal = None;
             self.to_ring.push(id);
         }
     }
 
     pub(crate) fn on_frozen(&mut self, id: TaskId, hold: u32) {
         if self.tasks[&id].holds == hold && self.unfrozen.remove(&id) {
-            self.task(id).chase = None;
+            self.task(id).pending_signal = None;
         }
     }
 
     /// Gives tasks their notices. The switch and each controller replica bring them, and only the first counts.
     pub(crate) fn notify_all(&mut self, now: Time, notices: Vec<(TaskId, String)>) {
         let others = u32::try_from(notices.len().saturating_sub(1)).unwrap_or(u32::MAX);
-        let first = now + (TEARDOWN_DELAY_EACH * self.crowd).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
-        let step = (TEARDOWN_STEP * self.crowd).min(TEARDOWN_SPAN_MAX / others.max(1));
+        let first =
+            now + (TEARDOWN_DELAY_EACH * self.processors_per_core).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
+        let step = (TEARDOWN_STEP * self.processors_per_core).min(TEARDOWN_SPAN_MAX / others.max(1));
         for (turn, (id, cause)) in (0..).zip(notices) {
             let steps = if self.tasks.get(&id).is_some_and(Task::runs_program) { STEPS_PER_PROGRAM } else { 1 };
             self.notify(now, id, cause, first + step * turn * steps);
@@ -85,7 +86,7 @@ impl<H: Host> Processor<H> {
     }
 
     fn notify(&mut self, now: Time, id: TaskId, cause: String, teardown: Time) {
-        let Some(task) = self.tasks.get_mut(&id) else { return self.strays.saw(id, Some(cause)) };
+        let Some(task) = self.tasks.get_mut(&id) else { return self.unclaimed_rows.saw(id, Some(cause)) };
         let signals = match task.stage {
             Stage::Failed(_) => return,
             Stage::Running | Stage::Crashed => task.runs_program() && task.client.is_some(),
@@ -103,7 +104,7 @@ impl<H: Host> Processor<H> {
         self.to_ring.push(id);
         if signals {
             self.unsignalled.insert(id);
-            self.chase(id, now + WAKE_AFTER, Signal::Continue);
+            self.schedule_signal(id, now + WAKE_AFTER, Signal::Continue);
         } else {
             self.confirm_notice(teardown, id);
         }
@@ -112,7 +113,7 @@ impl<H: Host> Processor<H> {
     pub(crate) fn on_signalled(&mut self, now: Time, id: TaskId) {
         if self.unsignalled.remove(&id) {
             self.last_signal = now;
-            self.chase(id, now + self.tasks[&id].grace + KILL_AFTER, Signal::Kill);
+            self.schedule_signal(id, now + self.tasks[&id].grace + KILL_AFTER, Signal::Kill);
             self.confirm_notice(now, id);
         }
     }
@@ -154,21 +155,22 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    pub(crate) fn chase(&mut self, id: TaskId, at: Time, signal: Signal) {
-        self.task(id).chase = Some((at, signal));
+    pub(crate) fn schedule_signal(&mut self, id: TaskId, at: Time, signal: Signal) {
+        self.task(id).pending_signal = Some((at, signal));
         self.tasks_due = self.tasks_due.min(at);
     }
 
     /// Signals the processes that are late, and returns when the next may be.
-    pub(crate) fn chase_laggards(&mut self, now: Time) -> Time {
+    pub(crate) fn signal_late_tasks(&mut self, now: Time) -> Time {
         let mut due = Time::NEVER;
         for task in self.tasks.values_mut() {
             let Some(client) = task.client else { continue };
-            if let Some((_, signal)) = task.chase.take_if(|(at, _)| *at <= now) {
+            if let Some((_, signal)) = task.pending_signal.take_if(|(at, _)| *at <= now) {
                 self.host.signal(client, signal);
-                task.chase = (signal == Signal::Continue).then_some((now + task.grace + KILL_AFTER, Signal::Kill));
+                task.pending_signal =
+                    (signal == Signal::Continue).then_some((now + task.grace + KILL_AFTER, Signal::Kill));
             }
-            due = due.min(task.chase.map_or(Time::NEVER, |(at, _)| at));
+            due = due.min(task.pending_signal.map_or(Time::NEVER, |(at, _)| at));
         }
         due
     }

@@ -1,11 +1,11 @@
 //! What a processor blade needs from the machine that its tasks run on.
 
-use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::command::Attachment;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::processor::{Answer, LogRange};
 use fatewire_wire::service::{Account, ServiceRow};
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{LinkId, ServiceId, TaskId};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ pub struct ClientId(pub u64);
 
 /// What happens on the host. It reaches the processor as mail.
 #[derive(Debug)]
-pub enum Local {
+pub enum HostEvent {
     /// A client said something. Its first message makes it known.
     Message(ClientId, FromTask),
     /// A client's connection has ended.
@@ -26,7 +26,7 @@ pub enum Local {
     OperatorShutdown(ClientId, Option<Duration>),
     /// A client has asked for [`Call::Detach`], and the kernel says that it is this user.
     Detach(ClientId, Account, Call),
-    /// The process of a [`Chore::Launch`] has ended, or could not start.
+    /// The process of a [`BlockingJob::Launch`] has ended, or could not start.
     Exited {
         /// The service.
         service: ServiceId,
@@ -35,13 +35,13 @@ pub enum Local {
         /// The status of its `fatewire run`.
         status: i32,
     },
-    /// The result of a [`Chore::ReadLog`].
+    /// The result of a [`BlockingJob::ReadLog`].
     Reply(LinkId, Answer),
 }
 
-/// Work that may block, which the processor leaves to its host. Each ends in one [`Local`].
+/// Work that may block, which the processor leaves to its host. Each ends in one [`HostEvent`].
 #[derive(Debug)]
-pub enum Chore {
+pub enum BlockingJob {
     /// Runs an attempt of a service.
     Launch(ServiceId, ServiceRow),
     /// Reads a service's output for whoever asked on this link.

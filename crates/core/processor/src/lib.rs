@@ -3,22 +3,22 @@
 //! [`Processor`] is the protocol, with no I/O inside. It reaches other parts through [`fatewire_wire::Io`], and its own
 //! tasks through a [`Host`]. The crate `fatewire-node` drives it on real sockets.
 
-mod askers;
 mod calls;
 mod endings;
 mod fate;
 mod host;
 mod machine;
 mod pending;
+mod question_queue;
 mod questions;
 mod resize;
 mod services;
 mod shutdown;
 mod stops;
-mod strays;
 mod switch_link;
 mod task;
+mod unclaimed_rows;
 mod volumes;
 
-pub use host::{Chore, ClientId, Host, Local, Signal};
+pub use host::{BlockingJob, ClientId, Host, HostEvent, Signal};
 pub use machine::Processor;

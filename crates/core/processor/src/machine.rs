@@ -1,20 +1,20 @@
 //! The processor's state, and the routing of its events.
 
-use crate::askers::Askers;
 use crate::calls::Admitting;
 use crate::endings::Batch;
-use crate::host::{Chore, ClientId, Host, Local};
+use crate::host::{BlockingJob, ClientId, Host, HostEvent};
 use crate::pending::Pending;
-use crate::resize::Order;
-use crate::services::{Over, Services};
+use crate::question_queue::QuestionQueue;
+use crate::resize::ResizeRequest;
+use crate::services::{AttemptEnd, Services};
 use crate::shutdown::Shutdown;
-use crate::strays::Strays;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
+use crate::unclaimed_rows::UnclaimedRows;
 use crate::volumes::Volumes;
-use fatewire_wire::control_page::Switch;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, TaskEnd};
+use fatewire_wire::control_page::Switch;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
@@ -27,7 +27,7 @@ use fatewire_wire::{
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Why a command was proposed.
-pub(crate) enum Errand {
+pub(crate) enum Proposal {
     Admit(Box<Admitting>),
     Attach(TaskId),
     /// A call of this client, which is answered with `Done`.
@@ -37,8 +37,8 @@ pub(crate) enum Errand {
     End(Vec<(TaskId, TaskEnd)>),
     /// It holds the client and its tenant.
     Detach(ClientId, String),
-    EndAttempts(Vec<Over>),
-    Resize(TaskId, Order),
+    EndAttempts(Vec<AttemptEnd>),
+    Resize(TaskId, ResizeRequest),
     ReserveLocal(TaskId),
 }
 
@@ -50,14 +50,14 @@ pub struct Processor<H> {
     pub(crate) rack: RackId,
     pub(crate) timing: Timing,
     /// The processor blades that its host has for each core, and at least one.
-    pub(crate) crowd: u32,
+    pub(crate) processors_per_core: u32,
     /// Set once it has been asked to shut down.
     pub(crate) shutdown: Option<Shutdown>,
     exit: Option<Exit>,
 
     pub(crate) uplink: Uplink,
-    pub(crate) errands: BTreeMap<RequestId, Errand>,
-    pub(crate) strays: Strays,
+    pub(crate) proposals: BTreeMap<RequestId, Proposal>,
+    pub(crate) unclaimed_rows: UnclaimedRows,
     pub(crate) crashes: Batch<(TaskId, Cause)>,
     /// A batch of them is with the controller.
     pub(crate) condemning: bool,
@@ -88,9 +88,9 @@ pub struct Processor<H> {
     pub(crate) closers: BTreeSet<ClientId>,
 
     pub(crate) services: Services,
-    pub(crate) chores: Vec<Chore>,
+    pub(crate) blocking_jobs: Vec<BlockingJob>,
 
-    pub(crate) askers: Askers,
+    pub(crate) question_queue: QuestionQueue,
     pub(crate) replies: Vec<(LinkId, Answer)>,
 }
 
@@ -103,12 +103,12 @@ impl<H: Host> Processor<H> {
             boot: join.boot,
             rack,
             timing,
-            crowd: 1,
+            processors_per_core: 1,
             shutdown: None,
             exit: None,
             uplink: Uplink::new(rack, controllers, timing, join),
-            errands: BTreeMap::new(),
-            strays: Strays::default(),
+            proposals: BTreeMap::new(),
+            unclaimed_rows: UnclaimedRows::default(),
             crashes: Batch::new(),
             condemning: false,
             ends: Batch::new(),
@@ -128,15 +128,15 @@ impl<H: Host> Processor<H> {
             closers: BTreeSet::new(),
             last_signal: Time(0),
             services: Services::new(),
-            chores: Vec::new(),
-            askers: Askers::default(),
+            blocking_jobs: Vec::new(),
+            question_queue: QuestionQueue::default(),
             replies: Vec::new(),
         }
     }
 
     /// Says that this is one of `processors` on a host with so many `cores`.
     pub fn share_host(&mut self, processors: usize, cores: usize) {
-        self.crowd = u32::try_from(processors.div_ceil(cores)).unwrap_or(u32::MAX).max(1);
+        self.processors_per_core = u32::try_from(processors.div_ceil(cores)).unwrap_or(u32::MAX).max(1);
     }
 
     /// Its host.
@@ -145,8 +145,8 @@ impl<H: Host> Processor<H> {
     }
 
     /// Takes the work that it wants done, after a turn.
-    pub fn take_chores(&mut self) -> Vec<Chore> {
-        std::mem::take(&mut self.chores)
+    pub fn take_blocking_jobs(&mut self) -> Vec<BlockingJob> {
+        std::mem::take(&mut self.blocking_jobs)
     }
 
     /// How many tasks it has a record of, including those whose end is not yet committed.
@@ -158,11 +158,11 @@ impl<H: Host> Processor<H> {
         self.tasks.get_mut(&id).expect("a task's record outlasts its client")
     }
 
-    pub(crate) fn propose(&mut self, now: Time, command: Command, errand: Errand) {
-        self.errands.insert(self.uplink.propose(now, command), errand);
+    pub(crate) fn propose(&mut self, now: Time, command: Command, proposal: Proposal) {
+        self.proposals.insert(self.uplink.propose(now, command), proposal);
     }
 
-    fn hear_controller(&mut self, now: Time, io: &mut impl Io<Local>) {
+    fn hear_controller(&mut self, now: Time, io: &mut impl Io<HostEvent>) {
         while let Some(heard) = self.uplink.poll() {
             match heard {
                 Heard::Joined(me) => tracing::info!(epoch = me.epoch.0, "joined"),
@@ -176,13 +176,13 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<Local>) {
+    fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<HostEvent>) {
         let mut notices = Vec::new();
         for change in update.changes {
             match change {
                 Change::Task(id, Some(row)) => match row.state {
                     TaskState::Failed(cause) => notices.push((id, cause)),
-                    TaskState::Running if !self.tasks.contains_key(&id) => self.strays.saw(id, None),
+                    TaskState::Running if !self.tasks.contains_key(&id) => self.unclaimed_rows.saw(id, None),
                     // Only a declaration ends a condemned task, and that will name it again.
                     TaskState::Running | TaskState::Condemned(_) => {}
                 },
@@ -198,7 +198,7 @@ impl<H: Host> Processor<H> {
     }
 
     /// Turns to a switch, if its switch epoch is the latest that has been heard of.
-    pub(crate) fn follow(&mut self, switch: Switch, io: &mut impl Io<Local>) {
+    pub(crate) fn follow(&mut self, switch: Switch, io: &mut impl Io<HostEvent>) {
         if self.link.switch().is_none_or(|known| known.switch_epoch < switch.switch_epoch) {
             self.tasks.values().for_each(|task| task.control_page.set_switch(&switch));
             self.to_ring.extend(self.tasks.keys());
@@ -207,24 +207,24 @@ impl<H: Host> Processor<H> {
     }
 
     fn on_outcome(&mut self, now: Time, request: RequestId, outcome: Outcome) {
-        match self.errands.remove(&request) {
-            Some(Errand::Admit(admitting)) => {
+        match self.proposals.remove(&request) {
+            Some(Proposal::Admit(admitting)) => {
                 self.admission_answered(now, *admitting, outcome);
-                self.strays.admission_answered(request.serial);
+                self.unclaimed_rows.admission_answered(request.serial);
             }
-            Some(Errand::Call(client)) => self.answer(client, outcome.map(|_| fatewire_wire::local::Answer::Done)),
-            Some(Errand::Attach(id)) => self.mapping_answered(id, None, outcome),
-            Some(Errand::Unmap(id, mapping)) => self.unmap_answered(now, id, mapping, outcome),
-            Some(Errand::Condemn(tasks)) => {
+            Some(Proposal::Call(client)) => self.answer(client, outcome.map(|_| fatewire_wire::local::Answer::Done)),
+            Some(Proposal::Attach(id)) => self.mapping_answered(id, None, outcome),
+            Some(Proposal::Unmap(id, mapping)) => self.unmap_answered(now, id, mapping, outcome),
+            Some(Proposal::Condemn(tasks)) => {
                 self.condemning = false;
                 self.crashes.retry(now, tasks.into_iter().filter(|_| outcome.is_err()));
             }
-            Some(Errand::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
-            Some(Errand::Detach(client, _)) => self.detach_answered(client, outcome),
-            Some(Errand::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
-            Some(Errand::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
-            Some(Errand::End(tasks)) => self.ends_answered(now, tasks, &outcome),
-            Some(Errand::EndAttempts(_)) | None => {}
+            Some(Proposal::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
+            Some(Proposal::Detach(client, _)) => self.detach_answered(client, outcome),
+            Some(Proposal::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
+            Some(Proposal::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
+            Some(Proposal::End(tasks)) => self.ends_answered(now, tasks, &outcome),
+            Some(Proposal::EndAttempts(_)) | None => {}
         }
     }
 
@@ -242,22 +242,22 @@ impl<H: Host> Processor<H> {
     fn fence(&mut self, now: Time) {
         self.fail_all(now);
         let cause = format!("{} was declared dead before a controller majority answered it", self.name);
-        let newcomers: Vec<_> = self.callers.iter().copied().filter(|it| !self.clients.contains_key(it)).collect();
-        for client in newcomers {
+        let unadmitted: Vec<_> = self.callers.iter().copied().filter(|it| !self.clients.contains_key(it)).collect();
+        for client in unadmitted {
             self.answer(client, Err(Refusal::Fenced(cause.clone())));
         }
         self.exit = Some(Exit::Fenced);
     }
 
-    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Local>) {
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<HostEvent>) {
         if self.link.is(link) {
             if let Ok(message) = decode(frame) {
                 return self.hear_switch(now, message);
             }
-        } else if self.askers.may_ask(link, frame.len(), io.queued(link))
+        } else if self.question_queue.may_ask(link, frame.len(), io.queued(link))
             && let Ok(question) = decode(frame)
         {
-            if let Some(question) = self.askers.queue(link, question) {
+            if let Some(question) = self.question_queue.queue(link, question) {
                 self.on_question(now, link, question, io);
             }
             return;
@@ -268,7 +268,7 @@ impl<H: Host> Processor<H> {
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
-        self.askers.remove(link);
+        self.question_queue.remove(link);
         if self.link.is(link) {
             self.link.lost(now);
         }
@@ -279,9 +279,9 @@ impl<H: Host> Processor<H> {
         self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?)))
     }
 
-    fn keep_switch_link(&mut self, now: Time, io: &mut impl Io<Local>) -> Time {
+    fn keep_switch_link(&mut self, now: Time, io: &mut impl Io<HostEvent>) -> Time {
         if self.link.is_in_doubt(now) {
-            self.uplink.prod(now);
+            self.uplink.ping_now(now);
         }
         let Some((me, heartbeat)) = self.own_row().map(|(me, row)| (me, row.detect.heartbeat)) else {
             return Time::NEVER;
@@ -295,9 +295,9 @@ impl<H: Host> Processor<H> {
 }
 
 impl<H: Host> Machine for Processor<H> {
-    type Mail = Local;
+    type Mail = HostEvent;
 
-    fn handle(&mut self, now: Time, event: Event<'_, Local>, io: &mut impl Io<Local>) {
+    fn handle(&mut self, now: Time, event: Event<'_, HostEvent>, io: &mut impl Io<HostEvent>) {
         if self.exit.is_some() {
             return;
         }
@@ -309,19 +309,19 @@ impl<H: Host> Machine for Processor<H> {
                 Event::Frame(link, frame) => self.on_frame(now, link, frame, io),
                 Event::Closed { link, .. } => self.on_closed(now, link),
                 Event::Accepted(link, Identity::Port(..)) => io.close(link),
-                Event::Accepted(link, asker) => self.askers.add(link, asker),
+                Event::Accepted(link, peer) => self.question_queue.add(link, peer),
             }
         }
         self.ring();
     }
 
-    fn tick(&mut self, now: Time, io: &mut impl Io<Local>) -> Time {
+    fn tick(&mut self, now: Time, io: &mut impl Io<HostEvent>) -> Time {
         self.hear_controller(now, io);
         if self.exit.is_some() {
             return Time::NEVER;
         }
         if self.tasks_due <= now {
-            self.tasks_due = self.force_stops(now).min(self.chase_laggards(now));
+            self.tasks_due = self.force_stops(now).min(self.signal_late_tasks(now));
         }
         self.answer_questions(now, io);
         if self.advance_shutdown(now) {
@@ -333,7 +333,7 @@ impl<H: Host> Machine for Processor<H> {
             .min(self.repeat_unmaps(now))
             .min(self.keep_services(now))
             .min(self.keep_switch_link(now, io));
-        let due = due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.askers.due());
+        let due = due.min(self.uplink.tick(now, io)).min(self.tasks_due).min(self.question_queue.due());
         due.min(self.shutdown.as_ref().map_or(Time::NEVER, Shutdown::due))
     }
 

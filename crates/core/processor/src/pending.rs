@@ -5,7 +5,7 @@
 use crate::Processor;
 use crate::endings::Batch;
 use crate::host::Host;
-use crate::machine::Errand;
+use crate::machine::Proposal;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::{MapId, TaskId, Time};
 use std::collections::BTreeMap;
@@ -56,7 +56,7 @@ impl<H: Host> Processor<H> {
     /// Asks again about the unmaps that are due, and returns when more will be.
     pub(crate) fn repeat_unmaps(&mut self, now: Time) -> Time {
         for (task, mapping) in self.pending.unmaps.take(now).unwrap_or_default() {
-            self.propose(now, Command::Unmap { task, mapping }, Errand::Unmap(task, mapping));
+            self.propose(now, Command::Unmap { task, mapping }, Proposal::Unmap(task, mapping));
         }
         self.pending.unmaps.due()
     }

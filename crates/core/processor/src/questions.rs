@@ -1,7 +1,7 @@
 //! What operators and tenants ask of a processor: how its tasks are doing, and to stop one.
 
 use crate::Processor;
-use crate::host::{Chore, Host, Local};
+use crate::host::{BlockingJob, Host, HostEvent};
 use crate::task::{Stage, Task};
 use fatewire_wire::control_page::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
@@ -12,51 +12,52 @@ use std::time::Duration;
 
 impl<H: Host> Processor<H> {
     /// Answers the tenants' questions whose turn has come, and sends every answer that is ready.
-    pub(crate) fn answer_questions(&mut self, now: Time, io: &mut impl Io<Local>) {
-        for (link, question) in self.askers.take_due(now, self.tasks.len()) {
+    pub(crate) fn answer_questions(&mut self, now: Time, io: &mut impl Io<HostEvent>) {
+        for (link, question) in self.question_queue.take_due(now, self.tasks.len()) {
             self.on_question(now, link, question, io);
         }
         for (link, answer) in self.replies.drain(..) {
             let frame = encode(&answer);
-            self.askers.answered(now, link, frame.len());
+            self.question_queue.answered(now, link, frame.len());
             io.send(link, &frame, &[]);
         }
     }
 
-    pub(crate) fn on_question(&mut self, now: Time, link: LinkId, question: Question, io: &mut impl Io<Local>) {
-        let Some(asker) = &self.askers.identity(link).cloned() else { return };
+    pub(crate) fn on_question(&mut self, now: Time, link: LinkId, question: Question, io: &mut impl Io<HostEvent>) {
+        let Some(peer) = &self.question_queue.identity(link).cloned() else { return };
         let answer = match question {
             Question::Tasks => {
-                let visible = self.tasks.iter().filter(|(_, task)| acts_for(asker, &task.tenant) || is_part(asker));
+                let visible = self.tasks.iter().filter(|(_, task)| acts_for(peer, &task.tenant) || is_part(peer));
                 Answer::Tasks(visible.filter_map(|(id, task)| self.usage(now, *id, task)).collect())
             }
             Question::Ping => Answer::Pong(self.boot),
-            Question::Progress(service) => Answer::Progress(self.progress(service, asker)),
-            Question::Log(range) if acts_for(asker, &range.tenant) => {
-                return self.chores.push(Chore::ReadLog(link, range));
+            Question::Progress(service) => Answer::Progress(self.progress(service, peer)),
+            Question::Log(range) if acts_for(peer, &range.tenant) => {
+                return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }
-            Question::LastSignal if *asker == Identity::Operator => Answer::LastSignal(self.last_signal),
-            Question::Follow { .. } if is_part(asker) && self.own_row().is_none() => Answer::Joining(self.boot),
-            Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(asker) => {
+            Question::LastSignal if *peer == Identity::Operator => Answer::LastSignal(self.last_signal),
+            Question::Follow { .. } if is_part(peer) && self.own_row().is_none() => Answer::Joining(self.boot),
+            Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
             }
-            Question::Watermarks(switch_epoch, groups) if self.switch_name(asker).is_some() => match self.link.switch()
-            {
-                Some(switch) if switch.switch_epoch >= switch_epoch => {
-                    Answer::Watermarks(self.volumes.report(switch_epoch, &groups.into_iter().collect()))
+            Question::Watermarks(switch_epoch, groups) if self.switch_name(peer).is_some() => {
+                match self.link.switch() {
+                    Some(switch) if switch.switch_epoch >= switch_epoch => {
+                        Answer::Watermarks(self.volumes.report(switch_epoch, &groups.into_iter().collect()))
+                    }
+                    _ => Answer::Refused("this processor blade has yet to hear of that switch epoch".into()),
                 }
-                _ => Answer::Refused("this processor blade has yet to hear of that switch epoch".into()),
-            },
+            }
             Question::Log(_) | Question::LastSignal | Question::Follow { .. } | Question::Watermarks(..) => {
                 Answer::Refused("these credentials may not ask that".into())
             }
-            Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(asker, &task.tenant)) {
+            Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(peer, &task.tenant)) {
                 Some(task) if task.stage == Stage::Running => return self.resize(now, id, (cap, Some(link))),
                 _ => Answer::Refused("the task has ended, and only a running task can be resized".into()),
             },
             // Another tenant's task gets the same answer as one that has gone.
             Question::Stop(id, _) | Question::AwaitStop(id)
-                if !self.tasks.get(&id).is_some_and(|task| acts_for(asker, &task.tenant) && !task.forgotten) =>
+                if !self.tasks.get(&id).is_some_and(|task| acts_for(peer, &task.tenant) && !task.forgotten) =>
             {
                 Answer::Stopped
             }
@@ -68,16 +69,16 @@ impl<H: Host> Processor<H> {
                 Answer::Stopping(left(&self.tasks[&id]))
             }
             Question::AwaitStop(id) => {
-                let stoppers = &mut self.tasks.get_mut(&id).expect("it was just looked up").stoppers;
-                stoppers.retain(|stopper| self.askers.identity(*stopper).is_some());
-                return stoppers.push(link);
+                let stop_waiters = &mut self.tasks.get_mut(&id).expect("it was just looked up").stop_waiters;
+                stop_waiters.retain(|stop_waiter| self.question_queue.identity(*stop_waiter).is_some());
+                return stop_waiters.push(link);
             }
         };
         self.replies.push((link, answer));
     }
 
-    fn switch_name<'a>(&self, asker: &'a Identity) -> Option<&'a str> {
-        let Identity::Part(name) = asker else { return None };
+    fn switch_name<'a>(&self, peer: &'a Identity) -> Option<&'a str> {
+        let Identity::Part(name) = peer else { return None };
         self.uplink.view().part_named(name).filter(|(_, row)| row.kind == PartKind::Switch).map(|_| name.as_str())
     }
 
@@ -111,10 +112,10 @@ impl<H: Host> Processor<H> {
     }
 }
 
-pub(crate) fn acts_for(asker: &Identity, tenant: &str) -> bool {
-    matches!(asker, Identity::Operator) || matches!(asker, Identity::Tenant(name) if name == tenant)
+pub(crate) fn acts_for(peer: &Identity, tenant: &str) -> bool {
+    matches!(peer, Identity::Operator) || matches!(peer, Identity::Tenant(name) if name == tenant)
 }
 
-fn is_part(asker: &Identity) -> bool {
-    matches!(asker, Identity::Part(_))
+fn is_part(peer: &Identity) -> bool {
+    matches!(peer, Identity::Part(_))
 }

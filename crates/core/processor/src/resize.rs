@@ -5,17 +5,17 @@
 use crate::Processor;
 use crate::calls::refusal_in;
 use crate::host::Host;
-use crate::machine::Errand;
+use crate::machine::Proposal;
 use crate::task::Stage;
-use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::usage::Paging;
 use fatewire_wire::{LinkId, TaskId, Time};
 
 /// A user's choice of a cap, and the link that waits for the answer, if one still does.
-pub(crate) type Order = (Cap, Option<LinkId>);
+pub(crate) type ResizeRequest = (Cap, Option<LinkId>);
 
 /// What a processor keeps of one task's cap.
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub(crate) struct Sizing {
     reserved_bytes: u64,
     is_with_controller: bool,
     /// An order that waits for the change before it.
-    next: Option<Order>,
+    next: Option<ResizeRequest>,
     /// The task has been told that it cannot grow, and has not grown since.
     knows_of_shortfall: bool,
 }
@@ -55,10 +55,10 @@ impl Sizing {
 
 impl<H: Host> Processor<H> {
     /// Takes a user's order for a running task. It is answered when the controller has decided.
-    pub(crate) fn resize(&mut self, now: Time, id: TaskId, order: Order) {
+    pub(crate) fn resize(&mut self, now: Time, id: TaskId, order: ResizeRequest) {
         let sizing = &mut self.task(id).sizing;
         if !std::mem::replace(&mut sizing.is_with_controller, true) {
-            self.propose(now, Command::Resize { task: id, cap: order.0 }, Errand::Resize(id, order));
+            self.propose(now, Command::Resize { task: id, cap: order.0 }, Proposal::Resize(id, order));
         } else if sizing.next.is_none() {
             sizing.next = Some(order);
         } else {
@@ -74,11 +74,11 @@ impl<H: Host> Processor<H> {
             // The command may take effect without an answer, so the task gives memory up first.
             (sizing.is_with_controller, sizing.reserved_bytes) = (true, sizing.reserved_bytes.min(bytes));
             sizing.publish(&task.control_page);
-            self.propose(now, Command::ReserveLocal { task: id, bytes }, Errand::ReserveLocal(id));
+            self.propose(now, Command::ReserveLocal { task: id, bytes }, Proposal::ReserveLocal(id));
         }
     }
 
-    pub(crate) fn resize_answered(&mut self, now: Time, id: TaskId, order @ (cap, _): Order, outcome: Outcome) {
+    pub(crate) fn resize_answered(&mut self, now: Time, id: TaskId, order @ (cap, _): ResizeRequest, outcome: Outcome) {
         match outcome {
             Ok(Reply::Done(_)) => {
                 self.tell(order, Answer::Resized);
@@ -92,7 +92,7 @@ impl<H: Host> Processor<H> {
             Err(refusal @ Refusal::NoMajority(_)) => {
                 self.tell(order, Answer::Refused(format!("{refusal}; the cap will change once there is one")));
                 if self.tasks.get(&id).is_some_and(|task| task.stage == Stage::Running) {
-                    return self.propose(now, Command::Resize { task: id, cap }, Errand::Resize(id, (cap, None)));
+                    return self.propose(now, Command::Resize { task: id, cap }, Proposal::Resize(id, (cap, None)));
                 }
             }
             other => self.tell(order, Answer::Refused(refusal_in(other).to_string())),
@@ -123,7 +123,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    fn tell(&mut self, (_, asker): Order, answer: Answer) {
-        self.replies.extend(asker.map(|link| (link, answer)));
+    fn tell(&mut self, (_, peer): ResizeRequest, answer: Answer) {
+        self.replies.extend(peer.map(|link| (link, answer)));
     }
 }

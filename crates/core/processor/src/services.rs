@@ -5,12 +5,12 @@
 
 use crate::Processor;
 use crate::endings::Batch;
-use crate::host::{Chore, Host};
-use crate::machine::Errand;
+use crate::host::{BlockingJob, Host};
+use crate::machine::Proposal;
 use crate::questions::acts_for;
 use crate::task::Stage;
-use fatewire_wire::control_page::Gauge;
 use fatewire_wire::command::{Command, NewTask};
+use fatewire_wire::control_page::Gauge;
 use fatewire_wire::service::{Ending, Progress, ServiceRow};
 use fatewire_wire::{Identity, ServiceId, TaskId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -28,12 +28,12 @@ const STEADY: Duration = Duration::from_secs(10);
 const UNSTARTED: RangeInclusive<i32> = 125..=127;
 
 /// A service, one of its attempts, and how that ended.
-pub(crate) type Over = (ServiceId, u32, Ending);
+pub(crate) type AttemptEnd = (ServiceId, u32, Ending);
 
 pub(crate) struct Services {
     attempts: BTreeMap<ServiceId, Attempt>,
     exits: VecDeque<(ServiceId, String, i32)>,
-    pub over: Batch<Over>,
+    pub over: Batch<AttemptEnd>,
 }
 
 struct Attempt {
@@ -110,10 +110,10 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    pub(crate) fn progress(&self, id: ServiceId, asker: &Identity) -> Progress {
-        let attempt = self.services.attempts.get(&id).filter(|attempt| acts_for(asker, &attempt.row.tenant));
+    pub(crate) fn progress(&self, id: ServiceId, peer: &Identity) -> Progress {
+        let attempt = self.services.attempts.get(&id).filter(|attempt| acts_for(peer, &attempt.row.tenant));
         let task = attempt.and_then(|attempt| self.tasks.get(&attempt.task?));
-        match self.services.exits.iter().find(|(exited, tenant, _)| *exited == id && acts_for(asker, tenant)) {
+        match self.services.exits.iter().find(|(exited, tenant, _)| *exited == id && acts_for(peer, tenant)) {
             Some((.., status)) if UNSTARTED.contains(status) => Progress::Unstarted(*status),
             Some(_) => Progress::Started,
             None if task.is_some_and(|task| task.control_page.gauge(Gauge::Pid).load(Relaxed) != 0) => {
@@ -134,7 +134,7 @@ impl<H: Host> Processor<H> {
                     return true;
                 }
                 attempt.launched = true;
-                self.chores.push(Chore::Launch(*id, attempt.row.clone()));
+                self.blocking_jobs.push(BlockingJob::Launch(*id, attempt.row.clone()));
             }
             let verdict = match (attempt.task.filter(|_| !attempt.unstarted), attempt.again) {
                 // A first attempt that cannot start is its caller's mistake. A later one may find things mended.
@@ -151,7 +151,7 @@ impl<H: Host> Processor<H> {
             !(attempt.withdrawn && (attempt.exited || !attempt.launched))
         });
         if let Some(attempts) = self.services.over.take(now) {
-            self.propose(now, Command::EndAttempts(attempts.clone()), Errand::EndAttempts(attempts));
+            self.propose(now, Command::EndAttempts(attempts.clone()), Proposal::EndAttempts(attempts));
         }
         due.min(self.services.over.due())
     }

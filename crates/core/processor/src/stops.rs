@@ -28,7 +28,7 @@ impl<H: Host> Processor<H> {
         task.control_page.ask_stop();
         self.tasks_due = self.tasks_due.min(at);
         self.to_ring.push(id);
-        self.tell_stoppers(id, &answer);
+        self.tell_stop_waiters(id, &answer);
     }
 
     /// Kills the tasks that have let their timeout pass, and returns when the next will have.
@@ -39,7 +39,7 @@ impl<H: Host> Processor<H> {
         for (id, _) in late {
             let cause = format!("did not stop within {:?}, and was killed", self.tasks[&id].stop_timeout);
             self.end_as_killed(now, id, cause);
-            self.chase(id, now + LEAVE_WAIT, Signal::Kill);
+            self.schedule_signal(id, now + LEAVE_WAIT, Signal::Kill);
         }
         waiting.into_iter().map(|(_, at)| at).min().unwrap_or(Time::NEVER)
     }
@@ -54,7 +54,7 @@ impl<H: Host> Processor<H> {
     }
 
     /// Says how the recording of a task's end went. Those who wait for a killed task hear once its process has gone.
-    pub(crate) fn answer_stoppers(&mut self, id: TaskId, refusal: Option<&Refusal>) {
+    pub(crate) fn answer_stop_waiters(&mut self, id: TaskId, refusal: Option<&Refusal>) {
         let task = &self.tasks[&id];
         let answer = match (&task.killed, refusal) {
             (Some(_), _) if task.client.is_some() => return,
@@ -67,11 +67,11 @@ impl<H: Host> Processor<H> {
                 Answer::Refused(format!("the task has stopped, but its end is not recorded yet: {refusal}"))
             }
         };
-        self.tell_stoppers(id, &answer);
+        self.tell_stop_waiters(id, &answer);
     }
 
-    fn tell_stoppers(&mut self, id: TaskId, answer: &Answer) {
-        let stoppers = std::mem::take(&mut self.task(id).stoppers);
-        self.replies.extend(stoppers.into_iter().map(|link| (link, answer.clone())));
+    fn tell_stop_waiters(&mut self, id: TaskId, answer: &Answer) {
+        let stop_waiters = std::mem::take(&mut self.task(id).stop_waiters);
+        self.replies.extend(stop_waiters.into_iter().map(|link| (link, answer.clone())));
     }
 }

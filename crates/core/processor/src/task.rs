@@ -2,9 +2,9 @@
 
 use crate::host::{ClientId, Signal};
 use crate::resize::Sizing;
-use fatewire_wire::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
+use fatewire_wire::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::{LinkId, MapId, Time};
 use std::time::Duration;
@@ -43,7 +43,7 @@ pub(crate) struct Task {
     /// The controller has dropped its row.
     pub forgotten: bool,
     /// What its process gets, and when, unless it does as it was told.
-    pub chase: Option<(Time, Signal)>,
+    pub pending_signal: Option<(Time, Signal)>,
     /// The time from a stop to its kill: its class's, until a caller gives another.
     pub stop_timeout: Duration,
     /// When it is killed, once it has been asked to stop.
@@ -51,7 +51,7 @@ pub(crate) struct Task {
     /// What happened to it, as words that follow "it", if it was asked to stop and did not end by itself in time.
     pub killed: Option<String>,
     /// Who waits for it to stop.
-    pub stoppers: Vec<LinkId>,
+    pub stop_waiters: Vec<LinkId>,
     pub sizing: Sizing,
 }
 

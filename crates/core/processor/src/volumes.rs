@@ -1,8 +1,8 @@
 //! The watermarks of the volumes that tasks map, kept for a switch that has lost its own memory of them.
 
-use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::processor::MappingWatermark;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{Generation, GroupId, MapId, SwitchEpoch};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -194,7 +194,7 @@ impl Uplink {
 
     /// Tries every link at the next tick, for a part that needs news. An idle link to a host that lost power stays
     /// silent until something is sent on it.
-    pub fn prod(&mut self, now: Time) {
+    pub fn ping_now(&mut self, now: Time) {
         for replica in &mut self.replicas {
             (replica.ping_at, replica.dial_at) = (replica.ping_at.min(now), replica.dial_at.min(now));
         }

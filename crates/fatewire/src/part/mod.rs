@@ -7,8 +7,8 @@ use crate::faults::{agent, link_file};
 use anyhow::{Context, bail};
 use fatewire_config::{Config, Part};
 use fatewire_net::emulation::Emulator;
-use fatewire_wire::machine::Exit;
 use fatewire_node::log;
+use fatewire_wire::machine::Exit;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 

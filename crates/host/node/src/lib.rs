@@ -3,10 +3,10 @@
 //! The crates under `crates/core` are state machines that do no I/O. This crate gives them their sockets, threads and
 //! stores, and handles their shutdown. The simulator runs the same state machines without this crate.
 
-mod fabric;
 pub mod log;
+mod migrating;
 mod processor;
-mod roaming;
+mod switch_and_blades;
 
 use fatewire_config::{Config, Part};
 use fatewire_net::emulation::Emulator;
@@ -19,8 +19,8 @@ pub fn run(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Res
     match part.kind {
         PartKind::Controller => Ok(fatewire_controller::run(config, &part.name, &emulator)?),
         PartKind::Processor => processor::run(config, &part.name, &emulator),
-        PartKind::Switch => fabric::switch(config, part, emulator),
-        PartKind::Memory => fabric::memory_blade(config, part, emulator),
-        PartKind::Storage => fabric::storage_blade(config, part, emulator),
+        PartKind::Switch => switch_and_blades::switch(config, part, emulator),
+        PartKind::Memory => switch_and_blades::memory_blade(config, part, emulator),
+        PartKind::Storage => switch_and_blades::storage_blade(config, part, emulator),
     }
 }

@@ -35,7 +35,7 @@ pub fn open_watermarks(file: impl AsFd, extents: usize) -> io::Result<Watermarks
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::control_page::{Cell, Pass, Switch};
+    use fatewire_wire::control_page::{Cell, Delivery, Switch};
     use fatewire_wire::domain::Edge;
     use fatewire_wire::{Generation, MapId, SwitchEpoch};
 
@@ -56,8 +56,8 @@ mod tests {
         processor.set_switch(&switch(2));
         processor.assign(CELL);
         assert_eq!((task.switch(), task.cell(MapId(77)), task.cell(MapId(78))), (Some(switch(2)), Some(CELL), None));
-        assert_eq!(task.pass(CELL, Generation(0), Edge::READ, SwitchEpoch(2)), Pass::Deliver);
-        assert_eq!(task.pass(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Pass::OtherSwitchEpoch);
+        assert_eq!(task.check_delivery(CELL, Generation(0), Edge::READ, SwitchEpoch(2)), Delivery::Deliver);
+        assert_eq!(task.check_delivery(CELL, Generation(0), Edge::WROTE, SwitchEpoch(1)), Delivery::OtherSwitchEpoch);
         assert_eq!(processor.touch(CELL), (Generation(0), Edge::TOUCHED));
         assert!(rustix::fs::ftruncate(&file, 0).is_err(), "a task could fault its processor");
     }

@@ -2,8 +2,8 @@
 #![allow(unsafe_code)]
 
 pub mod account;
-pub mod control_page;
 pub mod boost;
+pub mod control_page;
 pub mod folder;
 pub mod inherit;
 pub mod kernel;

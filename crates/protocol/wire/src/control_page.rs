@@ -2,25 +2,25 @@
 //!
 //! Two orders make it work, and every access in them is sequentially consistent:
 //!
-//! - A port records a touch, *then* looks at the state and the switch epoch ([`ControlPage::pass`]).
+//! - A port records a touch, *then* looks at the state and the switch epoch ([`ControlPage::check_delivery`]).
 //! - The processor writes the switch epoch ([`ControlPage::set_switch`]), *then* reads the touches ([`ControlPage::touch`]).
 //!
 //! So each answer from an old switch is either in the report to the new one, or is never handed over.
 //! The task can write anything here, so the processor keeps its own copy of all that it decides by.
 
-use crate::watermarks::Watermarks;
 use crate::cap::{Cap, Share};
 use crate::command::Attachment;
 use crate::domain::Edge;
 use crate::usage::Paging;
+use crate::watermarks::Watermarks;
 use crate::{Generation, MapId, SwitchEpoch, Time};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::fmt;
 
 /// The regions and volumes that one task may map at once.
 pub const MAPPINGS_PER_TASK_MAX: usize = 1024;
@@ -64,7 +64,7 @@ pub enum State {
 
 /// What a port must do with an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pass {
+pub enum Delivery {
     /// Hand it over.
     Deliver,
     /// Keep the request. The doorbell rings when the hold ends.
@@ -141,7 +141,13 @@ impl ControlPage {
 
     /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `switch_epoch`.
     #[inline]
-    pub fn pass(&self, cell: Cell, generation: Generation, edge: Edge, switch_epoch: SwitchEpoch) -> Pass {
+    pub fn check_delivery(
+        &self,
+        cell: Cell,
+        generation: Generation,
+        edge: Edge,
+        switch_epoch: SwitchEpoch,
+    ) -> Delivery {
         if edge != Edge::NONE {
             let fresh = cell.mapping.0 << TAG_SHIFT | u64::from(generation.0) << GENERATION_SHIFT;
             let _ = self.word(CELLS + 2 * cell.index + 1).fetch_update(SeqCst, SeqCst, |old| {
@@ -150,10 +156,10 @@ impl ControlPage {
             });
         }
         match self.state() {
-            State::Open if self.switch_epoch() == switch_epoch => Pass::Deliver,
-            State::Open => Pass::OtherSwitchEpoch,
-            State::Held(_) => Pass::Held,
-            State::Failed | State::Ended => Pass::Shut,
+            State::Open if self.switch_epoch() == switch_epoch => Delivery::Deliver,
+            State::Open => Delivery::OtherSwitchEpoch,
+            State::Held(_) => Delivery::Held,
+            State::Failed | State::Ended => Delivery::Shut,
         }
     }
 
@@ -379,14 +385,14 @@ mod tests {
     fn a_cell_keeps_only_its_own_mapping_in_the_latest_generation() {
         let control_page = ControlPage::on_heap(&[]);
         control_page.assign(CELL);
-        control_page.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
-        control_page.pass(CELL, Generation(2), Edge::READ, SwitchEpoch(0));
-        control_page.pass(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
+        control_page.check_delivery(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
+        control_page.check_delivery(CELL, Generation(2), Edge::READ, SwitchEpoch(0));
+        control_page.check_delivery(CELL, Generation(1), Edge::WROTE, SwitchEpoch(0));
         assert_eq!(control_page.touch(CELL), (Generation(2), Edge::READ));
 
         let successor = Cell { mapping: MapId(76), ..CELL };
         control_page.assign(successor);
-        control_page.pass(CELL, Generation(2), Edge::WROTE, SwitchEpoch(0));
+        control_page.check_delivery(CELL, Generation(2), Edge::WROTE, SwitchEpoch(0));
         assert_eq!(control_page.touch(successor).1, Edge::NONE);
     }
 
@@ -399,7 +405,7 @@ mod tests {
         control_page.fail(&cause);
         control_page.fail("another cause");
         control_page.set_state(State::Open);
-        assert_eq!(control_page.pass(CELL, Generation(0), Edge::NONE, SwitchEpoch(0)), Pass::Shut);
+        assert_eq!(control_page.check_delivery(CELL, Generation(0), Edge::NONE, SwitchEpoch(0)), Delivery::Shut);
         assert!(control_page.cause().len() > 700 && cause.starts_with(&control_page.cause()));
     }
 }

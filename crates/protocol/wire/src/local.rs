@@ -30,7 +30,7 @@ pub enum FromTask {
     ///
     /// The channel's first packet carries an open `/dev/userfaultfd`. The pager then sends a [`PrivilegedStep`] in each
     /// packet. No other packet to a processor may carry a descriptor.
-    Favour,
+    PrivilegedChannel,
     /// From the operator, in place of a task: stop every program. The other tasks are stopped at SIGTERM, or when this
     /// connection ends, and then the processor exits. Each of the two steps sends `Stopping` and then `Stopped`.
     Shutdown {
@@ -108,8 +108,8 @@ pub enum FromProcessor {
     Ring,
     /// A region that it maps has broken, and its class lets it live.
     Advice(String),
-    /// How a [`FromTask::Favour`] ended. The packet carries the channel.
-    Favour(Result<(), String>),
+    /// How a [`FromTask::PrivilegedChannel`] ended. The packet carries the channel.
+    PrivilegedChannel(Result<(), String>),
     /// A step of a shutdown has begun, and its tasks have at most this long.
     Stopping(Duration),
     /// That step is over. It lists the names of tasks that were killed, each with the cause.

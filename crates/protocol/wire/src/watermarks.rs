@@ -8,8 +8,8 @@
 //! The watermarks of the volumes that a task is admitted with follow its control page, in the same file. A volume that it maps later
 //! comes with a file of its own.
 
-use crate::control_page::Words;
 use crate::Generation;
+use crate::control_page::Words;
 use crate::page::Watermark;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 

@@ -1,13 +1,13 @@
 //! One processor between a scripted controller, a scripted switch and scripted clients.
 
-use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::control_page::ControlPage;
-use fatewire_processor::{ClientId, Host, Local, Processor, Signal};
+use fatewire_processor::{ClientId, Host, HostEvent, Processor, Signal};
 use fatewire_wire::command::*;
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::view::*;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::*;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -68,7 +68,7 @@ struct Wires {
 
 const CONTROLLER: LinkId = LinkId(1);
 
-impl Io<Local> for Wires {
+impl Io<HostEvent> for Wires {
     fn dial(&mut self, _: &Endpoint) -> LinkId {
         self.dialled += 1;
         LinkId(self.dialled)
@@ -80,7 +80,7 @@ impl Io<Local> for Wires {
 
     fn close(&mut self, _: LinkId) {}
 
-    fn post(&mut self, _: Lane, _: Local) {
+    fn post(&mut self, _: Lane, _: HostEvent) {
         unreachable!("a processor has one lane");
     }
 }
@@ -154,17 +154,17 @@ impl Bench {
         }
     }
 
-    pub fn event(&mut self, event: Event<'_, Local>) {
+    pub fn event(&mut self, event: Event<'_, HostEvent>) {
         self.processor.handle(self.now, event, &mut self.wires);
         self.tick();
     }
 
     pub fn say(&mut self, client: u64, message: FromTask) {
-        self.event(Event::Mail(Local::Message(ClientId(client), message)));
+        self.event(Event::Mail(HostEvent::Message(ClientId(client), message)));
     }
 
     pub fn vanish(&mut self, client: u64) {
-        self.event(Event::Mail(Local::Gone(ClientId(client))));
+        self.event(Event::Mail(HostEvent::Gone(ClientId(client))));
     }
 
     pub fn update(&mut self, changes: Vec<Change>) {

@@ -3,10 +3,10 @@
 mod bench;
 
 use bench::*;
-use fatewire_wire::control_page::{MAPPINGS_PER_TASK_MAX, Pass, State};
 use fatewire_processor::{ClientId, Signal};
 use fatewire_wire::command::TaskKind::{Library, Run};
 use fatewire_wire::command::{Admission, Attachment, Command, Refusal, Reply, TaskEnd};
+use fatewire_wire::control_page::{Delivery, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask};
 use fatewire_wire::machine::Exit;
@@ -79,7 +79,7 @@ fn a_hold_or_a_notice_that_overtakes_an_admission_still_reaches_the_task() {
 fn a_new_switch_hears_the_touches_of_a_crashed_task_and_the_old_one_is_shut_out() {
     let mut bench = Bench::new();
     let (crashed, alive) = (bench.open(10, Library), bench.open(20, Library));
-    crashed.pass(crashed.cell(MapId(11)).unwrap(), Generation(4), Edge::WROTE, SwitchEpoch(1));
+    crashed.check_delivery(crashed.cell(MapId(11)).unwrap(), Generation(4), Edge::WROTE, SwitchEpoch(1));
     bench.vanish(10);
     let (request, command) = bench.proposal();
     assert!(matches!(command, Command::Condemn { tasks } if tasks[0].0 == TaskId(10)));
@@ -89,7 +89,7 @@ fn a_new_switch_hears_the_touches_of_a_crashed_task_and_the_old_one_is_shut_out(
     let touches = vec![Touch { mapping: MapId(11), generation: Generation(4), edge: Edge::WROTE }];
     assert_eq!(bench.reported()[0], ToSwitch::Report { processor: ME, switch: SwitchEpoch(2), touches });
     let cell = alive.cell(MapId(21)).unwrap();
-    assert_eq!(alive.pass(cell, Generation(0), Edge::READ, SwitchEpoch(1)), Pass::OtherSwitchEpoch);
+    assert_eq!(alive.check_delivery(cell, Generation(0), Edge::READ, SwitchEpoch(1)), Delivery::OtherSwitchEpoch);
     assert_eq!(bench.heard(), [(20, FromProcessor::Ring)]);
 }
 
@@ -177,10 +177,11 @@ fn a_task_that_fails_alone_may_exit_at_once_and_a_crowd_leaves_in_turn() {
     let mut bench = Bench::new();
     let alone = bench.open(5, Library);
     let ids: Vec<_> = (1..=2000).map(|id| id * 10).collect();
-    let crowd: Vec<_> = ids.iter().map(|id| bench.open(*id, Library)).collect();
+    let processors_per_core: Vec<_> = ids.iter().map(|id| bench.open(*id, Library)).collect();
     bench.switch_says(&notice(&[5]));
     bench.switch_says(&notice(&ids));
-    let waits: Vec<_> = crowd.iter().map(|control_page| control_page.teardown().since(bench.now)).collect();
+    let waits: Vec<_> =
+        processors_per_core.iter().map(|control_page| control_page.teardown().since(bench.now)).collect();
     assert_eq!(alone.teardown(), bench.now);
     assert!(waits[0] >= SECOND / 20 && waits.is_sorted_by(|one, next| one < next) && waits[1999] <= SECOND);
 }
@@ -189,9 +190,9 @@ fn a_task_that_fails_alone_may_exit_at_once_and_a_crowd_leaves_in_turn() {
 fn a_crowd_of_programs_leaves_more_slowly() {
     let mut bench = Bench::new();
     let ids: Vec<_> = (1..=2000).map(|id| id * 10).collect();
-    let crowd: Vec<_> = ids.iter().map(|id| bench.open(*id, Run)).collect();
+    let processors_per_core: Vec<_> = ids.iter().map(|id| bench.open(*id, Run)).collect();
     bench.switch_says(&notice(&ids));
-    assert!((2 * SECOND..3 * SECOND).contains(&crowd[1999].teardown().since(bench.now)));
+    assert!((2 * SECOND..3 * SECOND).contains(&processors_per_core[1999].teardown().since(bench.now)));
 }
 
 #[test]

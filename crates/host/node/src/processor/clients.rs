@@ -1,17 +1,17 @@
 //! The connections of local processes, as a [`Host`].
 
-use super::favours::Favours;
-use fatewire_processor::{ClientId, Host, Local, Signal};
+use super::privileged_helpers::PrivilegedHelpers;
 use fatewire_net::{Authority, Driver, Interest};
-use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::control_page::ControlPage;
+use fatewire_processor::{ClientId, Host, HostEvent, Signal};
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::{control_page, untrusted};
 use fatewire_wire::command::{Attachment, Refusal};
+use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
 use fatewire_wire::service::Account;
 use fatewire_wire::stop::TIMEOUT_MAX;
+use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{Identity, RackId, TaskId, Time, decode, encode};
 use rustix::net::UCred;
 use rustix::process::{self, Resource};
@@ -25,7 +25,7 @@ use std::time::Duration;
 const STRANGERS_MAX: usize = 1024;
 
 /// Descriptors that are kept for links, and those that each client may need: its socket, its process, and its control page
-/// or its channel for favours.
+/// or its channel for privileged helpers.
 const DESCRIPTORS_RESERVED: u64 = 256;
 const DESCRIPTORS_PER_CLIENT: u64 = 3;
 
@@ -58,7 +58,7 @@ pub(super) struct Clients {
     last: ClientId,
     strangers: BTreeSet<ClientId>,
     unsent: BTreeMap<ClientId, FromProcessor>,
-    favours: Favours,
+    privileged_helpers: PrivilegedHelpers,
     /// The sockets of clients that have been removed, until they are no longer watched.
     closing: Vec<Arc<PacketSocket>>,
     buffer: Vec<u8>,
@@ -77,19 +77,29 @@ impl Clients {
             last: ClientId(0),
             strangers: BTreeSet::new(),
             unsent: BTreeMap::new(),
-            favours: Favours::default(),
+            privileged_helpers: PrivilegedHelpers::default(),
             closing: Vec::new(),
             buffer: vec![0; PACKET_BYTES_MAX],
         }
     }
 
     /// Takes a new connection, or tells it that there is no room.
-    pub fn add(&mut self, socket: PacketSocket, driver: &Driver<Local>, heard: &mut Vec<Local>) -> io::Result<()> {
+    pub fn add(
+        &mut self,
+        socket: PacketSocket,
+        driver: &Driver<HostEvent>,
+        heard: &mut Vec<HostEvent>,
+    ) -> io::Result<()> {
         let socket = Arc::new(socket);
         self.admit(socket.clone(), driver, heard).inspect_err(|_| untrusted::close(socket))
     }
 
-    fn admit(&mut self, socket: Arc<PacketSocket>, driver: &Driver<Local>, heard: &mut Vec<Local>) -> io::Result<()> {
+    fn admit(
+        &mut self,
+        socket: Arc<PacketSocket>,
+        driver: &Driver<HostEvent>,
+        heard: &mut Vec<HostEvent>,
+    ) -> io::Result<()> {
         let full = self.clients.len() >= self.clients_max;
         if let Some(&oldest) = self.strangers.first().filter(|_| full || self.strangers.len() >= STRANGERS_MAX) {
             self.remove(oldest, heard);
@@ -109,7 +119,7 @@ impl Clients {
     }
 
     /// Takes up to `most` packets from a client. A malformed one ends its connection, and nothing else.
-    pub fn read(&mut self, id: ClientId, most: usize, heard: &mut Vec<Local>) {
+    pub fn read(&mut self, id: ClientId, most: usize, heard: &mut Vec<HostEvent>) {
         for _ in 0..most {
             let Some(client) = self.clients.get(&id) else { return };
             match client.socket.receive_plain(&mut self.buffer) {
@@ -121,21 +131,22 @@ impl Clients {
                 }
                 Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => match message {
                     FromTask::Call(call @ Call::Detach { .. }) => match client.account() {
-                        Ok(account) => heard.push(Local::Detach(id, account, call)),
+                        Ok(account) => heard.push(HostEvent::Detach(id, account, call)),
                         Err(_) => self.remove(id, heard),
                     },
-                    FromTask::Favour if client.has_task => {
+                    FromTask::PrivilegedChannel if client.has_task => {
                         let is_connected = |other| self.clients.contains_key(&other);
-                        self.favours.start(id, client.peer.uid.as_raw(), &client.socket, is_connected);
+                        self.privileged_helpers.start(id, client.peer.uid.as_raw(), &client.socket, is_connected);
                     }
                     FromTask::Shutdown { credential, timeout } => match self.identify(&credential) {
                         Some(Identity::Operator) => {
                             self.strangers.remove(&id);
-                            heard.push(Local::OperatorShutdown(id, timeout.map(|timeout| timeout.min(TIMEOUT_MAX))));
+                            heard
+                                .push(HostEvent::OperatorShutdown(id, timeout.map(|timeout| timeout.min(TIMEOUT_MAX))));
                         }
                         _ => self.remove(id, heard),
                     },
-                    message => heard.push(Local::Message(id, message)),
+                    message => heard.push(HostEvent::Message(id, message)),
                 },
                 Received::Packet(..) | Received::End => self.remove(id, heard),
             }
@@ -143,7 +154,7 @@ impl Clients {
     }
 
     /// Closes the sockets of the clients that have been removed.
-    pub fn close_removed(&mut self, driver: &Driver<Local>) -> io::Result<()> {
+    pub fn close_removed(&mut self, driver: &Driver<HostEvent>) -> io::Result<()> {
         for socket in self.closing.drain(..) {
             driver.unwatch(&socket)?;
             untrusted::close(socket);
@@ -170,10 +181,10 @@ impl Clients {
         self.authority.check_token(str::from_utf8(credential).ok()?)
     }
 
-    fn remove(&mut self, id: ClientId, heard: &mut Vec<Local>) {
+    fn remove(&mut self, id: ClientId, heard: &mut Vec<HostEvent>) {
         self.closing.extend(self.clients.remove(&id).map(|client| client.socket));
         self.strangers.remove(&id);
-        heard.push(Local::Gone(id));
+        heard.push(HostEvent::Gone(id));
     }
 }
 

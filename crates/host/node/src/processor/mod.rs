@@ -4,21 +4,21 @@
 //! bounded part of each turn.
 
 mod clients;
-mod favours;
-mod keeper;
 mod logs;
+mod privileged_helpers;
+mod service_runner;
 
-use fatewire_processor::{ClientId, Local, Processor};
 use anyhow::Context;
 use clients::Clients;
 use fatewire_config::{Config, socket};
 use fatewire_net::emulation::{Emulated, Emulator};
 use fatewire_net::{Driver, Interest, Listener, now, reserve_descriptors};
+use fatewire_processor::{ClientId, HostEvent, Processor};
 use fatewire_sys::packet::PacketListener;
 use fatewire_sys::untrusted;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::{Event, Machine, Time};
-use keeper::Keeper;
+use service_runner::ServiceRunner;
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io;
@@ -58,7 +58,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
     let (termination, raised) = UnixStream::pair()?;
     signal_hook::low_level::pipe::register(signal_hook::consts::SIGTERM, raised)?;
     driver.watch(&termination, TERMINATION, Interest::Read)?;
-    let keeper = Keeper::new(config, part, authority.clone(), driver.mailbox())?;
+    let service_runner = ServiceRunner::new(config, part, authority.clone(), driver.mailbox())?;
     let clients = Clients::new(name, part.rack, authority);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
     processor.share_host(config.local_processors(part.rack).count(), config.cores.len());
@@ -79,8 +79,8 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
         if let Some(exit) = processor.exit() {
             return Ok(exit);
         }
-        processor.take_chores().into_iter().for_each(|chore| keeper.start(chore));
-        inherited = inherited && keeper::reap_inherited();
+        processor.take_blocking_jobs().into_iter().for_each(|blocking_job| service_runner.start(blocking_job));
+        inherited = inherited && service_runner::reap_inherited();
         for ready in driver.take_ready() {
             match ready.token {
                 LISTENER if untrusted::closes_are_behind() => {
@@ -90,7 +90,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
                 LISTENER => accept(&listener, processor.host(), &driver, &mut heard),
                 TERMINATION => {
                     driver.unwatch(&termination)?;
-                    heard.push(Local::Shutdown);
+                    heard.push(HostEvent::Shutdown);
                 }
                 id => drop(readable.insert(ClientId(id))),
             }
@@ -120,7 +120,7 @@ fn listen(path: &Path) -> io::Result<PacketListener> {
     Ok(listener)
 }
 
-fn accept(listener: &PacketListener, clients: &mut Clients, driver: &Driver<Local>, heard: &mut Vec<Local>) {
+fn accept(listener: &PacketListener, clients: &mut Clients, driver: &Driver<HostEvent>, heard: &mut Vec<HostEvent>) {
     for _ in 0..ACCEPTS_PER_TURN {
         let admitted = match listener.accept() {
             Ok(None) => return,

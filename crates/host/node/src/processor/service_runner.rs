@@ -1,9 +1,9 @@
 //! The slow work behind detached tasks, on threads of its own: starting processes, waiting for them, reading logs.
 
 use super::logs::Logs;
-use fatewire_processor::{Chore, Local};
 use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
 use fatewire_net::{Authority, Mailbox};
+use fatewire_processor::{BlockingJob, HostEvent};
 use fatewire_sys::account;
 use fatewire_sys::workers::Workers;
 use fatewire_wire::processor::Answer;
@@ -34,7 +34,7 @@ static LOG_READERS: Workers<String> = Workers::new("logs");
 /// How often an attempt's log is cut down to size.
 const TRIM_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-pub(super) struct Keeper {
+pub(super) struct ServiceRunner {
     processor: String,
     rack: RackId,
     cluster: PathBuf,
@@ -42,13 +42,18 @@ pub(super) struct Keeper {
     keys: PathBuf,
     authority: Authority,
     logs: Logs,
-    mailbox: Mailbox<Local>,
+    mailbox: Mailbox<HostEvent>,
     /// Each running attempt holds a reference to its tenant's entry.
     attempts: Mutex<BTreeMap<String, Arc<()>>>,
 }
 
-impl Keeper {
-    pub fn new(config: &Config, part: &Part, authority: Authority, mailbox: Mailbox<Local>) -> io::Result<Arc<Self>> {
+impl ServiceRunner {
+    pub fn new(
+        config: &Config,
+        part: &Part,
+        authority: Authority,
+        mailbox: Mailbox<HostEvent>,
+    ) -> io::Result<Arc<Self>> {
         let cluster = config.folder.root().to_owned();
         let keys = cluster.join("services").join(&part.name);
         let _ = fs::remove_dir_all(&keys);
@@ -59,37 +64,39 @@ impl Keeper {
         Ok(Arc::new(Self { processor, rack: part.rack, cluster, keys, authority, logs, mailbox, attempts }))
     }
 
-    /// Starts a chore. Its result comes back as mail.
-    pub fn start(self: &Arc<Self>, chore: Chore) {
-        let keeper = self.clone();
-        let (service, row) = match &chore {
-            Chore::ReadLog(_, wanted) => {
-                return LOG_READERS.run(wanted.tenant.clone(), move || keeper.mailbox.post(keeper.perform(chore)));
+    /// Starts a blocking job. Its result comes back as mail.
+    pub fn start(self: &Arc<Self>, blocking_job: BlockingJob) {
+        let service_runner = self.clone();
+        let (service, row) = match &blocking_job {
+            BlockingJob::ReadLog(_, wanted) => {
+                return LOG_READERS.run(wanted.tenant.clone(), move || {
+                    service_runner.mailbox.post(service_runner.perform(blocking_job))
+                });
             }
-            Chore::Launch(service, row) => (*service, row),
+            BlockingJob::Launch(service, row) => (*service, row),
         };
-        let failure = Local::Exited { service, attempt: row.attempt, status: CANNOT_START };
+        let failure = HostEvent::Exited { service, attempt: row.attempt, status: CANNOT_START };
         let mut attempts = self.attempts.lock().unwrap_or_else(PoisonError::into_inner);
         let permit = attempts.entry(row.tenant.clone()).or_default().clone();
         let has_room = Arc::strong_count(&permit) - 1 <= ATTEMPTS_PER_TENANT_MAX;
         let work = move || {
-            let ended = keeper.perform(chore);
+            let ended = service_runner.perform(blocking_job);
             drop(permit);
-            keeper.mailbox.post(ended);
+            service_runner.mailbox.post(ended);
         };
-        if !has_room || thread::Builder::new().name("keeper".into()).spawn(work).is_err() {
+        if !has_room || thread::Builder::new().name("service_runner".into()).spawn(work).is_err() {
             tracing::warn!(service = service.0, "no thread is left for a tenant's detached task");
             self.mailbox.post(failure);
         }
     }
 
-    fn perform(&self, chore: Chore) -> Local {
-        match chore {
-            Chore::ReadLog(link, wanted) => {
+    fn perform(&self, blocking_job: BlockingJob) -> HostEvent {
+        match blocking_job {
+            BlockingJob::ReadLog(link, wanted) => {
                 let unreadable = |error| Answer::Refused(format!("{} cannot read the log: {error}", self.processor));
-                Local::Reply(link, self.logs.read(&wanted).map_or_else(unreadable, Answer::Output))
+                HostEvent::Reply(link, self.logs.read(&wanted).map_or_else(unreadable, Answer::Output))
             }
-            Chore::Launch(service, row) => {
+            BlockingJob::Launch(service, row) => {
                 let key = self.keys.join(format!("{service}-{}", row.attempt));
                 let status = self.logs.open(service, &row).and_then(|mut log| {
                     self.attend(service, &row, &key, &log).or_else(|error| {
@@ -100,7 +107,7 @@ impl Keeper {
                 });
                 let _ = fs::remove_file(key);
                 log_exit(service, &row, &status);
-                Local::Exited { service, attempt: row.attempt, status: status.unwrap_or(CANNOT_START) }
+                HostEvent::Exited { service, attempt: row.attempt, status: status.unwrap_or(CANNOT_START) }
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Switches and blades are plain state machines. This gives them sockets and threads.
 
-use super::roaming::Roaming;
+use super::migrating::Migrating;
 use anyhow::Context;
 use fatewire_blade::{Blade, ControlLane, Server, Will};
 use fatewire_config::{Config, Links, Part};
@@ -102,7 +102,7 @@ pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> a
     });
     let control_lane = Emulated::control(ControlLane::new(blade.clone(), uplink), &emulator);
     let allowed = rustix::thread::sched_getaffinity(None).unwrap_or_default();
-    let server = move |id| Emulated::data(Roaming::new(Server::new(blade.clone(), id), allowed), &emulator);
+    let server = move |id| Emulated::data(Migrating::new(Server::new(blade.clone(), id), allowed), &emulator);
     let exit = fatewire_net::serve(listener, &credentials, control_lane, server, options);
     waiting.close();
     last_sync.join().expect("a panic ends the process")?;

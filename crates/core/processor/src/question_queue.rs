@@ -21,12 +21,12 @@ const KIB_COST: Duration = Duration::from_micros(8);
 const QUESTION_BYTES_MAX: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct Askers {
-    links: BTreeMap<LinkId, Asker>,
+pub(crate) struct QuestionQueue {
+    links: BTreeMap<LinkId, Peer>,
     tenants: BTreeMap<String, Share>,
 }
 
-struct Asker {
+struct Peer {
     identity: Identity,
     awaits_answer: bool,
 }
@@ -55,13 +55,13 @@ impl Share {
     }
 }
 
-impl Askers {
+impl QuestionQueue {
     pub fn add(&mut self, link: LinkId, identity: Identity) {
-        self.links.insert(link, Asker { identity, awaits_answer: false });
+        self.links.insert(link, Peer { identity, awaits_answer: false });
     }
 
     pub fn remove(&mut self, link: LinkId) {
-        if let Some(Asker { identity: Identity::Tenant(tenant), awaits_answer: true }) = self.links.remove(&link)
+        if let Some(Peer { identity: Identity::Tenant(tenant), awaits_answer: true }) = self.links.remove(&link)
             && let Some(share) = self.tenants.get_mut(&tenant)
         {
             share.waiting.retain(|(other, _)| *other != link);
@@ -69,20 +69,20 @@ impl Askers {
     }
 
     pub fn identity(&self, link: LinkId) -> Option<&Identity> {
-        self.links.get(&link).map(|asker| &asker.identity)
+        self.links.get(&link).map(|peer| &peer.identity)
     }
 
     /// Whether a link may ask a question of this size, given the bytes of earlier answers that it has left unread.
     pub fn may_ask(&self, link: LinkId, bytes: usize, unread: usize) -> bool {
-        self.links.get(&link).is_some_and(|asker| match asker.identity {
-            Identity::Tenant(_) => !asker.awaits_answer && unread == 0 && bytes <= QUESTION_BYTES_MAX,
+        self.links.get(&link).is_some_and(|peer| match peer.identity {
+            Identity::Tenant(_) => !peer.awaits_answer && unread == 0 && bytes <= QUESTION_BYTES_MAX,
             _ => true,
         })
     }
 
     /// Queues a tenant's question. Anyone else's is given back, to be answered now.
     pub fn queue(&mut self, link: LinkId, question: Question) -> Option<Question> {
-        let Some(Asker { identity: Identity::Tenant(tenant), awaits_answer }) = self.links.get_mut(&link) else {
+        let Some(Peer { identity: Identity::Tenant(tenant), awaits_answer }) = self.links.get_mut(&link) else {
             return Some(question);
         };
         *awaits_answer = true;
@@ -112,13 +112,13 @@ impl Askers {
 
     /// Notes an answer of this size.
     pub fn answered(&mut self, now: Time, link: LinkId, bytes: usize) {
-        let asker = self.links.get_mut(&link).map(|asker| {
-            asker.awaits_answer = false;
-            &asker.identity
+        let peer = self.links.get_mut(&link).map(|peer| {
+            peer.awaits_answer = false;
+            &peer.identity
         });
         for (tenant, share) in &mut self.tenants {
             let was_read = share.reading.take_if(|reader| *reader == link).is_some();
-            if was_read || matches!(asker, Some(Identity::Tenant(name)) if name == tenant) {
+            if was_read || matches!(peer, Some(Identity::Tenant(name)) if name == tenant) {
                 share.charge(now, KIB_COST, bytes >> 10);
             }
         }

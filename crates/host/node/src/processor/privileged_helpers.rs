@@ -1,8 +1,8 @@
-//! The steps of an unprivileged pager that need root. See [`FromTask::Favour`].
+//! The steps of an unprivileged pager that need root. See [`FromTask::PrivilegedChannel`].
 //!
 //! A tenant chooses the descriptors that arrive here, and can make any use of one block. So each task gets a thread.
 //!
-//! [`FromTask::Favour`]: fatewire_wire::local::FromTask::Favour
+//! [`FromTask::PrivilegedChannel`]: fatewire_wire::local::FromTask::PrivilegedChannel
 
 use fatewire_processor::ClientId;
 use fatewire_sys::packet::{PacketSocket, Received};
@@ -22,9 +22,9 @@ const BLOCKED_PER_USER_MAX: usize = 64;
 
 /// The threads, each with its client's user.
 #[derive(Default)]
-pub(super) struct Favours(BTreeMap<ClientId, (u32, JoinHandle<()>)>);
+pub(super) struct PrivilegedHelpers(BTreeMap<ClientId, (u32, JoinHandle<()>)>);
 
-impl Favours {
+impl PrivilegedHelpers {
     /// Starts a client's thread, which answers it. `is_connected` says which clients are still there.
     pub fn start(
         &mut self,
@@ -42,7 +42,7 @@ impl Favours {
         } else {
             let connection = connection.clone();
             let work = move || serve(&connection).unwrap_or_else(|error| refuse(&connection, &error));
-            thread::Builder::new().name("favours".into()).spawn(work)
+            thread::Builder::new().name("privileged_helpers".into()).spawn(work)
         };
         match started {
             Ok(thread) => drop(self.0.insert(client, (user, thread))),
@@ -53,14 +53,14 @@ impl Favours {
 
 fn refuse(connection: &PacketSocket, error: &io::Error) {
     // A client that has no room for this gives up waiting by itself.
-    let _ = connection.send(&encode(&FromProcessor::Favour(Err(error.to_string()))), None);
+    let _ = connection.send(&encode(&FromProcessor::PrivilegedChannel(Err(error.to_string()))), None);
 }
 
 /// Sends a channel, and takes each step that is asked for on it until either it or the connection ends.
 fn serve(connection: &PacketSocket) -> io::Result<()> {
     let (channel, far_end) = PacketSocket::pair()?;
     channel.send(&[0], Some(open_device()?.as_fd()))?;
-    connection.send(&encode(&FromProcessor::Favour(Ok(()))), Some(far_end.as_fd()))?;
+    connection.send(&encode(&FromProcessor::PrivilegedChannel(Ok(()))), Some(far_end.as_fd()))?;
     drop(far_end);
     loop {
         let mut sources = [PollFd::new(&channel, PollFlags::IN), PollFd::new(connection, PollFlags::HUP)];

@@ -12,7 +12,7 @@ const BULK_FRAMES: u32 = 2048;
 const WINDOW: Duration = Duration::from_millis(100);
 
 /// A machine whose thread moves with its load.
-pub struct Roaming<M> {
+pub struct Migrating<M> {
     machine: M,
     home: CpuSet,
     elsewhere: CpuSet,
@@ -21,7 +21,7 @@ pub struct Roaming<M> {
     window_ends: Time,
 }
 
-impl<M> Roaming<M> {
+impl<M> Migrating<M> {
     /// Call it on the lane's own thread, once that is on its core. `allowed` is where the process may run.
     pub fn new(machine: M, allowed: CpuSet) -> Self {
         let (home, mut elsewhere) = (sched_getaffinity(None).unwrap_or_default(), allowed);
@@ -44,7 +44,7 @@ impl<M> Roaming<M> {
     }
 }
 
-impl<M: Machine> Machine for Roaming<M> {
+impl<M: Machine> Machine for Migrating<M> {
     type Mail = M::Mail;
 
     fn handle(&mut self, now: Time, event: Event<'_, M::Mail>, io: &mut impl Io<M::Mail>) {
@@ -66,7 +66,7 @@ mod tests {
         let (allowed, mut home) = (sched_getaffinity(None).unwrap(), CpuSet::new());
         home.set(rustix::thread::sched_getcpu());
         sched_setaffinity(None, &home).unwrap();
-        let mut lane = Roaming::new((), allowed);
+        let mut lane = Migrating::new((), allowed);
         let mut is_home = |millis, frames| {
             lane.frames += frames;
             lane.roam(Time(0) + Duration::from_millis(millis));
