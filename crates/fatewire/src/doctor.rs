@@ -1,8 +1,8 @@
 //! `fatewire doctor`.
 
 use crate::cli::Global;
-use crate::launch::ready;
 use crate::units::show_size;
+use fatewire_cluster::ready;
 use fatewire_config::Config;
 use fatewire_control_state::status::PartHealth;
 use fatewire_pager::{Failure, OwnPrivilege};

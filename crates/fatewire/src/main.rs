@@ -1,8 +1,6 @@
 //! The `fatewire` command.
 
 mod background;
-mod bench;
-mod chaos;
 mod cli;
 mod completions;
 mod debug;
@@ -11,18 +9,17 @@ mod doctor;
 #[cfg(test)]
 mod examples;
 mod export;
-mod faults;
 mod inject;
 mod launch;
-mod nbd_client;
 mod operate;
 mod page;
 mod part;
 mod run;
 mod tasks;
-mod units;
 
 use clap::Parser;
+use fatewire_cluster::{faults, units};
+use fatewire_lab::{bench, chaos};
 use fatewire_sys::kernel::{self, LINK_CALLS, PAGER_CALLS, PART_CALLS};
 use std::process::ExitCode;
 

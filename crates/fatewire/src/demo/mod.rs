@@ -3,9 +3,10 @@
 mod actor;
 
 use crate::cli::{self, Global};
-use crate::launch::{down, ready, up};
+use crate::launch::up;
 use actor::{Actor, Library, Sort};
 use anyhow::{Context, bail, ensure};
+use fatewire_cluster::{ready, stop};
 use fatewire_config::Config;
 use fatewire_control_state::status::{PartHealth, RegionHealth, Status, TaskStatus};
 use rustix::process::Signal;
@@ -65,7 +66,7 @@ struct Stage<'a> {
 }
 
 pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
-    let interrupted = up::catch_interrupts()?;
+    let interrupted = fatewire_cluster::catch_interrupts()?;
     let folder =
         tempfile::Builder::new().prefix("fatewire-demo-").tempdir().context("cannot make a temporary folder")?;
     let own = Global { dir: folder.path().to_owned(), json: global.json, tenant: None, rack: None };
@@ -75,7 +76,7 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
 
     let stage = Stage { config: &config, quiet: global.json, interrupted: &interrupted };
     let report = stage.play();
-    down::stop_everything(&config.folder)?;
+    stop::stop_everything(&config.folder)?;
     stage.check_interrupt()?;
     global.print(&report?, || "\nThe rack is stopped and its folder removed. Next: `fatewire up --detach`.".to_owned())
 }
@@ -180,7 +181,9 @@ impl Stage<'_> {
     }
 
     fn kill(&self, blade: &str, report: &mut Report) -> anyhow::Result<()> {
-        let Some(pid) = crate::part::lock::holder(&self.config.folder, blade)? else { bail!("{blade} had stopped") };
+        let Some(pid) = fatewire_cluster::lock::holder(&self.config.folder, blade)? else {
+            bail!("{blade} had stopped")
+        };
         self.say(&format!("   $ kill -9 {pid}"))?;
         rustix::process::kill_process(pid, Signal::KILL)?;
         report.killed.push(blade.to_owned());

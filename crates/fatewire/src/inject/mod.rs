@@ -4,10 +4,10 @@ mod plan;
 mod target;
 
 use crate::cli::Global;
-use crate::faults::agent::{Agent, Order};
-use crate::faults::{Fault, Parts};
 use crate::operate::Session;
 use anyhow::{Context, bail, ensure};
+use fatewire_cluster::faults::agent::{Agent, Order};
+use fatewire_cluster::faults::{Fault, Parts};
 use fatewire_control_state::status::{PartHealth, Role};
 use plan::{Action, Step};
 use std::collections::BTreeMap;
@@ -67,7 +67,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     fatewire_sys::inherit::withhold_descriptors()?;
     let start = |host: &String| Agent::start(&session.config, &session.credentials, host);
     let agents: Vec<_> = hosts_needed(&steps, &names)?.iter().map(start).collect();
-    let interrupted = crate::launch::up::catch_interrupts()?;
+    let interrupted = fatewire_cluster::catch_interrupts()?;
     let mut player = Player { global, session, names, agents };
     let played = wait_all(&player.agents).and_then(|()| player.play(&steps, &interrupted));
     let undone = player.order(Order::Finish);

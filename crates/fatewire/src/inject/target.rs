@@ -1,8 +1,8 @@
 //! What the names in a fault file stand for.
 
 use super::plan::quote;
-use crate::faults::Parts;
 use anyhow::{Context, ensure};
+use fatewire_cluster::faults::Parts;
 use fatewire_config::Part;
 use fatewire_control_state::status::Role;
 use fatewire_wire::RackId;

@@ -2,8 +2,8 @@
 
 use super::{foreground, process, ready};
 use crate::cli::Global;
-use crate::part::lock;
 use anyhow::bail;
+use fatewire_cluster::lock;
 use std::time::{Duration, Instant};
 
 /// How long `start` waits. A part may be unable to join until others are started, by the next command.
@@ -59,14 +59,4 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let result = serde_json::json!({ "started": started, "joined": lack.is_none() });
     let lack = lack.map(|lack| format!("; {lack}")).unwrap_or_default();
     global.print(&result, || format!("started {}{lack}", args.parts.join(", ")))
-}
-
-/// Starts one part again and waits until it has joined, for a command that has killed it.
-pub fn revive(config: &fatewire_config::Config, name: &str, patience: Duration) -> anyhow::Result<()> {
-    let parts = [config.part(name)?];
-    foreground::start(config, &parts, super::take_turn(&config.folder)?)?;
-    match ready::wait(patience, || ready::joined_and(config, &parts, |_| None))? {
-        Some(lack) => bail!("after {patience:?}, {lack}"),
-        None => Ok(()),
-    }
 }

@@ -1,19 +1,16 @@
 //! `fatewire up`.
 
+use super::bundle;
 use super::loopback::{self, Counts};
 use super::topology::Topology;
-use super::{bundle, down, foreground, process, ready};
 use crate::cli::{self, Global};
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use fatewire_cluster::process::{self, Children, by_pid, idle};
+use fatewire_cluster::{catch_interrupts, foreground, ready, stop};
 use fatewire_config::{Config, Folder, Links, Part};
 use fatewire_wire::view::PartKind;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use std::collections::BTreeMap;
-use std::io::IsTerminal;
 use std::path::PathBuf;
-use std::process::Child;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -79,9 +76,6 @@ struct Summary<'a> {
     web: Option<String>,
 }
 
-/// The parts that this process started, by pid.
-pub type Children = BTreeMap<u32, String>;
-
 /// What [`bring_up`] did.
 pub struct Launched {
     /// The cluster.
@@ -114,17 +108,6 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     if args.detach { Ok(()) } else { foreground::stay(&config.folder, children, args.respawn, &interrupted) }
 }
 
-/// A flag that is set, in place of ending the process, by Ctrl-C and its kin.
-pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
-    let flag = Arc::new(AtomicBool::new(false));
-    // `nohup` asks to outlive the terminal by ignoring SIGHUP, which a handler would undo. It also takes stdout away.
-    let hangup = std::io::stdout().is_terminal().then_some(SIGHUP);
-    for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
-        signal_hook::flag::register(signal, flag.clone())?;
-    }
-    Ok(flag)
-}
-
 /// Starts this host's parts that are not running, and waits for them. A new cluster that does not start whole is
 /// stopped again.
 pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyhow::Result<Launched> {
@@ -153,7 +136,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     config.save()?;
-    down::forget(&folder)?;
+    stop::forget(&folder)?;
 
     let mut parts = super::local_parts(&config, &idle)?;
     parts.sort_by_key(|part| std::cmp::Reverse(part.kind));
@@ -162,12 +145,12 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
     let waited =
         spawned.and_then(|spawned| Ok((by_pid(spawned), await_service(&config, parts, patience, interrupted)?)));
-    let (children, (lack, exited)) = waited.inspect_err(|_| drop(down::stop_in_order(&folder, &idle, None)))?;
+    let (children, (lack, exited)) = waited.inspect_err(|_| drop(stop::stop_in_order(&folder, &idle, None)))?;
 
     let why = |name: &String| format!("{name} stopped: {}", process::last_words(&folder, name));
     let trouble = exited.first().map(why).or(lack.clone());
     if let Some(trouble) = trouble.filter(|_| fresh && (alone || !exited.is_empty())) {
-        down::stop_in_order(&folder, &idle, None)?;
+        stop::stop_in_order(&folder, &idle, None)?;
         bail!("the cluster did not start: {trouble}");
     }
     // A used folder has data to serve, so the parts that can run go on, and the operator can mend the rest.
@@ -237,19 +220,4 @@ pub fn shape(config: &Config) -> String {
         some(count(PartKind::Switch), "switch", "es"),
         some(count(PartKind::Controller), "controller", "s"),
     )
-}
-
-/// The names of this host's parts that are not running.
-pub fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
-    let mut idle = Vec::new();
-    for part in config.local() {
-        if process::lasting_holder(&config.folder, &part.name, std::time::Instant::now())?.is_none() {
-            idle.push(part.name.clone());
-        }
-    }
-    Ok(idle)
-}
-
-pub fn by_pid(spawned: Vec<(&Part, Child)>) -> Children {
-    spawned.into_iter().map(|(part, child)| (child.id(), part.name.clone())).collect()
 }

@@ -3,9 +3,9 @@
 use super::Session;
 use super::session::find_part;
 use crate::cli::Global;
-use crate::launch::{self, ready};
 use crate::units::show_size;
 use anyhow::bail;
+use fatewire_cluster::ready;
 use fatewire_control_state::status::{PartHealth, Role, Status};
 use fatewire_wire::RackId;
 use fatewire_wire::command::Command;
@@ -159,7 +159,7 @@ pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
         }
         _ => session.require_operator("remove")?,
     }
-    launch::forget(&session.config.folder, &part)?;
+    fatewire_cluster::forget(&session.config.folder, &part)?;
     done(global, &part, "was removed")
 }
 

@@ -1,16 +1,14 @@
 //! `fatewire part`: one part, in this process.
 
-pub mod lock;
-
 use crate::cli::Global;
-use crate::faults::{agent, link_file};
 use anyhow::{Context, bail};
+use fatewire_cluster::faults::{agent, link_file};
+use fatewire_cluster::{lock, process};
 use fatewire_config::{Config, Part};
 use fatewire_net::emulation::Emulator;
 use fatewire_node::log;
 use fatewire_wire::machine::Exit;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
 
 /// Run one part in this process, as `up` does for each
 #[derive(clap::Args)]
@@ -49,17 +47,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         Exit::Fenced => {
             // A new image keeps the pid and the lock, and nothing else of the old incarnation. Going through /proc
             // still works after an upgrade has replaced the file.
-            let error = command("/proc/self/exe".as_ref(), &config, &part.name).arg("--rejoin").exec();
+            let error = process::part_command("/proc/self/exe".as_ref(), &config, &part.name).arg("--rejoin").exec();
             Err(error).context("cannot start afresh")
         }
     }
-}
-
-/// The command line that runs a part.
-pub fn command(program: &std::path::Path, config: &Config, name: &str) -> Command {
-    let mut command = Command::new(program);
-    command.arg0("fatewire").args(["part", name, "--dir"]).arg(config.folder.root());
-    command
 }
 
 /// Runs one incarnation of the part.

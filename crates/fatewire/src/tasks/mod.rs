@@ -11,43 +11,15 @@ pub mod summary;
 
 use crate::cli::Global;
 use anyhow::{Context, bail};
+pub use fatewire_cluster::processor::Processor;
 use fatewire_config::Config;
-use fatewire_control_state::status::{PartStatus, Status, TaskHealth, TaskStatus};
+use fatewire_control_state::status::{Status, TaskHealth, TaskStatus};
 use fatewire_controller::Client;
-use fatewire_net::{Connection, Credentials};
-use fatewire_wire::processor::{Answer, Question};
-use fatewire_wire::{Endpoint, Identity, Lane, RackId};
+use fatewire_net::Credentials;
+use fatewire_wire::{Identity, RackId};
 use std::time::{Duration, Instant};
 
-/// The timeout for a question that a processor blade can answer immediately.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const LOOKUP_RETRY: Duration = Duration::from_millis(50);
-
-/// A link to a processor blade.
-pub struct Processor {
-    name: String,
-    link: Connection,
-}
-
-impl Processor {
-    pub fn dial(credentials: &Credentials, part: &PartStatus) -> anyhow::Result<Self> {
-        let endpoint = Endpoint { name: part.name.clone(), address: part.address, lane: Lane::Control };
-        Ok(Self { name: part.name.clone(), link: Connection::open(credentials, &endpoint)? })
-    }
-
-    /// Asks a question that the processor blade can answer immediately.
-    pub fn ask(&mut self, question: &Question) -> anyhow::Result<Answer> {
-        self.ask_and_wait(question, Duration::ZERO)
-    }
-
-    fn ask_and_wait(&mut self, question: &Question, longer: Duration) -> anyhow::Result<Answer> {
-        let answer = self.link.call(question, ANSWER_PATIENCE + longer);
-        match answer.with_context(|| format!("cannot ask {}, whose state `fatewire status` shows", self.name))? {
-            Answer::Refused(reason) => bail!(reason),
-            answer => Ok(answer),
-        }
-    }
-}
 
 /// The cluster's status as the caller may see it, with the credentials to ask further questions.
 struct ClusterSnapshot {

@@ -1,0 +1,153 @@
+//! The faults that are on one host's parts.
+
+use super::{Fault, Parts, link_file};
+use crate::lock;
+use crate::process::Running;
+use crate::stop;
+use crate::subcommand::{fatewire, output};
+use anyhow::{Context, bail};
+use fatewire_config::Config;
+use rustix::process::{Pid, Signal};
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
+use std::time::Duration;
+
+/// The lock of whoever plays faults on a host. No part's name starts with a dot.
+const PLAYER: &str = ".fault-player";
+
+/// Plays faults on the parts of one host of this machine. Dropping it ends them all.
+pub struct Host {
+    /// The cluster's configuration, as this host sees it.
+    pub config: Config,
+    /// The faults that have begun and not ended, by the caller's numbers for them. They may overlap.
+    active: BTreeMap<usize, Fault>,
+    /// The processes that were killed, and may not have gone yet.
+    killed: BTreeMap<String, Pid>,
+    link_file: Option<File>,
+    _lock: File,
+}
+
+impl Host {
+    /// Fails if anything else is playing faults there.
+    pub fn take(config: Config) -> anyhow::Result<Self> {
+        let path = config.folder.lock(PLAYER);
+        let lock = File::create(&path).with_context(|| format!("cannot open {path:?}"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another `inject` or `chaos` is playing faults; wait for it to end"),
+            other => other?,
+        }
+        Ok(Self { config, active: BTreeMap::new(), killed: BTreeMap::new(), link_file: None, _lock: lock })
+    }
+
+    /// Puts a fault on those of its parts that are here. It does not wait for a killed process to go.
+    pub fn begin(&mut self, number: usize, fault: Fault) -> anyhow::Result<()> {
+        self.active.insert(number, fault.clone());
+        match &fault {
+            Fault::Kill { parts, .. } => {
+                for name in self.local(parts) {
+                    self.killed.extend(lock::holder(&self.config.folder, &name)?.map(|pid| (name, pid)));
+                }
+                self.signal(parts, Signal::KILL)
+            }
+            Fault::Start(parts) => self.start(parts),
+            Fault::Pause(parts) => self.signal(parts, Signal::STOP),
+            Fault::Links(_) => self.publish_links(),
+        }
+    }
+
+    /// Undoes a fault, except on the parts that another one still holds in the same state.
+    pub fn end(&mut self, number: usize) -> anyhow::Result<()> {
+        let fault = self.active.remove(&number);
+        self.undo(fault.into_iter().collect())
+    }
+
+    /// Undoes every fault.
+    pub fn end_all(&mut self) -> anyhow::Result<()> {
+        let faults = std::mem::take(&mut self.active);
+        self.undo(faults.into_values().collect())
+    }
+
+    fn undo(&mut self, faults: Vec<Fault>) -> anyhow::Result<()> {
+        let (paused, killed) = held_by(faults.iter());
+        let (still_paused, still_killed) = held_by(self.active.values());
+        let has_links = faults.iter().any(|fault| matches!(fault, Fault::Links(_)));
+        // Each step is tried even if an earlier one fails.
+        let links = if has_links { self.publish_links() } else { Ok(()) };
+        let resumed = self.signal(&(&paused - &still_paused), Signal::CONT);
+        links.and(resumed).and(self.start(&(&killed - &still_killed)))
+    }
+
+    /// Waits until the killed processes have gone.
+    pub fn await_deaths(&mut self) -> anyhow::Result<()> {
+        for (name, pid) in std::mem::take(&mut self.killed) {
+            while lock::holder(&self.config.folder, &name)? == Some(pid) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        Ok(())
+    }
+
+    fn local(&self, parts: &Parts) -> Vec<String> {
+        self.config.local().map(|part| &part.name).filter(|name| parts.contains(*name)).cloned().collect()
+    }
+
+    fn signal(&self, parts: &Parts, signal: Signal) -> anyhow::Result<()> {
+        for name in self.local(parts) {
+            if let Some(process) = Running::find(&self.config.folder, &name)? {
+                process.signal(signal)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, parts: &Parts) -> anyhow::Result<()> {
+        let parts = self.local(parts);
+        if parts.is_empty() || stop::happened(&self.config.folder) {
+            return Ok(());
+        }
+        self.await_deaths()?;
+        let folder = &self.config.folder;
+        let idle = || parts.iter().filter(|name| matches!(lock::holder(folder, name), Ok(None))).collect::<Vec<_>>();
+        let names = idle();
+        if names.is_empty() {
+            return Ok(());
+        }
+        match output(fatewire(folder.root()).args(["start", "--no-wait"]).args(names)) {
+            // A service that respawns parts may have been quicker.
+            Err(error) if !idle().is_empty() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn publish_links(&mut self) -> anyhow::Result<()> {
+        let mut links = Vec::new();
+        for fault in self.active.values() {
+            if let Fault::Links(more) = fault {
+                links.extend(more);
+            }
+        }
+        self.link_file = if links.is_empty() { None } else { Some(link_file::write(&self.config.folder, &links)?) };
+        self.signal(&self.config.local().map(|part| part.name.clone()).collect(), link_file::SIGNAL)
+    }
+}
+
+/// The parts that these faults keep paused, and those that they keep dead for a while.
+fn held_by<'a>(faults: impl Iterator<Item = &'a Fault>) -> (Parts, Parts) {
+    let (mut paused, mut killed) = (Parts::new(), Parts::new());
+    for fault in faults {
+        match fault {
+            Fault::Pause(parts) => paused.extend(parts.iter().cloned()),
+            Fault::Kill { parts, restart: true } => killed.extend(parts.iter().cloned()),
+            Fault::Kill { .. } | Fault::Start(_) | Fault::Links(_) => {}
+        }
+    }
+    (paused, killed)
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if let Err(error) = self.end_all() {
+            crate::cli::complain(&format!("cannot undo a fault on host {}: {error:#}", self.config.host));
+        }
+    }
+}

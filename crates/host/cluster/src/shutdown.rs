@@ -1,0 +1,100 @@
+//! Following processor blades while they stop their tasks, which takes as long as the tasks' timeouts say.
+
+use crate::cli::complain;
+use anyhow::bail;
+use fatewire_config::{Folder, socket};
+use fatewire_net::Authority;
+use fatewire_sys::packet::{PacketSocket, Received};
+use fatewire_wire::local::{FromProcessor, FromTask, PACKET_BYTES_MAX};
+use fatewire_wire::stop::{END_WAIT, PART_WAIT};
+use fatewire_wire::{decode, encode};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::time::{Duration, Instant};
+
+/// A wait that lasts this long is explained.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The tasks that did not end by themselves, each with the cause.
+#[derive(Default)]
+pub struct Killed(pub Vec<(String, String)>);
+
+impl Killed {
+    /// Lists their names in a command's JSON result, if there are any.
+    pub fn add_to(&self, mut result: serde_json::Value) -> serde_json::Value {
+        if !self.0.is_empty() {
+            result["killed"] = self.0.iter().map(|(name, _)| name.as_str()).collect();
+        }
+        result
+    }
+
+    /// Fails if there are any.
+    pub fn check(&self) -> anyhow::Result<()> {
+        match &self.0[..] {
+            [] => Ok(()),
+            [(name, cause)] => bail!("task {name} did not end cleanly: {cause}"),
+            [(name, cause), others @ ..] => {
+                let others: Vec<_> = others.iter().map(|(name, _)| name.as_str()).collect();
+                bail!("task {name} did not end cleanly: {cause}; nor did {}", others.join(", "))
+            }
+        }
+    }
+}
+
+/// Connections to the processor blades that are shutting down. See [`FromTask::Shutdown`].
+pub struct Shutdowns {
+    processors: Vec<(String, PacketSocket)>,
+    /// The tasks that the processor blades have reported as killed so far.
+    pub killed: Killed,
+}
+
+impl Shutdowns {
+    /// Has the processor blades among `parts` stop their programs. Any part that cannot be asked still gets SIGTERM.
+    pub fn begin(folder: &Folder, parts: &[&str], timeout: Option<Duration>) -> Self {
+        let authority = Authority::load(&folder.authority()).ok();
+        let order =
+            authority.map(|it| encode(&FromTask::Shutdown { credential: it.operator().token().into(), timeout }));
+        let ask = |part: &&str| {
+            let socket = socket::shortened(&folder.socket(part), PacketSocket::connect).ok()?;
+            socket.send(order.as_ref()?, None).ok()?;
+            Some((part.to_string(), socket))
+        };
+        Self { processors: parts.iter().filter_map(ask).collect(), killed: Killed::default() }
+    }
+
+    /// Whether `part` is a processor blade that received the shutdown request.
+    pub fn includes(&self, part: &str) -> bool {
+        self.processors.iter().any(|(name, _)| name == part)
+    }
+
+    /// Waits until each has finished its present step, has gone, or has overrun the time that it asked for.
+    pub fn await_step(&mut self) {
+        let (began, mut explained, mut buffer) = (Instant::now(), false, vec![0; PACKET_BYTES_MAX]);
+        self.processors.retain(|(name, socket)| {
+            let (mut deadline, mut timeout) = (began + END_WAIT, Duration::ZERO);
+            loop {
+                match socket.receive(&mut buffer) {
+                    Received::Packet(length, _) => match decode(&buffer[..length]) {
+                        Ok(FromProcessor::Stopping(left)) => {
+                            timeout = left;
+                            deadline = Instant::now() + left + PART_WAIT;
+                        }
+                        Ok(FromProcessor::Stopped(killed)) => {
+                            self.killed.0.extend(killed);
+                            return true;
+                        }
+                        _ => return false,
+                    },
+                    Received::Nothing if Instant::now() < deadline => {
+                        if !explained && began.elapsed() >= PATIENCE && timeout > PATIENCE {
+                            explained = true;
+                            complain(&format!("waiting up to {}s for the tasks on {name} to stop", timeout.as_secs()));
+                        }
+                        let pause = Timespec::try_from(PATIENCE / 4).ok();
+                        let _ = poll(&mut [PollFd::new(socket, PollFlags::IN)], pause.as_ref());
+                    }
+                    Received::Nothing | Received::End => return false,
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,164 @@
+//! `fatewire chaos`: real clients and real faults, with everything that the clients saw held against the promises.
+
+mod faults;
+mod hosts;
+mod library;
+mod links;
+mod nbd;
+mod notices;
+mod program;
+mod scene;
+mod stage;
+mod watch;
+mod worker;
+
+use fatewire_check::record::{Nanos, Outage, Span};
+use fatewire_check::{Finding, Limits, Promise, Standing, Verdict, judge};
+use fatewire_cluster::cli::{Global, complain};
+use scene::Scene;
+use serde::Serialize;
+use stage::Stage;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+/// Put a rack under load and random faults, and give a verdict on each promise
+///
+/// It kills, pauses and wipes parts, and slows and cuts links. So it uses the running cluster only if that holds no task,
+/// region or volume. Otherwise it starts a rack of its own, spread over three emulated hosts that it also takes down whole, and removes it
+/// afterwards. The status is 1 if a promise was broken.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire chaos
+  fatewire chaos --seed 7 --seconds 600 --json
+  fatewire chaos --only-hosts
+  fatewire chaos --only-links
+  fatewire chaos --no-faults --seconds 300      # while something else breaks the running cluster")]
+pub struct Args {
+    /// Chooses the load and the order of faults [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// How long the load and the faults go on
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Only load, record and check the running cluster. Whoever injects faults must end them in time for it to heal
+    #[arg(long)]
+    no_faults: bool,
+    /// Start a scratch rack even if an empty cluster is running, and only take whole hosts down
+    #[arg(long, conflicts_with = "no_faults")]
+    only_hosts: bool,
+    /// Start a scratch rack even if an empty cluster is running, and only slow and cut links
+    #[arg(long, conflicts_with_all = ["no_faults", "only_hosts"])]
+    only_links: bool,
+    /// The longest wait from a declaration to a notice; a machine with no core to spare needs more
+    #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = fatewire_cluster::units::time)]
+    notice_within: Duration,
+    /// Be the self-checking program that `run` clients start, with these mapped files
+    #[arg(long, hide = true, num_args = 0..)]
+    program: Option<Vec<std::path::PathBuf>>,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    seed: u64,
+    seconds: u32,
+    broken: usize,
+    promises: Vec<Line<'a>>,
+    operations: usize,
+    tasks: usize,
+    declarations: usize,
+    /// Absent where the clocks or the faults are not known well enough to time a notice.
+    longest_notice_ms: Option<f64>,
+    /// Each notice that a working task heard, slowest first. There are none where they cannot be timed.
+    notices: Vec<notices::Notice>,
+    /// Faults injected, and other things of note, by kind.
+    counts: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    promise: usize,
+    text: &'static str,
+    verdict: Standing,
+    #[serde(flatten)]
+    finding: &'a Finding,
+}
+
+/// The recorder's clock, which every process on this host shares.
+fn now() -> Nanos {
+    fatewire_net::now().0
+}
+
+fn nanos(span: Duration) -> Nanos {
+    span.as_nanos().try_into().unwrap_or(Nanos::MAX)
+}
+
+/// Runs `fatewire chaos`.
+pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(files) = &args.program {
+        return program::serve(files);
+    }
+    let interrupted = fatewire_cluster::catch_interrupts()?;
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let stage = Stage::choose(global, args.no_faults, args.only_hosts || args.only_links)?;
+    let scene = Arc::new(Scene::set(&stage, seed, args.seconds)?);
+    complain(&format!("seed {seed}: {} s on the cluster in {:?}", args.seconds, stage.config.folder.root()));
+
+    let watcher = watch::start(scene.clone())?;
+    let workers = worker::start(&scene);
+    let end = Instant::now() + Duration::from_secs(args.seconds.into());
+    let goes_on = || Instant::now() < end && !interrupted.load(Relaxed);
+    if args.no_faults {
+        while goes_on() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    } else {
+        faults::inject(&scene, &faults::plans(&scene, args.only_hosts, args.only_links), goes_on)?;
+    }
+    scene.finish(workers, !args.no_faults)?;
+    let timed = watcher.finish() && !args.no_faults;
+
+    let mut record = scene.record();
+    notices::note_deliveries(&scene, &mut record);
+    if args.no_faults {
+        // Any processor may have been cut off at any time.
+        let always = |name: &String| Outage { processor: Some(name.clone()), during: Span::open(0) };
+        record.outages.extend(scene.processors.iter().map(always));
+    }
+    let answer = nanos(stage.config.timing.request_deadline() + Duration::from_secs(10));
+    let Verdict { tally, longest_notice } = judge(&record, Limits { notice: nanos(args.notice_within), answer });
+    let line = |(promise, finding): (Promise, _)| Line {
+        promise: promise as usize,
+        text: promise.text(),
+        verdict: Finding::standing(finding),
+        finding,
+    };
+    let report = Report {
+        seed,
+        seconds: args.seconds,
+        broken: tally.broken().len(),
+        promises: tally.findings().map(line).collect(),
+        operations: record.ops.len(),
+        tasks: record.tasks.len(),
+        declarations: record.deaths.len(),
+        longest_notice_ms: timed.then(|| Duration::from_nanos(longest_notice).as_secs_f64() * 1e3),
+        notices: if timed { notices::list(&record) } else { Vec::new() },
+        counts: scene.counts(),
+    };
+    drop(record);
+    stage.leave(&scene, report.broken > 0);
+    global.print(&report, || format!("{tally}\n{}", summary(&report)))?;
+    Ok(ExitCode::from(u8::from(report.broken > 0)))
+}
+
+fn summary(report: &Report<'_>) -> String {
+    let Report { seed, operations, tasks, declarations, longest_notice_ms, counts, .. } = report;
+    let notice = longest_notice_ms.map_or("notices not timed".to_owned(), |ms| format!("longest notice {ms:.1} ms"));
+    let counts: Vec<_> = counts.iter().map(|(what, count)| format!("{count:>7}  {what}\n")).collect();
+    format!(
+        "{}\nseed {seed}: {operations} operations, {tasks} tasks, {declarations} declarations, {notice}",
+        counts.concat()
+    )
+}

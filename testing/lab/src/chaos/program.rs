@@ -1,0 +1,236 @@
+//! A task made by `fatewire run`: an ordinary program that checks its own memory and uses mapped files as it is told.
+//!
+//! Each line to it is `MEMORY`, `EXIT STATUS` or `VERB FILE PAGE PLACE VALUE`. Each answer is the time at which it was
+//! still running, and a value or a complaint.
+
+use super::now;
+use super::scene::{Scene, place};
+use super::worker::{Client, Noticed, Wish};
+use anyhow::{Context, bail};
+use fatewire_check::record::{Action, Nanos, Op, Outage, Outcome, Span};
+use fatewire_check::{Promise, stamp};
+use fatewire_cluster::subcommand;
+use fatewire_wire::PAGE_SIZE;
+use rand::Rng;
+use rustix::process::{Pid, Signal};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, ChildStdout, Command, ExitCode, Stdio};
+use std::time::Duration;
+
+/// The program's memory, of which an eighth is local.
+const MEMORY_PAGES: usize = 8192;
+const LOCAL: &str = "4MiB";
+
+/// Pages that it checks and rewrites in one step.
+const STEP_PAGES: usize = 24;
+
+const PAGER_PAUSE: Duration = Duration::from_secs(2);
+const ENDED_BY_FATE: i32 = 123;
+
+/// The program's side.
+pub fn serve(paths: &[PathBuf]) -> anyhow::Result<ExitCode> {
+    let files =
+        paths.iter().map(|path| File::options().read(true).write(true).open(path)).collect::<Result<Vec<_>, _>>()?;
+    let (mut memory, mut versions) = (vec![[0_u8; PAGE_SIZE]; MEMORY_PAGES], vec![0; MEMORY_PAGES]);
+    for line in std::io::stdin().lines() {
+        let line = line?;
+        let (verb, numbers) = line.split_once(' ').unwrap_or((&line, ""));
+        let answer = match *numbers.split_whitespace().map(str::parse).collect::<Result<Vec<u64>, _>>()? {
+            [file, page, place, value] => {
+                let file = files.get(usize::try_from(file)?).context("there is no such file")?;
+                use_file(file, verb, page * PAGE_SIZE as u64, place, value).map_or("error".into(), |it| it.to_string())
+            }
+            [status] => return Ok(u8::try_from(status)?.into()),
+            [] => churn(&mut memory, &mut versions).err().unwrap_or("0".into()),
+            _ => bail!("{line:?} is not a request"),
+        };
+        writeln!(std::io::stdout(), "{} {answer}", now())?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn use_file(file: &File, verb: &str, offset: u64, place: u64, value: u64) -> std::io::Result<u64> {
+    let mut image = [0; PAGE_SIZE];
+    match verb {
+        "READ" => return file.read_exact_at(&mut image, offset).map(|()| stamp::read(&image, place)),
+        "FLUSH" => return file.sync_data().map(|()| 0),
+        "WRITE" => stamp::fill(&mut image, place, value),
+        _ => {}
+    }
+    file.write_all_at(&image, offset).map(|()| value)
+}
+
+fn churn(memory: &mut [[u8; PAGE_SIZE]], versions: &mut [u64]) -> Result<(), String> {
+    for _ in 0..STEP_PAGES {
+        let page = rand::rng().random_range(0..memory.len());
+        // Stamps differ between processes, so a page from another task is caught too.
+        let place = u64::from(std::process::id()) << 32 | page as u64;
+        let found = stamp::read(std::hint::black_box(&memory[page]), place);
+        if found != versions[page] {
+            return Err(format!("wrong: page {page} holds version {found}, not {}", versions[page]));
+        }
+        if found == 0 || rand::random() {
+            versions[page] += 1;
+            stamp::fill(&mut memory[page], place, versions[page]);
+        }
+    }
+    Ok(())
+}
+
+fn path_of(scene: &Scene, region: &str) -> PathBuf {
+    scene.scratch.path().join(region)
+}
+
+fn run_command(scene: &Scene, arguments: &[&str], regions: &[usize]) -> Command {
+    let (mut command, names) = (scene.fatewire(), || regions.iter().map(|region| &scene.regions[*region].name));
+    command.args(["run", "--local", LOCAL]).args(arguments).process_group(0);
+    names().for_each(|name| _ = command.arg("--map").arg(format!("{name}:{}", path_of(scene, name).display())));
+    command
+        .arg("--")
+        .arg(subcommand::this_program())
+        .args(["chaos", "--program"])
+        .args(names().map(|name| path_of(scene, name)));
+    command
+}
+
+/// Why this user cannot run a program here, and why not one with a mapped file.
+pub fn obstacles(scene: &Scene) -> (Option<String>, Option<String>) {
+    let obstacle =
+        |regions| subcommand::output(&mut run_command(scene, &[], regions)).err().map(|why| format!("{why:#}"));
+    (obstacle(&[]), obstacle(&[0]))
+}
+
+struct Program<'a> {
+    scene: &'a Scene,
+    wish: &'a Wish,
+    /// None once it has been waited for.
+    pager: Option<Child>,
+    answers: BufReader<ChildStdout>,
+    last_ran: Nanos,
+}
+
+pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>, String> {
+    let mut command = run_command(scene, &wish.arguments(), &wish.maps);
+    let pager = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut pager = pager.map_err(|error| error.to_string())?;
+    let answers = BufReader::new(pager.stdout.take().expect("piped"));
+    let mut program = Program { scene, wish, pager: Some(pager), answers, last_ran: 0 };
+    program.step().map_err(|_| "it did not start")?;
+    Ok(Box::new(program))
+}
+
+impl Program<'_> {
+    fn send(&mut self, request: &str) {
+        if let Some(input) = self.pager.as_mut().and_then(|pager| pager.stdin.as_mut()) {
+            // If it has gone, the answer will say so.
+            let _ = input.write_all(format!("{request}\n").as_bytes());
+        }
+    }
+
+    /// A program's notice is that it never runs again, so the notice counts from when it last did.
+    fn receive(&mut self) -> Result<String, Noticed> {
+        let mut line = String::new();
+        let _ = self.answers.read_line(&mut line);
+        let Some((Ok(time), answer)) = line.trim_end().split_once(' ').map(|(time, answer)| (time.parse(), answer))
+        else {
+            self.wait(0);
+            return Err(Noticed(self.last_ran));
+        };
+        self.last_ran = time;
+        Ok(answer.to_owned())
+    }
+
+    fn step(&mut self) -> Result<(), Noticed> {
+        self.send("MEMORY");
+        self.check_memory()
+    }
+
+    fn check_memory(&mut self) -> Result<(), Noticed> {
+        let answer = self.receive()?;
+        self.scene
+            .record()
+            .expect(Promise::ProgramsSeeTheirMemory, answer == "0", || format!("{}: {answer}", self.wish.name));
+        Ok(())
+    }
+
+    /// Waits for `run`, which must end with `status` or name a cause, and says whether it ended with `status`.
+    fn wait(&mut self, status: u8) -> bool {
+        let Some(Ok(output)) = self.pager.take().map(Child::wait_with_output) else { return false };
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let ended_well = output.status.code() == Some(status.into());
+        let explained =
+            stderr.contains("fatewire: ") && (output.status.code() == Some(ENDED_BY_FATE) || self.last_ran == 0);
+        self.scene.record().expect(Promise::ProgramsSeeTheirMemory, ended_well || explained, || {
+            format!("{} ended with {}: {}", self.wish.name, output.status, stderr.trim())
+        });
+        ended_well
+    }
+
+    fn signal(&self, signal: Signal) {
+        self.pager.iter().for_each(|pager| _ = rustix::process::kill_process(Pid::from_child(pager), signal));
+    }
+
+    /// Stops the pager while the program needs pages.
+    fn pause_pager(&mut self) -> Result<(), Noticed> {
+        self.scene.count("pagers paused");
+        let start = now();
+        self.signal(Signal::STOP);
+        self.send("MEMORY");
+        std::thread::sleep(PAGER_PAUSE);
+        self.signal(Signal::CONT);
+        let result = self.check_memory();
+        let outage = Outage { processor: Some(self.wish.processor.clone()), during: Span { start, end: now() } };
+        // It excuses a whole processor, so it goes into the record only if this task needs it.
+        self.scene.record().outages.extend(result.is_err().then_some(outage));
+        result
+    }
+}
+
+impl Client for Program<'_> {
+    fn perform(&mut self, ops: &mut [Op]) -> Result<(), Noticed> {
+        for op in ops {
+            let (verb, value) = match op.action {
+                Action::Read(_) => ("READ", 0),
+                Action::Write(value) => ("WRITE", value),
+                Action::Discard => ("ZERO", 0),
+                Action::Flush => ("FLUSH", 0),
+            };
+            op.start = now();
+            op.pending = op.start;
+            self.send(&format!(
+                "{verb} {} {} {} {value}",
+                self.wish.slot(op.region),
+                op.page,
+                place(op.region, op.page)
+            ));
+            let answer = self.receive()?.parse();
+            (op.outcome, op.end) = (if answer.is_ok() { Outcome::Done } else { Outcome::Failed }, now());
+            if let (Action::Read(value), Ok(found)) = (&mut op.action, answer) {
+                *value = found;
+            }
+        }
+        Ok(())
+    }
+
+    fn rest(&mut self, span: Duration) -> Result<(), Noticed> {
+        std::thread::sleep(span);
+        if rand::random_ratio(1, 4000) { self.pause_pager() } else { self.step() }
+    }
+
+    fn close(mut self: Box<Self>, status: u8) -> bool {
+        self.send(&format!("EXIT {status}"));
+        self.wait(status)
+    }
+
+    /// Kills the pager while the program needs pages. Whatever the program still says must be right.
+    fn crash(mut self: Box<Self>) {
+        (0..8).for_each(|_| self.send("MEMORY"));
+        let Some(mut pager) = self.pager.take() else { return };
+        let _ = pager.kill().and_then(|()| pager.wait());
+        while self.check_memory().is_ok() {}
+    }
+}
