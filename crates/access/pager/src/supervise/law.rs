@@ -17,7 +17,7 @@ const HEADROOM_BYTES: f64 = (32 << 20) as f64;
 /// The cap grows only if this much of it is in use, since otherwise it is not what the task waits for.
 const BINDS_FROM: f64 = 0.8;
 /// The law aims for this much of the budget, so that a steady load stays on the right side of it.
-const AIM: f64 = 0.92;
+const AIM: f64 = 0.88;
 /// The share of itself by which the cap falls or rises in a second, for each whole budget by which the stall is off its
 /// aim. The stall can be only one budget below that but many above, so the cap still rises much faster than it falls.
 const FALL: f64 = 0.2;
@@ -27,6 +27,8 @@ const RISE_BUDGET_MAX: f64 = 0.05;
 /// Overspent time is paid back over about this many seconds, and with at most this much of the budget.
 const PAYBACK_SECONDS: f64 = 30.0;
 const PAYBACK_MAX: f64 = 0.85;
+/// At most this many seconds of the budget can be owed. A hot set that moves can overspend half a minute's worth at once.
+const DEBT_SECONDS_MAX: f64 = 100.0;
 /// The first cap is only a guess, so what is overspent in these first seconds is not paid back.
 const SETTLING_SECONDS: f64 = 10.0;
 /// No cap cures faults on fresh memory, so they take at most this much of the budget.
@@ -63,9 +65,9 @@ pub struct Sample {
 /// The state after a sample, for a task that may be stalled for the share `budget` of its time.
 pub fn step(State { cap, debt, age }: State, budget: f64, sample: Sample) -> State {
     let stall = sample.remote_stall + sample.fresh_stall.min(budget * FRESH_MAX);
-    let debt_max = if age < SETTLING_SECONDS { 0.0 } else { budget * PAYBACK_MAX * PAYBACK_SECONDS };
+    let debt_max = if age < SETTLING_SECONDS { 0.0 } else { budget * DEBT_SECONDS_MAX };
     let debt = (debt + (stall - budget * AIM) * sample.seconds).clamp(0.0, debt_max);
-    let excess = stall - (budget * AIM - debt / PAYBACK_SECONDS);
+    let excess = stall - (budget * AIM - (debt / PAYBACK_SECONDS).min(budget * PAYBACK_MAX));
     let rate = if excess < 0.0 {
         FALL * excess / budget
     } else if sample.used >= cap * BINDS_FROM {
