@@ -60,7 +60,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let maps = Maps::prepare(&args.maps)?;
     let options = Options { private_bytes: Job::PRIVATE_BYTES, memory_on: args.memory_on, ..options(maps.names()) };
     let task = Task::open(&global.dir, &options)?;
-    let mapped_devices = fatewire_sys::tenant::without_signals(|| maps.show(&task))
+    let mapped_devices = fatewire_sys::child::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let job = Job { command: &args.command, cap, mapped_devices: &mapped_devices };
     let (ending, summary) =
@@ -79,7 +79,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     };
     match &exit {
         Exit::Code(_) => {}
-        Exit::Signal { number, .. } => fatewire_sys::tenant::act_on_signal(*number),
+        Exit::Signal { number, .. } => fatewire_sys::child::act_on_signal(*number),
         Exit::NotExecuted(error) => cli::complain(&format!("cannot run {}: {error}", args.command[0].display())),
     }
     Ok(exit.status().into())
@@ -91,7 +91,7 @@ fn with_complaints<T>(work: impl FnOnce(&dyn Fn(&str)) -> T) -> T {
     let (lines, queue) = std::sync::mpsc::channel::<String>();
     std::thread::scope(|scope| {
         let print = move || queue.iter().for_each(|line| cli::complain(&line));
-        fatewire_sys::tenant::without_signals(|| scope.spawn(print));
+        fatewire_sys::child::without_signals(|| scope.spawn(print));
         work(&move |line| drop(lines.send(line.into())))
     })
 }

@@ -81,7 +81,7 @@ impl Debuggee {
         let mut debuggee = Self { process, memory, tracer, threads: Vec::new(), news: None, step: None, alone: false };
         let Some(Report::Ready) = debuggee.receive()? else { return Err(Error::HungUp) };
         send_descriptor(&debuggee.tracer, debuggee.memory.as_fd()).map_err(|_| Error::HungUp)?;
-        debuggee.hold().map(|()| debuggee)
+        debuggee.suspend().map(|()| debuggee)
     }
 
     /// Answers gdb until it detaches or the process ends.
@@ -118,11 +118,11 @@ impl Debuggee {
         }
     }
 
-    fn hold(&mut self) -> Result<(), Error> {
+    fn suspend(&mut self) -> Result<(), Error> {
         let began = Instant::now();
-        while let Report::Holding { mut held, running } = self.ask(&Request::Hold)? {
-            held.sort_unstable_by_key(|thread| (*thread != self.process.0, *thread));
-            self.threads = held.into_iter().filter_map(tid).collect();
+        while let Report::Suspending { mut suspended, running } = self.ask(&Request::Suspend)? {
+            suspended.sort_unstable_by_key(|thread| (*thread != self.process.0, *thread));
+            self.threads = suspended.into_iter().filter_map(tid).collect();
             if !self.threads.is_empty() && (running == 0 || began.elapsed() > STOP_WAIT) {
                 break;
             }
@@ -248,7 +248,7 @@ impl ExtendedMode for Debuggee {
     }
 
     fn restart(&mut self) -> Result<(), Error> {
-        Err(Error::Gdb("a tenant cannot be restarted from gdb".into()))
+        Err(Error::Gdb("a task cannot be restarted from gdb".into()))
     }
 
     fn support_current_active_pid(&mut self) -> Option<CurrentActivePidOps<'_, Self>> {
@@ -357,7 +357,7 @@ impl BlockingEventLoop for Debuggee {
         loop {
             if let Some(stop) = debuggee.news.take() {
                 if let MultiThreadStopReason::SignalWithThread { .. } = stop {
-                    debuggee.hold().map_err(WaitForStopReasonError::Target)?;
+                    debuggee.suspend().map_err(WaitForStopReasonError::Target)?;
                 }
                 return Ok(Event::TargetStopped(stop));
             }
@@ -372,7 +372,7 @@ impl BlockingEventLoop for Debuggee {
     }
 
     fn on_interrupt(debuggee: &mut Self) -> Result<Option<Self::StopReason>, Error> {
-        debuggee.hold()?;
+        debuggee.suspend()?;
         let interrupted = |tid: &Tid| MultiThreadStopReason::SignalWithThread { tid: *tid, signal: Signal::SIGINT };
         Ok(debuggee.news.take().or(debuggee.threads.first().map(interrupted)))
     }

@@ -1,64 +1,62 @@
 //! Runs an unmodified program with most of its anonymous memory on memory blades.
 //!
-//! The pager is the process that starts the program, and has three kinds of thread:
+//! The pager is the process that starts the program. It has three kinds of thread:
 //!
-//! - The *tracer* follows the program with ptrace, and stops it only for calls that make, move or copy memory.
-//! - *Servers* answer its faults through one userfaultfd for each address space.
-//! - *Reclaimers* choose cold pages, store those that have changed, and keep compressed copies of some. The kernel lets
-//!   pages be taken only from inside an address space, so each has an *evictor*: a process that shares it and runs the
-//!   code in `stub/`.
+//! - The *tracer* follows the program with ptrace, and stops it only at system calls that create, move or copy memory.
+//! - *Servers* answer the program's page faults, which arrive on one userfaultfd for each address space.
+//! - *Reclaimers* choose cold pages, write those that have changed to the rack, and keep compressed copies of some.
 //!
-//! When the last reference to a userfaultfd goes, the kernel fills missing pages with zeros. So each is *anchored* in
-//! the memory that it governs, and outlives the pager. The program then waits at its next fault, and is killed.
+//! The kernel lets pages be removed only from inside their address space. So the tracer injects a small piece of code,
+//! the *stub* in `stub/`, and the stub starts an *evictor*: a helper process that shares the address space and removes
+//! pages when a reclaimer tells it to.
+//!
+//! When the last reference to a userfaultfd is closed, the kernel fills missing pages with zeros. To keep the program
+//! from reading those zeros if the pager dies, each userfaultfd is also registered in an io_uring that the program maps
+//! (the *keep-alive ring*). The program then blocks at its next fault until it is killed.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `supervise` | The entry point, [`Job`]: freezes, thaws or kills the program as its task's fate requires |
+//! | `process_tree` | Starts the program, runs the tracer's loop, and forwards signals |
+//! | `pager` | The state that all of the pager's threads share |
+//! | `trace` | The tracer |
+//! | `fault` | The servers: read-ahead, fetching pages, and mapping them |
+//! | `evict` | The reclaimers: choosing victims, removing them, and storing them |
+//! | `memory` | Each address space (a *space*), and the table that says where each of its pages is |
+//! | `shmem` | Paging of shared memory |
+//! | `cap` | Accounting against the cap on local memory |
+//! | `cache` | Compressed copies of evicted pages |
+//! | [`remote`] | The task's private region on the memory blades, whose pages are called *slots* |
+//! | [`gdb`] | The gdb server of `fatewire debug` |
+//! | `privilege`, `proc`, `threads` | Privileged steps, readers of `/proc`, and thread pools and locks |
 
 #[allow(dead_code, reason = "some of it is for the stub")]
 #[path = "../stub/abi.rs"]
 mod abi;
-mod bar;
-mod bpf;
-mod budget;
 mod cache;
-mod clock;
-mod crew;
+mod cap;
 mod evict;
-mod evictor;
-mod fetch;
-mod fill;
-mod fork;
+mod fault;
 pub mod gdb;
-mod growth;
-pub mod heap;
-mod holds;
-mod overdraft;
-mod overhead;
+mod memory;
 mod pager;
-mod polling;
 mod privilege;
 mod proc;
-mod rack;
-mod readahead;
+mod process_tree;
 pub mod remote;
-mod serve;
-mod shelves;
 mod shmem;
-mod slots;
-mod space;
-mod stalls;
-mod streams;
 mod supervise;
-mod table;
-mod tenant;
+mod threads;
 mod trace;
-mod usage;
 
 use std::io;
 
+pub use crate::supervise::{Ending, Job, Summary};
 pub use privilege::{OwnPrivilege, Privilege};
-pub use supervise::{Ending, Job, Summary};
-pub use tenant::{Exit, Tenant};
+pub use process_tree::{Exit, ProcessTree};
 
 const PAGE_BYTES: usize = 4096;
-static ZEROS: [u8; fill::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
+static ZEROS: [u8; fault::fill::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
 
 /// Why a tenant cannot start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -73,7 +71,7 @@ pub enum Failure {
     )]
     NoPtrace(io::Error),
     #[error("`run` needs io_uring ({0}); set the sysctl kernel.io_uring_disabled to 0, and allow it in a container")]
-    NoAnchor(io::Error),
+    NoIoUring(io::Error),
     #[error("`run` needs /dev/userfaultfd and CAP_SYS_PTRACE ({0}); start it or the cluster as root")]
     NoPrivilege(String),
     #[error("it has more than {0} processes that are paged")]

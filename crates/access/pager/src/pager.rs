@@ -6,28 +6,29 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
-use fatewire_sys::hold::Holds;
+use fatewire_sys::spin_wait::SpinTable;
 use fatewire_sys::uffd::Uffd;
 use rustix::event::{EventfdFlags, epoll, eventfd};
 
 use crate::abi::PAGE;
-use crate::bar::Bar;
-use crate::budget::Budget;
 use crate::cache::Cache;
-use crate::crew::{self, Crew, lock};
-use crate::fill::Run;
-use crate::fork::Sharing;
-use crate::growth::{Growth, Parallelism};
+use crate::cap::budget::Budget;
+use crate::cap::usage::Gauges;
+use crate::evict::inhibit::Inhibitor;
+use crate::evict::prefetched::Streams;
+use crate::fault::fill::Run;
+use crate::fault::server;
+use crate::fault::stalls::Totals;
+use crate::memory::fork::Sharing;
+use crate::memory::space::{Fault, Origin, Space};
+use crate::memory::table::Table;
 use crate::privilege::PinCheck;
 use crate::remote::Remote;
+use crate::remote::growth::{Growth, Parallelism};
+use crate::remote::slots::{DigestKey, Slot, Slots};
 use crate::shmem::Objects;
-use crate::slots::{DigestKey, Slot, Slots};
-use crate::space::{Fault, Origin, Space};
-use crate::stalls::Totals;
-use crate::streams::Streams;
-use crate::table::Table;
-use crate::usage::Gauges;
-use crate::{Failure, PAGE_BYTES, evict, serve};
+use crate::threads::{self, ThreadPool, lock};
+use crate::{Failure, PAGE_BYTES, evict};
 
 /// The most address spaces in one task, and so the most processes.
 const SPACES_MAX: u32 = 8192;
@@ -42,7 +43,7 @@ pub const REQUESTS: u64 = u64::MAX;
 /// Marks the key of a space's userfaultfd for shared memory.
 pub const SHARED_UFFD: u64 = 1 << 32;
 
-/// What a thread of a [`Crew`] does until that is disbanded.
+/// What a thread of a [`ThreadPool`] does until that is disbanded.
 type Work = fn(&Arc<Pager>) -> Result<(), Failure>;
 
 pub struct Pager {
@@ -68,15 +69,15 @@ pub struct Pager {
     /// Rings for those.
     pub request_doorbell: OwnedFd,
     /// Runs of read-ahead, which any server starts when it has nothing more urgent, and their number.
-    pub errands: Mutex<VecDeque<Run>>,
-    pub errands_waiting: AtomicUsize,
-    pub servers: Crew,
+    pub readahead_queue: Mutex<VecDeque<Run>>,
+    pub readahead_queued: AtomicUsize,
+    pub servers: ThreadPool,
     /// `None` inside if the kernel refuses to hold threads.
-    pub holds: OnceLock<Option<Holds>>,
+    pub spin_table: OnceLock<Option<SpinTable>>,
     pub totals: Totals,
     pub gauges: Gauges,
     pub parallelism: Parallelism,
-    pub reclaimers: Crew,
+    pub reclaimers: ThreadPool,
     /// How far the slowest clock hand has come, in fractions of a turn.
     pub clock: AtomicU64,
     pub streams: Mutex<Streams>,
@@ -84,7 +85,7 @@ pub struct Pager {
     pub objects: Objects,
     /// Whether some space has starved since the tracer last looked.
     pub has_starved: AtomicBool,
-    pub bar: Bar,
+    pub inhibitor: Inhibitor,
 
     failure: OnceLock<Failure>,
     /// Wakes the tracer.
@@ -114,21 +115,21 @@ impl Pager {
             faults,
             listening: Mutex::default(),
             requests: Mutex::default(),
-            errands: Mutex::default(),
+            readahead_queue: Mutex::default(),
             request_doorbell,
-            servers: Crew::new(servers),
-            errands_waiting: 0.into(),
-            holds: OnceLock::new(),
+            servers: ThreadPool::new(servers),
+            readahead_queued: 0.into(),
+            spin_table: OnceLock::new(),
             totals: Totals::default(),
             gauges: Gauges::default(),
             parallelism: Parallelism::default(),
-            reclaimers: Crew::new(reclaimers),
+            reclaimers: ThreadPool::new(reclaimers),
             clock: 0.into(),
             streams: Mutex::default(),
             sharing: Sharing::default(),
             objects: Objects::new(pin_check),
             has_starved: false.into(),
-            bar: Bar::default(),
+            inhibitor: Inhibitor::default(),
             failure: OnceLock::new(),
             alarm: doorbell()?,
         }))
@@ -136,25 +137,29 @@ impl Pager {
 
     /// Begins to serve an address space. From here on its userfaultfd stays open for as long as its memory exists.
     pub fn add_space(self: &Arc<Self>, uffd: Uffd, origin: Arc<Origin>, table: Table) -> Result<Arc<Space>, Failure> {
-        let mut spaces = crew::write(&self.spaces);
+        let mut spaces = threads::write(&self.spaces);
         let gap = (0..).zip(spaces.keys()).find(|(place, taken)| place != *taken).map(|(place, _)| place);
         let place = gap.unwrap_or_else(|| spaces.last_key_value().map_or(0, |(last, _)| last + 1));
         let space = Arc::new(Space::new(Arc::clone(self), place, uffd, origin, table));
         if place >= self.places {
             return Err(Failure::TooManyProcesses(self.places));
         }
-        space.origin.anchor.set(place, Some(space.uffd.as_fd())).map_err(Failure::step("anchor a userfaultfd"))?;
+        space
+            .origin
+            .keep_alive
+            .set(place, Some(space.uffd.as_fd()))
+            .map_err(Failure::step("keep a userfaultfd open"))?;
         epoll::add(&self.faults, &space.uffd, epoll::EventData::new_u64(place.into()), epoll::EventFlags::IN)
             .map_err(Failure::step("watch a userfaultfd"))?;
         spaces.insert(place, Arc::clone(&space));
         drop(spaces);
-        self.recruit_server(1);
+        self.activate_server(1);
         Ok(space)
     }
 
     /// Gives an address space its userfaultfd for shared memory, which is anchored in the second half of the anchor.
     pub fn add_shared_uffd(&self, space: &Arc<Space>, uffd: Uffd) -> io::Result<()> {
-        space.origin.anchor.set(self.places + space.place, Some(uffd.as_fd()))?;
+        space.origin.keep_alive.set(self.places + space.place, Some(uffd.as_fd()))?;
         let key = epoll::EventData::new_u64(u64::from(space.place) | SHARED_UFFD);
         epoll::add(&self.faults, &uffd, key, epoll::EventFlags::IN)?;
         space.shared_uffd.set(uffd).expect("only the tracer adds one, and only once");
@@ -165,42 +170,42 @@ impl Pager {
     /// Forgets an address space in which no thread will run again.
     pub fn remove_space(&self, space: &Space) {
         space.close();
-        let mut spaces = crew::write(&self.spaces);
+        let mut spaces = threads::write(&self.spaces);
         spaces.remove(&space.place);
         // Neither can fail for a space that was added, and a failure would only keep a descriptor open.
         let _ = epoll::delete(&self.faults, &space.uffd);
-        let _ = space.origin.anchor.set(space.place, None);
+        let _ = space.origin.keep_alive.set(space.place, None);
         if let Some(uffd) = space.shared_uffd.get() {
             let _ = epoll::delete(&self.faults, uffd);
-            let _ = space.origin.anchor.set(self.places + space.place, None);
+            let _ = space.origin.keep_alive.set(self.places + space.place, None);
         }
     }
 
-    pub fn holds(&self) -> Option<&Holds> {
-        self.holds.get()?.as_ref()
+    pub fn spin_table(&self) -> Option<&SpinTable> {
+        self.spin_table.get()?.as_ref()
     }
 
     /// How many descriptors may be used for speed, which is those of half the places that no space has taken.
     pub fn spare_descriptors(&self) -> usize {
-        let spaces = crew::read(&self.spaces);
+        let spaces = threads::read(&self.spaces);
         let used: usize = spaces
             .values()
-            .map(|space| 1 + usize::from(space.shared_uffd.get().is_some()) + lock(&space.hold_events).len())
+            .map(|space| 1 + usize::from(space.shared_uffd.get().is_some()) + lock(&space.spin_events).len())
             .sum();
         (self.places as usize).saturating_sub(used) / 2
     }
 
     pub fn space(&self, place: u32) -> Option<Arc<Space>> {
-        crew::read(&self.spaces).get(&place).cloned()
+        threads::read(&self.spaces).get(&place).cloned()
     }
 
     pub fn all_spaces(&self) -> Vec<Arc<Space>> {
-        crew::read(&self.spaces).values().cloned().collect()
+        threads::read(&self.spaces).values().cloned().collect()
     }
 
     /// The space with the least key, among those that have one.
     pub fn least_space<K: Ord>(&self, key: impl Fn(&Space) -> Option<K>) -> Option<Arc<Space>> {
-        let spaces = crew::read(&self.spaces);
+        let spaces = threads::read(&self.spaces);
         let keyed = spaces.values().filter_map(|space| Some((key(space)?, space)));
         keyed.min_by(|a, b| a.0.cmp(&b.0)).map(|(_, space)| Arc::clone(space))
     }
@@ -221,8 +226,8 @@ impl Pager {
         ring(&self.request_doorbell);
     }
 
-    pub fn recruit_server(self: &Arc<Self>, enough: usize) {
-        self.recruit(|pager| &pager.servers, enough, "server", serve::run);
+    pub fn activate_server(self: &Arc<Self>, enough: usize) {
+        self.activate(|pager| &pager.servers, enough, "server", server::run);
     }
 
     /// Puts as many threads to evicting as the shortage calls for.
@@ -235,24 +240,24 @@ impl Pager {
         if excess > 0 {
             let enough = 1 + usize::try_from(excess).unwrap_or(0) / self.budget.batch();
             if self.reclaimers.awake() < enough {
-                let spaces = crew::read(&self.spaces).len();
-                self.recruit_reclaimer(enough.min(RECLAIMERS_PER_EVICTOR + spaces.saturating_sub(1)));
+                let spaces = threads::read(&self.spaces).len();
+                self.activate_reclaimer(enough.min(RECLAIMERS_PER_EVICTOR + spaces.saturating_sub(1)));
             }
         }
     }
 
-    pub fn recruit_reclaimer(self: &Arc<Self>, enough: usize) {
-        self.recruit(|pager| &pager.reclaimers, enough, "reclaimer", evict::run);
+    pub fn activate_reclaimer(self: &Arc<Self>, enough: usize) {
+        self.activate(|pager| &pager.reclaimers, enough, "reclaimer", evict::run);
     }
 
-    fn recruit(self: &Arc<Self>, crew: fn(&Self) -> &Crew, enough: usize, name: &str, work: Work) {
-        if crew(self).recruit(enough) {
+    fn activate(self: &Arc<Self>, pool: fn(&Self) -> &ThreadPool, enough: usize, name: &str, work: Work) {
+        if pool(self).activate(enough) {
             let pager = Arc::clone(self);
             let started = std::thread::Builder::new().name(name.into()).spawn(move || {
                 work(&pager).unwrap_or_else(|failure| pager.fail(failure));
             });
             if let Err(error) = started
-                && !crew(self).dismiss()
+                && !pool(self).cancel_activation()
             {
                 self.fail(Failure::step("start a thread")(error));
             }
@@ -260,10 +265,10 @@ impl Pager {
     }
 
     /// Has the servers and the reclaimers end, once no thread of the tenant's will run again.
-    pub fn disband(&self) {
-        self.servers.disband();
-        self.reclaimers.disband();
-        self.sharing.disband();
+    pub fn shut_down(&self) {
+        self.servers.shut_down();
+        self.reclaimers.shut_down();
+        self.sharing.shut_down();
         ring(&self.request_doorbell);
     }
 

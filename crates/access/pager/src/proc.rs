@@ -13,7 +13,7 @@ use fatewire_sys::ptrace::Tracee;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
 use crate::abi::PAGE;
-use crate::clock::Observation;
+use crate::evict::clock::Observation;
 
 pub fn read(id: Tracee, file: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())

@@ -7,18 +7,18 @@ pub const BATCH_PAGES: usize = 256;
 /// The most threads that an evictor has. Each takes commands on a channel of its own.
 pub const THREADS: usize = 3;
 /// Each thread has this many bays in the staging area, each for a batch. It fills one while the pager reads another.
-pub const BAYS: usize = 2;
+pub const BUFFERS: usize = 2;
 /// How an evictor clones a thread: with its memory, descriptors and signals.
 pub const THREAD_FLAGS: u64 = 0x1_0D00;
 
 /// Offsets within the area that the pager maps into each address space.
 pub mod area {
-    use super::{BATCH_PAGES, BAYS, PAGE, THREADS};
+    use super::{BATCH_PAGES, BUFFERS, PAGE, THREADS};
 
     /// The end of the code, which comes first.
     pub const CODE_END: u64 = 2 * PAGE;
     /// The top of the stack of a tenant's thread while it runs the stub.
-    pub const BORROWED_STACK: u64 = CODE_END + PAGE / 2;
+    pub const INJECTED_STACK: u64 = CODE_END + PAGE / 2;
     /// The same while it starts the evictor, when another thread may be running the stub too.
     pub const STARTER_STACK: u64 = CODE_END + PAGE / 4;
     /// The top of the stack of the short-lived process that starts the evictor.
@@ -32,14 +32,14 @@ pub mod area {
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
     pub const SENTINEL: u64 = SHARED_SENTINEL + PAGE;
     /// The size of a bay, and of the siding.
-    pub const BAY_BYTES: u64 = BATCH_PAGES as u64 * PAGE;
+    pub const BUFFER_BYTES: u64 = BATCH_PAGES as u64 * PAGE;
     /// Where evicted pages wait for the pager to read them.
     pub const STAGING: u64 = SENTINEL + PAGE;
     /// Where pages from unwritable mappings stop on their way to the staging area.
-    pub const SIDING: u64 = STAGING + (THREADS * BAYS) as u64 * BAY_BYTES;
+    pub const SCRATCH: u64 = STAGING + (THREADS * BUFFERS) as u64 * BUFFER_BYTES;
     /// A page that is mapped as a stack. An `mremap` that fails may leave a hole in the siding, and the kernel puts
     /// nothing of the tenant's so close beneath a stack.
-    pub const GUARD: u64 = SIDING + BAY_BYTES;
+    pub const GUARD: u64 = SCRATCH + BUFFER_BYTES;
     /// The size of the area.
     pub const BYTES: u64 = GUARD + PAGE;
 }

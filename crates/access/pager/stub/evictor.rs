@@ -2,12 +2,12 @@
 
 use core::mem::MaybeUninit;
 
-use crate::abi::area::BAY_BYTES;
+use crate::abi::area::BUFFER_BYTES;
 use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, THREAD_FLAGS, action, area, outcome};
 use crate::kernel::{self, EXECUTABLE, Fd, READABLE, Result, WRITABLE, call};
 use crate::reclaim;
 
-const STAGING_BYTES: u64 = area::SIDING - area::STAGING;
+const STAGING_BYTES: u64 = area::SCRATCH - area::STAGING;
 /// The launcher has closed everything else, so these numbers are certain.
 const FIRST_CHANNEL: u64 = 0;
 const UFFD: u64 = 1;
@@ -76,7 +76,7 @@ fn prepare(base: u64) -> Result<()> {
         call(kernel::IOCTL, [UFFD, UFFDIO_API, &raw mut api as u64, 0, 0])?;
         kernel::map(base + area::GUARD, PAGE, 0, PRIVATE_ANONYMOUS_FIXED | GROWS_DOWN, u64::MAX)?;
         map_staging(base + area::STAGING)?;
-        kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::SIDING).map(drop)
+        kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::SCRATCH).map(drop)
     }
 }
 
@@ -153,11 +153,11 @@ fn confine() -> Result<()> {
 }
 
 /// Obeys commands until the pager closes the channel.
-extern "C" fn serve(siding: u64) -> ! {
+extern "C" fn serve(scratch: u64) -> ! {
     // The tracer takes the id of an evictor's process group to be its own, and not its launcher's.
     // SAFETY: the call takes no arguments.
     if unsafe { call(kernel::SETSID, [0; 5]) }.and_then(|_| confine()).is_ok() {
-        serve_channel(siding | FIRST_CHANNEL);
+        serve_channel(scratch | FIRST_CHANNEL);
     }
     kernel::exit(0)
 }
@@ -169,24 +169,24 @@ extern "C" fn serve_channel(argument: u64) -> ! {
 }
 
 /// Starts a thread, and sends one byte with the pager's end of its channel if it can.
-fn add_thread(channel: u64, siding: u64, stack: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+fn add_thread(channel: u64, scratch: u64, stack: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let hand_over = |[own, pagers]: [Fd; 2]| kernel::pass_descriptor(kernel::SENDMSG, channel, pagers.0).map(|_| own);
     let Ok(own) = kernel::socket_pair().and_then(hand_over) else {
         return transfer(kernel::WRITE, channel, outcomes.as_ptr() as u64, 1);
     };
     // SAFETY: the pager gives each stack to one thread.
-    if unsafe { kernel::spawn(THREAD_FLAGS, stack, serve_channel, siding | own.0) }.is_ok() {
+    if unsafe { kernel::spawn(THREAD_FLAGS, stack, serve_channel, scratch | own.0) }.is_ok() {
         core::mem::forget(own);
         set(&mut outcomes[0], outcome::TAKEN);
     }
     Ok(())
 }
 
-fn obey(channel: u64, siding: u64) -> Result<()> {
+fn obey(channel: u64, scratch: u64) -> Result<()> {
     let mut command = MaybeUninit::<Command>::uninit();
     transfer(kernel::READ, channel, command.as_mut_ptr() as u64, size_of::<Command>() as u64)?;
     // SAFETY: the transfer filled it.
-    let &[header, bay, ref pages @ ..] = unsafe { command.assume_init_ref() };
+    let &[header, buffer, ref pages @ ..] = unsafe { command.assume_init_ref() };
     let (action, pages) = (header as u32, pages.get(..(header >> 32) as usize).unwrap_or(&[]));
     let mut outcomes = MaybeUninit::<[u8; BATCH_PAGES]>::uninit();
     // SAFETY: every byte is written before the reference is made. The stores are volatile for the reason in `set`.
@@ -198,22 +198,22 @@ fn obey(channel: u64, siding: u64) -> Result<()> {
 
     // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
     if !matches!(action, action::FREE | action::PAGE_OUT | action::KEEP | action::UNSHARE | action::ADD_THREAD) {
-        empty_bay(bay)?;
+        empty_buffer(buffer)?;
     }
     match action {
         action::PAGE_OUT => reclaim::page_out(pages),
         action::FREE => reclaim::free(channel, pages, outcomes)?,
         action::KEEP => reclaim::keep(pages, outcomes),
-        action::ADD_THREAD => add_thread(channel, siding, bay, outcomes)?,
-        action::MOVE => take(pages, bay, outcomes),
+        action::ADD_THREAD => add_thread(channel, scratch, buffer, outcomes)?,
+        action::MOVE => take(pages, buffer, outcomes),
         action::MOVE_EXECUTABLE => {
-            if protect_bay(bay, READABLE | WRITABLE | EXECUTABLE).is_ok() {
-                take(pages, bay, outcomes);
-                protect_bay(bay, READABLE | WRITABLE)?;
+            if protect_buffer(buffer, READABLE | WRITABLE | EXECUTABLE).is_ok() {
+                take(pages, buffer, outcomes);
+                protect_buffer(buffer, READABLE | WRITABLE)?;
             }
         }
         action::REMAP => {
-            take_unwritable(pages, siding, bay, outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
+            take_unwritable(pages, scratch, buffer, outcomes).unwrap_or_else(|_| kernel::exit(STRANDED.into()))
         }
         action::UNSHARE => for_each_run(pages, |first, count| {
             let _ = advise(first, count as u64 * PAGE, ADVISE_POPULATE_WRITE);
@@ -233,13 +233,13 @@ pub fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
 }
 
 /// Moves each page to its own place in the bay. The kernel refuses a page that a device may be writing.
-fn take(pages: &[u64], bay: u64, outcomes: &mut [u8; BATCH_PAGES]) {
+fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
     const ATTEMPTS: u32 = 8;
     let mut index = 0;
     for_each_run(pages, |mut source, mut left| {
         let (mut span, mut attempts) = (left, 0);
         while left > 0 {
-            let mut request = [bay + index as u64 * PAGE, source, span as u64 * PAGE, DONT_WAKE, 0];
+            let mut request = [buffer + index as u64 * PAGE, source, span as u64 * PAGE, DONT_WAKE, 0];
             // SAFETY: `request` is laid out as `uffdio_move`, and the pager holds back any thread that wants these pages.
             let result = unsafe { call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) };
             let (count, outcome) = match result {
@@ -265,7 +265,7 @@ fn take(pages: &[u64], bay: u64, outcomes: &mut [u8; BATCH_PAGES]) {
 }
 
 /// Takes one run from a mapping that `UFFDIO_MOVE` refuses, by way of the siding, where it can be made writable.
-fn take_unwritable(pages: &[u64], siding: u64, bay: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
+fn take_unwritable(pages: &[u64], scratch: u64, buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
     let mut set_all = |outcome| outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
     // The advice fails on a locked mapping, whose pages must stay. Under a limit on data, the kernel might refuse to
@@ -274,24 +274,24 @@ fn take_unwritable(pages: &[u64], siding: u64, bay: u64, outcomes: &mut [u8; BAT
         set_all(outcome::BUSY);
         return Ok(());
     }
-    if remap_if_unwritable(source, bytes, siding)? {
+    if remap_if_unwritable(source, bytes, scratch)? {
         // This advice fails on a file, which has just replaced the mapping and still has all that it had.
-        if advise(siding, bytes, ADVISE_WIPEONFORK).is_err() {
+        if advise(scratch, bytes, ADVISE_WIPEONFORK).is_err() {
             set_all(outcome::ABSENT);
         } else {
             // The mapping has brought its protection key along, and a move needs the bay's, which is zero. A machine
             // without keys refuses the first call.
             // SAFETY: the addresses are the stub's own.
-            let protect = |number| unsafe { call(number, [siding, bytes, READABLE | WRITABLE, 0, 0]) };
+            let protect = |number| unsafe { call(number, [scratch, bytes, READABLE | WRITABLE, 0, 0]) };
             protect(kernel::PKEY_MPROTECT).or_else(|_| protect(kernel::MPROTECT))?;
             for (offset, place) in (0..bytes).step_by(PAGE as usize).zip(outcomes) {
-                set(place, take_once_unpinned(siding + offset, bay + offset)?);
+                set(place, take_once_unpinned(scratch + offset, buffer + offset)?);
             }
         }
     }
     // Even an `mremap` that fails may have unmapped its target.
     // SAFETY: the addresses are the stub's own.
-    unsafe { kernel::map(siding, BAY_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
+    unsafe { kernel::map(scratch, BUFFER_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
 }
 
 /// Moves page tables and leaves their mapping in place, empty. Says whether it did.
@@ -353,17 +353,17 @@ fn map_staging(staging: u64) -> Result<()> {
     advise(staging, STAGING_BYTES, ADVISE_WIPEONFORK)
 }
 
-fn empty_bay(bay: u64) -> Result<()> {
-    advise(bay, BAY_BYTES, ADVISE_DONTNEED).or_else(|_| {
+fn empty_buffer(buffer: u64) -> Result<()> {
+    advise(buffer, BUFFER_BYTES, ADVISE_DONTNEED).or_else(|_| {
         // SAFETY: the addresses are the stub's own.
-        unsafe { call(kernel::MUNLOCK, [bay, BAY_BYTES, 0, 0, 0]) }?;
-        advise(bay, BAY_BYTES, ADVISE_DONTNEED)
+        unsafe { call(kernel::MUNLOCK, [buffer, BUFFER_BYTES, 0, 0, 0]) }?;
+        advise(buffer, BUFFER_BYTES, ADVISE_DONTNEED)
     })
 }
 
-fn protect_bay(bay: u64, protection: u64) -> Result<()> {
+fn protect_buffer(buffer: u64, protection: u64) -> Result<()> {
     // SAFETY: the addresses are the stub's own.
-    unsafe { call(kernel::MPROTECT, [bay, BAY_BYTES, protection, 0, 0]) }.map(drop)
+    unsafe { call(kernel::MPROTECT, [buffer, BUFFER_BYTES, protection, 0, 0]) }.map(drop)
 }
 
 pub fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {

@@ -1,6 +1,6 @@
 //! System calls without a C library, for x86-64.
 //!
-//! A tenant's seccomp filter may kill for any of them, so `src/trace/stub_calls.rs` must list each that the stub makes.
+//! A tenant's seccomp filter may kill for any of them, so `src/trace/seccomp/stub_calls.rs` must list each that the stub makes.
 
 use core::arch::asm;
 

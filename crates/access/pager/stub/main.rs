@@ -53,12 +53,12 @@ fn attach() -> Result<()> {
     const SHARED: u64 = 1;
     let mut parameters = [0_u64; 15];
     // SAFETY: `parameters` has the size of `io_uring_params`.
-    let anchor = unsafe { call(kernel::IO_URING_SETUP, [1, &raw mut parameters as u64, 0, 0, 0]) };
-    let anchor = Fd(anchor.map_err(|error| error + trap::FROM_IO_URING)?);
-    let channel = kernel::channel_to_pager(anchor.0)?;
+    let keep_alive = unsafe { call(kernel::IO_URING_SETUP, [1, &raw mut parameters as u64, 0, 0, 0]) };
+    let keep_alive = Fd(keep_alive.map_err(|error| error + trap::FROM_IO_URING)?);
+    let channel = kernel::channel_to_pager(keep_alive.0)?;
     // SAFETY: the kernel chooses the address.
-    unsafe { kernel::map(0, PAGE, 0, SHARED, anchor.0) }?;
-    drop(anchor);
+    unsafe { kernel::map(0, PAGE, 0, SHARED, keep_alive.0) }?;
+    drop(keep_alive);
     make_userfaultfd(&channel)
 }
 

@@ -43,7 +43,7 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
             Err(obstacle) => obstacle,
         };
         if !std::mem::replace(&mut explained, true) {
-            fatewire_sys::tenant::let_signals_end_this_process();
+            fatewire_sys::child::let_signals_end_this_process();
             cli::complain(&format!("task {name} is waiting for the rack to record its end: {obstacle}"));
         }
         if let Error::Refused(_) = obstacle {

@@ -1,7 +1,7 @@
 //! The store of a memory blade.
 
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
-use fatewire_sys::courtesy::Courtesy;
+use fatewire_sys::cooperative::Yielder;
 use fatewire_sys::frames::Frame;
 use fatewire_wire::{GroupId, Page, Position};
 use std::ops::Range;
@@ -151,10 +151,10 @@ impl Drop for MemoryPages {
 
 /// Runs on the core of the lane that dropped the copy.
 fn free(branches: Vec<Option<Box<Branch>>>) {
-    let mut courtesy = Courtesy::begin();
+    let mut yielder = Yielder::begin();
     for leaf in branches.into_iter().flatten().flat_map(|leaves| *leaves) {
         drop(leaf);
-        courtesy.give_way();
+        yielder.yield_if_due();
     }
 }
 

@@ -3,8 +3,8 @@
 //! Each run of adjacent pages that is moved costs a TLB flush. Paging a span out costs three and one for each 31
 //! victims, and some time for each other local page in it.
 
-use crate::clock::{UNWRITABLE, Victim};
-use crate::table::{CHUNK_PAGES, State, Table};
+use crate::evict::clock::{UNWRITABLE, Victim};
+use crate::memory::table::{CHUNK_PAGES, State, Table};
 
 /// Beginning another span costs about as much as passing over this many local pages.
 const GAP_PAGES_MAX: usize = 64;
@@ -20,8 +20,8 @@ pub fn divide(table: &Table, victims: &[Victim]) -> (Vec<Vec<u64>>, Vec<u64>) {
         let entry = table.get(victim.page);
         victim.seen.is_present()
             && entry.state() == State::Resident
-            && !entry.standing.has_survived()
-            && entry.standing.rank != UNWRITABLE
+            && !entry.recency.has_survived()
+            && entry.recency.rank != UNWRITABLE
     };
     let (mut suitable, mut moved, mut spans) = (Vec::new(), Vec::new(), Vec::new());
     for victim in victims {
@@ -44,7 +44,7 @@ fn are_near(table: &Table, low: u64, high: u64) -> bool {
     else {
         return false;
     };
-    let between = &chunk.entries[crate::table::index(low) + 1..crate::table::index(high)];
+    let between = &chunk.entries[crate::memory::table::index(low) + 1..crate::memory::table::index(high)];
     between.iter().filter(|entry| entry.is_local()).count() < GAP_PAGES_MAX
         && table.mapped.get(&low).is_some_and(|mapping| mapping.contains(&high))
 }

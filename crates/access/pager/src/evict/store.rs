@@ -8,11 +8,12 @@ use std::io;
 use super::Reclaimer;
 use crate::abi::outcome;
 use crate::cache::Packed;
-use crate::crew::lock;
-use crate::slots::Stored;
-use crate::space::Space;
-use crate::table::State;
-use crate::{Failure, PAGE_BYTES, ZEROS, growth};
+use crate::memory::space::Space;
+use crate::memory::table::State;
+use crate::remote::growth;
+use crate::remote::slots::Stored;
+use crate::threads::lock;
+use crate::{Failure, PAGE_BYTES, ZEROS};
 
 /// How many pages are read together, and recorded under one hold of the locks for which faults wait.
 pub const PIECE_PAGES: usize = 16;

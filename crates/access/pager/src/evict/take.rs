@@ -10,11 +10,11 @@ use zerocopy::IntoBytes;
 use super::{Reclaimer, spans};
 use crate::Failure;
 use crate::abi::{action, outcome};
-use crate::clock::{self, Observation, Victim};
-use crate::evictor::{Evictor, Turn};
+use crate::evict::clock::{self, Observation, Victim};
+use crate::evict::evictor::{ChannelGuard, Evictor};
+use crate::memory::space::Space;
+use crate::memory::table::{CHUNK_PAGES, State};
 use crate::pager::Pager;
-use crate::space::Space;
-use crate::table::{CHUNK_PAGES, State};
 
 /// The pages that the evictor left in place.
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl Reclaimer<'_> {
             for page in busy {
                 let mut table = space.table();
                 if table.get(page).state() == State::Resident {
-                    table.set(page, State::Resident).standing.survive();
+                    table.set(page, State::Resident).recency.survive();
                 }
             }
             pages.extend(refused);
@@ -72,7 +72,7 @@ impl Reclaimer<'_> {
         for page in pinned {
             let mut table = space.table();
             if table.get(page).is_local() {
-                table.set(page, State::Pinned).standing.arrive(clock::RANK_MAX);
+                table.set(page, State::Pinned).recency.arrive(clock::RANK_MAX);
             }
         }
         Ok(())
@@ -86,13 +86,13 @@ impl Reclaimer<'_> {
         let present = space.evictor();
         let Some(evictor) = present.clone() else { return Ok(Left { busy: Vec::new(), refused: spans.concat() }) };
         let pager = self.pager;
-        let turn = any_turn(pager, space, &evictor);
+        let channel = lock_any_channel(pager, space, &evictor);
         let claim = claim(self.pager, space, &spans.concat(), action::FREE);
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        let answer = turn.free(&claim.pages);
-        drop((turn, present));
+        let answer = channel.free(&claim.pages);
+        drop((channel, present));
         let outcomes = match answer {
             Ok((outcomes, mut pipe)) => {
                 let read = |_, data: &mut [u8]| pipe.as_mut().ok_or(io::ErrorKind::NotFound)?.read_exact(data);
@@ -104,13 +104,13 @@ impl Reclaimer<'_> {
             let spans: Vec<_> = spans.iter().map(|span| span[0]..span[span.len() - 1] + 1).collect();
             if outcomes.contains(&outcome::TAKEN) && !evictor.page_out_from_here(&spans) {
                 let bounds: Vec<u64> = spans.iter().flat_map(|span| [span.start, span.end]).collect();
-                any_turn(pager, space, &evictor).ask(action::PAGE_OUT, &bounds)?;
+                lock_any_channel(pager, space, &evictor).ask(action::PAGE_OUT, &bounds)?;
             }
             // The kernel could drop a survivor later, when its copy is out of date.
             let survivors = survivors(space, &claim.pages, &outcomes);
             if !survivors.is_empty() {
                 let pages: Vec<u64> = survivors.iter().map(|index| claim.pages[*index]).collect();
-                let kept = any_turn(pager, space, &evictor).ask(action::KEEP, &pages)?;
+                let kept = lock_any_channel(pager, space, &evictor).ask(action::KEEP, &pages)?;
                 for (index, outcome) in survivors.into_iter().zip(kept) {
                     outcomes[index] = outcome;
                 }
@@ -128,8 +128,12 @@ impl Reclaimer<'_> {
         }
         let present = space.evictor();
         let Some(evictor) = present.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
-        let turn = if action == action::MOVE { any_turn(self.pager, space, &evictor) } else { evictor.first_turn() };
-        let bay = turn.bay();
+        let channel = if action == action::MOVE {
+            lock_any_channel(self.pager, space, &evictor)
+        } else {
+            evictor.lock_first_channel()
+        };
+        let buffer = channel.buffer();
         // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
         // The evictor would take that one. A `REMAP` has events of its own, and takes no writable page.
         let steady = (action != action::REMAP && space.has_unregistered.load(SeqCst)).then(|| space.steady());
@@ -137,13 +141,14 @@ impl Reclaimer<'_> {
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        let fill = || turn.fill(&bay, action, &claim.pages);
-        let outcomes = if action == action::REMAP { with_overdraft(space, &[], fill) } else { fill() };
-        drop((steady, turn, present));
+        let fill = || channel.fill(&buffer, action, &claim.pages);
+        let outcomes = if action == action::REMAP { with_overcommit(space, &[], fill) } else { fill() };
+        drop((steady, channel, present));
         let outcomes = match outcomes {
             Ok(outcomes) => {
-                let stored = self.store(space, &claim.pages, &outcomes, caches, |index, data| bay.read(index, data))?;
-                stored.and_then(|()| bay.empty()).map(|()| outcomes)
+                let stored =
+                    self.store(space, &claim.pages, &outcomes, caches, |index, data| buffer.read(index, data))?;
+                stored.and_then(|()| buffer.empty()).map(|()| outcomes)
             }
             Err(error) => Err(error),
         };
@@ -166,7 +171,7 @@ impl Reclaimer<'_> {
                 if outcome == outcome::ABSENT || table.get(page).state() == State::Dropped {
                     table.forget(page);
                 } else if outcome == outcome::TAKEN {
-                    table.set(page, State::Absent).standing.leave(now, claim.action == action::REMAP);
+                    table.set(page, State::Absent).recency.leave(now, claim.action == action::REMAP);
                 } else {
                     table.set(page, former);
                     if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
@@ -183,15 +188,15 @@ impl Reclaimer<'_> {
 }
 
 /// A filter that forbids reclaiming may forbid threads too.
-fn any_turn<'a>(pager: &Pager, space: &Space, evictor: &'a Evictor) -> Turn<'a> {
-    evictor.any_turn(|| !space.must_move_pages.load(SeqCst) && pager.spare_descriptors() > 0)
+fn lock_any_channel<'a>(pager: &Pager, space: &Space, evictor: &'a Evictor) -> ChannelGuard<'a> {
+    evictor.lock_any_channel(|| !space.must_move_pages.load(SeqCst) && pager.spare_descriptors() > 0)
 }
 
 /// Gives a command that may wait for a fault, and that touches these pages. It needs the evictor's first thread.
-fn with_overdraft<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T) -> T {
-    space.table().overdraft.command = Some((Instant::now(), pages.into()));
+fn with_overcommit<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T) -> T {
+    space.table().overcommit.command = Some((Instant::now(), pages.into()));
     let answer = command();
-    space.table().overdraft.command = None;
+    space.table().overcommit.command = None;
     answer
 }
 
@@ -209,7 +214,7 @@ fn must_move(space: &Space) -> bool {
 fn survivors(space: &Space, pages: &[u64], outcomes: &[u8]) -> Vec<usize> {
     let (mut survivors, mut index, mut words) = (Vec::new(), 0, [0_u64; 512]);
     for group in pages.chunk_by(|a, b| a < b && a / CHUNK_PAGES == b / CHUNK_PAGES) {
-        let offset = |page: u64| crate::table::index(page - group[0]);
+        let offset = |page: u64| crate::memory::table::index(page - group[0]);
         let words = &mut words[..=offset(group[group.len() - 1])];
         let is_known =
             space.page_map.get().is_some_and(|map| map.read_exact_at(words.as_mut_bytes(), group[0] * 8).is_ok());
@@ -227,16 +232,16 @@ fn unshare(space: &Space, pages: &[u64]) {
     if !pages.is_empty()
         && let Some(evictor) = &*space.evictor()
     {
-        let turn = evictor.first_turn();
+        let channel = evictor.lock_first_channel();
         // If the evictor has gone, the next command finds that out.
-        let _ = with_overdraft(space, pages, || turn.ask(action::UNSHARE, pages));
+        let _ = with_overcommit(space, pages, || channel.ask(action::UNSHARE, pages));
     }
 }
 
 /// Makes `Moving` those of the pages that may be evicted by this action.
 fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
-    let must_stay = pager.bar.is_set() || space.page_map.get().is_none();
+    let must_stay = pager.inhibitor.is_set() || space.page_map.get().is_none();
     let mut claim = Claim { action, ..Claim::default() };
     if table.is_paused() || (action == action::FREE && must_move(space)) {
         return claim;

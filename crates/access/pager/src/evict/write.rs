@@ -4,17 +4,18 @@
 //! then leaves its link to a thread that waits in its place, and opens another. Meanwhile [`Slots`] keeps the pages, so
 //! that faults can have them, and hands out slots on other stripes.
 //!
-//! [`Slots`]: crate::slots::Slots
+//! [`Slots`]: crate::remote::slots::Slots
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::crew::lock;
+use crate::Failure;
 use crate::pager::Pager;
+use crate::remote::growth;
+use crate::remote::slots::Slot;
 use crate::remote::{Link, Request};
-use crate::slots::Slot;
-use crate::{Failure, growth};
+use crate::threads::lock;
 
 /// Answers are late once none has come for this long.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -111,13 +112,13 @@ impl Writer {
         }
         self.link.visit_writes(&mut |token, data| lock(&pager.slots).keep_late(Slot::at(split(token).0), data));
         while !reserve_late_link(pager) {
-            if self.collect(pager, most)? || pager.reclaimers.is_disbanded() {
+            if self.collect(pager, most)? || pager.reclaimers.is_shut_down() {
                 return Ok(());
             }
         }
         let (late, owner) = (std::mem::replace(self, Self::open(pager)?), Arc::clone(pager));
         let wait = move || {
-            late.outwait(&owner).unwrap_or_else(|failure| owner.fail(failure));
+            late.await_late_answers(&owner).unwrap_or_else(|failure| owner.fail(failure));
             lock(&owner.slots).late_links -= 1;
         };
         std::thread::Builder::new().name("late writes".into()).spawn(wait).map_err(Failure::step("start a thread"))?;
@@ -125,8 +126,8 @@ impl Writer {
     }
 
     /// Waits for the late answers. The other stripes fill up meanwhile, so this thread sees that they have room.
-    fn outwait(mut self, pager: &Pager) -> Result<(), Failure> {
-        while !pager.reclaimers.is_disbanded() {
+    fn await_late_answers(mut self, pager: &Pager) -> Result<(), Failure> {
+        while !pager.reclaimers.is_shut_down() {
             growth::grow_around_stall(pager);
             if self.collect(pager, 0)? {
                 break;

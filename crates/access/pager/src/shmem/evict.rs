@@ -10,13 +10,15 @@ use rand::seq::IndexedRandom;
 
 use super::Object;
 use super::protection::Protection;
-use crate::crew::lock;
 use crate::evict::Writer;
+use crate::evict::clock;
+use crate::memory::space::addresses;
+use crate::memory::table::{CHUNK_PAGES, State};
 use crate::pager::Pager;
-use crate::slots::Stored;
-use crate::space::addresses;
-use crate::table::{CHUNK_PAGES, State};
-use crate::{Failure, PAGE_BYTES, ZEROS, clock, growth};
+use crate::remote::growth;
+use crate::remote::slots::Stored;
+use crate::threads::lock;
+use crate::{Failure, PAGE_BYTES, ZEROS};
 
 /// The most chunks that the hand passes in search of one batch, while faults wait for the object's lock.
 const CHUNKS_PER_BATCH_MAX: usize = 16;
@@ -26,13 +28,13 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
     // Each kind of memory gives up batches in proportion to its size, so that all hands turn at about the same rate.
     // Pinned pages count, because only another try shows that a pin has gone.
     let (evictable, local) = (pager.objects.evictable.load(Relaxed), pager.budget.charged() + pager.budget.pinned());
-    if evictable <= 0 || rand::random_range(0..local.max(1)) >= evictable || pager.bar.is_set() {
+    if evictable <= 0 || rand::random_range(0..local.max(1)) >= evictable || pager.inhibitor.is_set() {
         return Ok(false);
     }
     let size = |object: &Arc<Object>| {
         let contents = object.lock();
-        let census = contents.table.census();
-        if contents.may_evict() { census.charged + census.pinned } else { 0 }
+        let counts = contents.table.counts();
+        if contents.may_evict() { counts.charged + counts.pinned } else { 0 }
     };
     let objects: Vec<_> = pager.objects.all().into_iter().map(|object| (size(&object), object)).collect();
     let Ok((_, object)) = objects.choose_weighted(&mut rand::rng(), |(size, _)| *size) else { return Ok(false) };
@@ -44,7 +46,7 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
         pager.report();
     }
     // An object that is all pinned must not keep a reclaimer from pausing.
-    Ok(object.lock().table.census().charged > 0)
+    Ok(object.lock().table.counts().charged > 0)
 }
 
 impl Object {
@@ -103,7 +105,7 @@ impl Object {
         for page in claimed.iter().filter(|page| victims.binary_search(page).is_err()) {
             match contents.table.get(*page).state() {
                 State::Dropped => contents.table.forget(*page),
-                _ => contents.table.set(*page, State::Pinned).standing.arrive(clock::RANK_MAX),
+                _ => contents.table.set(*page, State::Pinned).recency.arrive(clock::RANK_MAX),
             }
         }
         drop(contents);
@@ -123,7 +125,7 @@ impl Object {
                 return Err(growth::out_of_room(pager));
             };
             let entry = table.set(page, State::Absent);
-            (entry.slot, entry.standing.evicted) = (Some(slot), now);
+            (entry.slot, entry.recency.evicted) = (Some(slot), now);
             if let Stored::Write(_) = stored {
                 // The slot may have held an earlier version of the page.
                 pager.cache.forget(slot, &pager.budget);

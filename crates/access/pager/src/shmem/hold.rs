@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Object;
-use crate::crew::lock;
+use crate::fault::readahead::Plan;
+use crate::memory::space::Space;
+use crate::memory::table::State;
 use crate::pager::ring;
-use crate::readahead::Plan;
-use crate::space::Space;
-use crate::table::State;
+use crate::threads::lock;
 
 /// How many pages a hold has on their way at a time.
 const FETCH_PAGES: usize = 256;
@@ -90,7 +90,7 @@ impl Hold {
     pub fn is_ready(&mut self, space: &Arc<Space>) -> bool {
         let (object, mut contents) = (&self.object, self.object.lock());
         if matches!(self.kind, Kind::Removal | Kind::Remapping) {
-            return contents.table.census().moving == 0;
+            return contents.table.counts().moving == 0;
         }
         let (table, left) = (&contents.table, self.next..self.pages.end);
         let is_missing = |page: &u64| !table.get(*page).is_local();
@@ -108,10 +108,10 @@ impl Hold {
         let runs = object.runs(space, &contents.table, &Plan { pages: missing, is_scan: false, awaited: None });
         drop(contents);
         if !runs.is_empty() {
-            let mut errands = lock(&object.pager.errands);
-            errands.extend(runs);
-            object.pager.errands_waiting.store(errands.len(), Relaxed);
-            drop(errands);
+            let mut readahead_queue = lock(&object.pager.readahead_queue);
+            readahead_queue.extend(runs);
+            object.pager.readahead_queued.store(readahead_queue.len(), Relaxed);
+            drop(readahead_queue);
             ring(&object.pager.request_doorbell);
             object.pager.make_room();
         }

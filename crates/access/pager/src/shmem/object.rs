@@ -9,11 +9,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use fatewire_sys::shmem::Shmem;
 
 use crate::abi::PAGE;
-use crate::clock;
-use crate::crew::lock;
+use crate::evict::clock;
+use crate::memory::space::{Space, pages};
+use crate::memory::table::{PageCounts, State, Table};
 use crate::pager::Pager;
-use crate::space::{Space, pages};
-use crate::table::{Census, State, Table};
+use crate::threads::lock;
 
 pub struct Object {
     pub(super) pager: Arc<Pager>,
@@ -47,7 +47,7 @@ pub(super) struct Contents {
     /// Whether it is not evicted, and so not counted with the paged memory.
     pub stays_local: bool,
     /// What the budget has been told, and how many pages were local then.
-    booked: Census,
+    booked: PageCounts,
     local: i64,
 }
 
@@ -83,7 +83,7 @@ impl Object {
     pub fn find_pages(&self) -> io::Result<()> {
         let mut contents = self.lock();
         for page in self.memory.data()?.into_iter().flat_map(pages) {
-            contents.table.set(page, State::Resident).standing.arrive(clock::USUAL);
+            contents.table.set(page, State::Resident).recency.arrive(clock::USUAL);
         }
         Ok(())
     }
@@ -110,7 +110,7 @@ impl Object {
     pub fn keep_local(&self) -> bool {
         let mut contents = self.lock();
         contents.stays_local = true;
-        contents.table.census().moving == 0
+        contents.table.counts().moving == 0
     }
 
     /// How many pages it has local, if they stay so. The budget does not count those with the paged ones.
@@ -127,7 +127,7 @@ impl Object {
     pub(super) fn close(&self) {
         let mut contents = self.lock();
         contents.stays_local = true;
-        let is_whole = contents.table.census().moving == 0 && !contents.table.has_remote_pages(0..self.pages);
+        let is_whole = contents.table.counts().moving == 0 && !contents.table.has_remote_pages(0..self.pages);
         contents.table.clear();
         drop(contents);
         if !is_whole {
@@ -160,9 +160,9 @@ impl DerefMut for Locked<'_> {
 impl Drop for Locked<'_> {
     fn drop(&mut self) {
         let (pager, contents) = (self.pager, &mut *self.contents);
-        let census = contents.table.census();
+        let counts = contents.table.counts();
         let (local, booked) =
-            (census.charged + census.pinned, if contents.stays_local { Census::default() } else { census });
+            (counts.charged + counts.pinned, if contents.stays_local { PageCounts::default() } else { counts });
         if (local, booked) != (contents.local, contents.booked) {
             pager.budget.record(contents.booked, booked);
             pager

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Object;
-use crate::space::{Space, addresses};
+use crate::memory::space::{Space, addresses};
 
 /// How often an address space is tried. A try fails when the tenant replaces a mapping between two of its calls.
 const TRIES_MAX: usize = 4;

@@ -7,12 +7,12 @@ use fatewire_sys::uffd::FillError;
 
 use super::object::{Object, Waiter};
 use crate::abi::PAGE;
-use crate::crew::lock;
-use crate::fill::Run;
+use crate::fault::fill::Run;
+use crate::fault::readahead::{self, Plan};
+use crate::memory::space::{Fault, Space, addresses};
+use crate::memory::table::{State, Table};
 use crate::pager::Pager;
-use crate::readahead::{self, Plan};
-use crate::space::{Fault, Space, addresses};
-use crate::table::{State, Table};
+use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
 /// What became of a fault.
@@ -30,7 +30,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     let (space, mapped_at) = (&fault.space, fault.address / PAGE);
     let must_not_wait = match space.table() {
         table if table.mapped.contains(&mapped_at) => return Served::Private,
-        table => table.overdraft.allows(mapped_at, fault.heard, Instant::now()),
+        table => table.overcommit.allows(mapped_at, fault.heard, Instant::now()),
     };
     // A forked child has its mappings opened before it has a process.
     let is_born = space.process.get().is_some();
@@ -44,7 +44,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
         pager.objects.behind(&mapping).filter(|object| offset < object.bytes()).map(|object| (object, offset))
     });
     let try_again = || {
-        if fault.is_held {
+        if fault.is_spinning {
             space.release(mapped_at..mapped_at + 1);
         } else if fault.is_shared {
             space.wake_shared(mapped_at..mapped_at + 1);
@@ -67,7 +67,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
         State::Absent | State::Fetching => {}
         // The fault is an old one, or only for the page tables, or else the tenant has had the page removed.
         State::Resident | State::Pinned => {
-            if !fault.is_held {
+            if !fault.is_spinning {
                 let _ = object.memory.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
             }
             // An eviction may have failed to lift its protection. No other can begin on this page while `contents` is locked.
@@ -79,7 +79,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
             return try_again();
         }
     }
-    if !fault.is_held && !fault.is_shared {
+    if !fault.is_spinning && !fault.is_shared {
         space.wake(mapped_at..mapped_at + 1);
     }
     contents.waiters.push(Waiter { page, space: Arc::clone(space), mapped_at });

@@ -6,7 +6,7 @@ use fatewire_client::Task;
 use fatewire_wire::cap::{Cap, Share};
 
 use super::law::{self, Sample, State};
-use crate::Tenant;
+use crate::ProcessTree;
 
 /// An automatic cap reserves this many times its size, so that the controller hears only of large changes.
 const RESERVE_FACTOR: f64 = 1.125;
@@ -64,7 +64,7 @@ impl Sizing {
     /// Applies what has changed, and returns how soon it must be called again.
     ///
     /// While the task waits for the rack, its stall says nothing of its cap, which then stays as it is.
-    pub fn tick(&mut self, task: &Task, tenant: &mut Tenant, waits_for_rack: bool) -> Duration {
+    pub fn tick(&mut self, task: &Task, tenant: &mut ProcessTree, waits_for_rack: bool) -> Duration {
         let (resized, reserved) = task.control_page().cap();
         let cap = resized.unwrap_or(self.first);
         let (bytes, next) = match cap {

@@ -11,8 +11,8 @@ use rustix::fs::OFlags;
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 
-use super::inject::receive_descriptor;
-use super::signals::dumps_core;
+use super::attach::inject::receive_descriptor;
+use super::blocking::signals::dumps_core;
 use super::{Handled, Phase, Tracer};
 use crate::proc;
 
@@ -24,7 +24,7 @@ const REQUEST_BYTES_MAX: usize = 1024;
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Stop every thread, and say how far that has come.
-    Hold,
+    Suspend,
     /// Let the threads run: one of them perhaps for a single instruction, and perhaps that one alone.
     Run { step: Option<i32>, alone: bool },
     /// Give a held thread's [`Tracee::state`], after replacing it if one is given.
@@ -35,8 +35,8 @@ pub enum Request {
 pub enum Report {
     /// The caller may now send its descriptor.
     Ready,
-    Holding {
-        held: Vec<i32>,
+    Suspending {
+        suspended: Vec<i32>,
         running: usize,
     },
     State(Option<Vec<u8>>),
@@ -66,9 +66,9 @@ pub fn listen() -> rustix::io::Result<OwnedFd> {
 pub struct Session {
     socket: OwnedFd,
     process: Option<Tracee>,
-    holding: bool,
+    suspending: bool,
     /// How each stopped thread goes on.
-    held: HashMap<Tracee, Resume>,
+    suspended: HashMap<Tracee, Resume>,
     step: Option<Tracee>,
     alone: bool,
 }
@@ -90,24 +90,27 @@ impl Session {
 impl Tracer {
     /// When one of these is readable, call [`Tracer::serve_debugger`].
     pub fn debugger_sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        let door = self.door.iter().filter(|_| !untrusted::closes_are_behind());
-        door.chain(self.session.iter().map(|session| &session.socket)).map(AsFd::as_fd)
+        let debug_listener = self.debug_listener.iter().filter(|_| !untrusted::closes_are_behind());
+        debug_listener.chain(self.session.iter().map(|session| &session.socket)).map(AsFd::as_fd)
     }
 
     pub fn serve_debugger(&mut self) {
         self.obey_debugger();
-        let caller = self.door.as_ref().and_then(|door| net::accept_with(door, SocketFlags::CLOEXEC).ok());
-        let caller = caller.and_then(|socket| self.unless_stranger(socket));
+        let caller = self
+            .debug_listener
+            .as_ref()
+            .and_then(|debug_listener| net::accept_with(debug_listener, SocketFlags::CLOEXEC).ok());
+        let caller = caller.and_then(|socket| self.check_caller(socket));
         if let Some(socket) = caller.filter(|_| self.session.as_ref().is_none_or(|session| session.process.is_none())) {
-            let held = HashMap::default();
+            let suspended = HashMap::default();
             untrusted::allow_descriptors(&socket, true);
-            let session = Session { socket, process: None, holding: false, held, step: None, alone: false };
+            let session = Session { socket, process: None, suspending: false, suspended, step: None, alone: false };
             self.session.insert(session).tell(&Report::Ready);
         }
     }
 
     /// Turns away a user who owns none of the task's processes.
-    fn unless_stranger(&self, socket: OwnedFd) -> Option<OwnedFd> {
+    fn check_caller(&self, socket: OwnedFd) -> Option<OwnedFd> {
         let owns =
             |user: u32, id: &Tracee| std::fs::metadata(format!("/proc/{}", id.0)).is_ok_and(|it| it.uid() == user);
         let user = net::sockopt::socket_peercred(&socket).map(|caller| caller.uid);
@@ -135,19 +138,22 @@ impl Tracer {
         };
         match request {
             None => self.end_session(),
-            Some(Request::Hold) => {
-                let running = self.hold();
+            Some(Request::Suspend) => {
+                let running = self.suspend();
                 if let Some(session) = &self.session {
-                    session.tell(&Report::Holding { held: session.held.keys().map(|id| id.0).collect(), running });
+                    session.tell(&Report::Suspending {
+                        suspended: session.suspended.keys().map(|id| id.0).collect(),
+                        running,
+                    });
                 }
             }
             Some(Request::Run { step, alone }) => {
-                (session.holding, session.step, session.alone) = (false, step.map(Tracee), alone);
+                (session.suspending, session.step, session.alone) = (false, step.map(Tracee), alone);
                 // Resuming fails only for a thread that has been killed.
-                std::mem::take(&mut session.held).into_iter().for_each(|(id, how)| drop(self.resume(id, how)));
+                std::mem::take(&mut session.suspended).into_iter().for_each(|(id, how)| drop(self.resume(id, how)));
             }
             Some(Request::State { thread, new }) => {
-                let id = Some(Tracee(thread)).filter(|id| session.held.contains_key(id));
+                let id = Some(Tracee(thread)).filter(|id| session.suspended.contains_key(id));
                 let id = id.filter(|id| new.is_none_or(|new| id.set_state(&new).is_ok()));
                 session.tell(&Report::State(id.and_then(|id| id.state().ok())));
             }
@@ -155,15 +161,15 @@ impl Tracer {
     }
 
     /// Sets about stopping the process, and returns how many of its threads have yet to stop.
-    fn hold(&mut self) -> usize {
+    fn suspend(&mut self) -> usize {
         let Some(session) = &mut self.session else { return 0 };
-        (session.holding, session.step) = (true, None);
-        let others = self.threads.keys().filter(|id| !session.held.contains_key(id) && session.covers(**id));
+        (session.suspending, session.step) = (true, None);
+        let others = self.threads.keys().filter(|id| !session.suspended.contains_key(id) && session.covers(**id));
         others.filter(|id| !proc::is_dying(**id) && id.interrupt().is_ok()).count()
     }
 
     fn end_session(&mut self) {
-        for (id, how) in self.session.take().into_iter().flat_map(|session| session.held) {
+        for (id, how) in self.session.take().into_iter().flat_map(|session| session.suspended) {
             drop(self.resume(id, how));
         }
     }
@@ -171,7 +177,7 @@ impl Tracer {
     /// Notes that a thread has ended or begun another program.
     pub(super) fn lose_debuggee(&mut self, id: Tracee, stop: Stop) {
         let Some(session) = &mut self.session else { return };
-        session.held.remove(&id);
+        session.suspended.remove(&id);
         if session.process == Some(id) {
             match stop {
                 Stop::Exited(code) => session.tell(&Report::Exited(code)),
@@ -181,7 +187,7 @@ impl Tracer {
             self.end_session();
         } else if session.step == Some(id) {
             // Its step will never end, and the others may be waiting for that.
-            if let Some(other) = session.held.keys().next() {
+            if let Some(other) = session.suspended.keys().next() {
                 session.tell(&Report::Trapped { thread: other.0, signal: 0 });
             }
         }
@@ -196,11 +202,11 @@ impl Tracer {
         }
         match how {
             Resume::Run(signal) if session.step == Some(id) => Some(Resume::Step(signal)),
-            _ if session.step == Some(id) || !(session.holding || session.alone) => Some(how),
+            _ if session.step == Some(id) || !(session.suspending || session.alone) => Some(how),
             // It has just met a breakpoint, and would die of that if the debugger left now.
             Resume::Run(0) if proc::is_about_to_get(id, libc::SIGTRAP) => Some(how),
             _ => {
-                session.held.insert(id, how);
+                session.suspended.insert(id, how);
                 None
             }
         }
@@ -210,10 +216,10 @@ impl Tracer {
     pub(super) fn trap(&mut self, id: Tracee, signal: i32) -> Option<Handled> {
         let session = self.session.as_mut().filter(|session| dumps_core(signal) && session.covers(id))?;
         matches!(self.threads[&id].phase, Phase::Running).then_some(())?;
-        let is_late = session.holding;
+        let is_late = session.suspending;
         if !is_late {
             session.tell(&Report::Trapped { thread: id.0, signal });
-            self.hold();
+            self.suspend();
         } else if signal == libc::SIGTRAP && id.has_met_breakpoint() {
             // The debugger hears of one at a time. This one will meet it again, if it is still there.
             let _ = id.registers().and_then(|now| id.set_registers(&Registers { rip: now.rip - 1, ..now }));

@@ -3,39 +3,17 @@
 //! It never blocks. A stop that cannot be dealt with yet is put on a list and tried again, so the tenant can be
 //! frozen or killed at any moment.
 
-mod advice;
-pub mod arrivals;
-mod asynchronous;
-mod calls;
-mod confinement;
-mod crowds;
+mod attach;
+mod blocking;
 pub mod debug;
-mod descriptor;
-mod direct;
-mod discard;
-pub mod filter;
-mod finish;
+mod entry;
+pub mod file_io;
 mod helpers;
-mod inject;
-mod kept;
-mod kill;
-mod mappings;
-mod memory_file;
-mod reapers;
-mod relocations;
-mod remainder;
-mod rings;
-mod screen;
-mod served;
+mod load_control;
+mod memory;
+pub mod seccomp;
 mod shmem;
-mod shrink;
-mod signals;
-mod sleepers;
-mod small;
-mod starvation;
-mod stub_calls;
 mod threads;
-mod unpaged;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -47,10 +25,16 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use foldhash::{HashMap, HashSet};
 
-pub use self::inject::send_descriptor;
+pub use self::attach::inject::send_descriptor;
+use self::attach::{inject, lower_cap, small, unpaged};
+use self::blocking::{finish, sleepers};
+use self::file_io::direct;
+use self::helpers::{kill, reapers};
+use self::memory::{calls, memory_file};
+use self::seccomp::confinement;
 use crate::abi::STRANDED;
+use crate::memory::space::Space;
 use crate::pager::Pager;
-use crate::space::Space;
 use crate::{Failure, Privilege};
 
 /// A new thread whose parent has not reported it by now has lost its parent to a SIGKILL. It never ran.
@@ -58,7 +42,7 @@ const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 
 /// Whoever kills processes by name kills a process's evictor too, and perhaps first. It is a failure only if the
 /// process outlives it by this long.
-const BEREAVED_WAIT: Duration = Duration::from_millis(200);
+const LOST_EVICTOR_WAIT: Duration = Duration::from_millis(200);
 
 pub struct Tracer {
     pager: Arc<Pager>,
@@ -72,13 +56,13 @@ pub struct Tracer {
     unevictable: u64,
     /// The threads that may be inside an exec, each with the first thread of its process.
     execing: HashMap<Tracee, Tracee>,
-    reaper_hold: Option<reapers::Hold>,
+    reaper_pause: Option<reapers::ReaperPause>,
     /// Whether descriptors are watched as they arrive. See [`arrivals`].
     watches_arrivals: bool,
     /// The device numbers of the task's mapped files. See [`asynchronous`].
     mapped_devices: Vec<u64>,
     /// The spaces whose evictors have been killed, and when.
-    bereaved: Vec<(u32, Instant)>,
+    lost_evictors: Vec<(u32, Instant)>,
     /// The spaces whose discarding threads are held back for the pager's sake, and since when.
     starved: HashMap<u32, Instant>,
     /// The pages that are kept local for each thread's call.
@@ -90,13 +74,13 @@ pub struct Tracer {
     shared: shmem::Shared,
     pub unpaged: unpaged::Unpaged,
     /// Where debuggers call, unless someone else has taken its name.
-    door: Option<OwnedFd>,
+    debug_listener: Option<OwnedFd>,
     session: Option<debug::Session>,
     /// When the calls that are being finished time out, with their threads' ids.
     deadlines: BTreeSet<(Instant, i32)>,
     sampler: sleepers::Sampler,
-    crowds: crowds::Crowds,
-    shrink: Option<shrink::Shrink>,
+    load_control: load_control::LoadControl,
+    shrink: Option<lower_cap::Shrink>,
     pub frozen: bool,
     dying: bool,
     /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
@@ -128,14 +112,14 @@ struct Thread {
     /// Since when its stop has waited for another thread to take a signal.
     yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
-    detour: Option<shrink::Detour>,
+    forced_attach: Option<lower_cap::ForcedAttach>,
 }
 
 enum Phase {
     /// It has stopped before its parent reported it.
     Unclaimed(Instant),
     /// Its parent has reported it, and its first stop is still to be dealt with.
-    Newborn {
+    Starting {
         forked: bool,
     },
     /// It is the stub's launcher of an evictor.
@@ -156,7 +140,7 @@ enum Phase {
     /// It is installing a seccomp filter.
     Confining,
     /// It is running the stub.
-    Borrowed(Box<inject::Loan>),
+    InStub(Box<inject::Injection>),
 }
 
 /// What the tracer knows of an address space.
@@ -181,20 +165,20 @@ struct Image {
 }
 
 /// Why a stop was not dealt with.
-enum Hitch {
+enum Unhandled {
     Wait,
     /// A step failed, which matters only if the thread has not been killed meanwhile.
     Step(&'static str, io::Error),
     Fatal(Failure),
 }
 
-type Handled = Result<(), Hitch>;
+type Handled = Result<(), Unhandled>;
 
-fn to<E: Into<io::Error>>(step: &'static str) -> impl Fn(E) -> Hitch {
-    move |error| Hitch::Step(step, error.into())
+fn to<E: Into<io::Error>>(step: &'static str) -> impl Fn(E) -> Unhandled {
+    move |error| Unhandled::Step(step, error.into())
 }
 
-impl From<io::Error> for Hitch {
+impl From<io::Error> for Unhandled {
     fn from(error: io::Error) -> Self {
         Self::Step("trace a thread", error)
     }
@@ -217,7 +201,7 @@ impl Thread {
             waits_since: None,
             yields_since: None,
             sleep: None,
-            detour: None,
+            forced_attach: None,
         }
     }
 
@@ -243,10 +227,10 @@ impl Tracer {
             waiting: VecDeque::new(),
             unevictable: 0,
             execing: HashMap::default(),
-            reaper_hold: None,
+            reaper_pause: None,
             watches_arrivals,
             mapped_devices,
-            bereaved: Vec::new(),
+            lost_evictors: Vec::new(),
             starved: HashMap::default(),
             accesses: HashMap::default(),
             direct_scans: direct::Scans::default(),
@@ -254,11 +238,11 @@ impl Tracer {
             helpers: helpers::Helpers::default(),
             shared: shmem::Shared::default(),
             unpaged: unpaged::Unpaged::default(),
-            door: debug::listen().ok(),
+            debug_listener: debug::listen().ok(),
             session: None,
             deadlines: BTreeSet::new(),
             sampler: sleepers::Sampler::default(),
-            crowds: crowds::Crowds::default(),
+            load_control: load_control::LoadControl::default(),
             shrink: None,
             frozen: false,
             dying: false,
@@ -272,14 +256,14 @@ impl Tracer {
         // A thread reports again only if it was killed, or its id was taken over by an exec.
         self.waiting.retain(|(waiter, _)| *waiter != id);
         // A thread that is in a call is not held, since it has not stopped at a fault.
-        if self.crowds.was_asked(id)
+        if self.load_control.was_asked(id)
             && stop == Stop::Paused
             && !self.dying
             && self.session.is_none()
-            && self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running) && it.detour.is_none())
+            && self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running) && it.forced_attach.is_none())
             && id.registers().is_ok_and(|registers| registers.orig_rax.cast_signed() < 0)
         {
-            return self.crowds.hold(id);
+            return self.load_control.add_stopped(id);
         }
         self.attempt(id, stop);
     }
@@ -294,7 +278,8 @@ impl Tracer {
         self.count_unpaged();
         self.scan_descriptors();
         let is_fetching = self.review_shared();
-        let overdue: Vec<_> = self.bereaved.extract_if(.., |(_, when)| when.elapsed() > BEREAVED_WAIT).collect();
+        let overdue: Vec<_> =
+            self.lost_evictors.extract_if(.., |(_, when)| when.elapsed() > LOST_EVICTOR_WAIT).collect();
         for (place, _) in overdue {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
             if users.any(|(id, _)| !self.is_leaving(*id)) {
@@ -302,7 +287,7 @@ impl Tracer {
             }
         }
         (!self.frozen && (is_fetching || !self.waiting.is_empty()))
-            || !self.bereaved.is_empty()
+            || !self.lost_evictors.is_empty()
             || !self.starved.is_empty()
     }
 
@@ -310,7 +295,7 @@ impl Tracer {
     pub fn freeze(&mut self) {
         if !std::mem::replace(&mut self.frozen, true) {
             // An interrupt fails only for a thread that has gone.
-            self.tenant_threads().for_each(|(id, _)| drop(id.interrupt()));
+            self.program_threads().for_each(|(id, _)| drop(id.interrupt()));
         }
     }
 
@@ -331,28 +316,28 @@ impl Tracer {
     /// Sends a signal to every process. After SIGKILL, any that is being born is killed too.
     pub fn signal_all(&mut self, signal: i32) {
         self.dying |= signal == libc::SIGKILL;
-        let processes = self.tenant_threads().filter(|(_, thread)| thread.leads_process);
+        let processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
         processes.for_each(|(id, _)| drop(id.signal_process(signal)));
     }
 
-    fn tenant_threads(&self) -> impl Iterator<Item = (&Tracee, &Thread)> {
+    fn program_threads(&self) -> impl Iterator<Item = (&Tracee, &Thread)> {
         self.threads.iter().filter(|(_, thread)| !matches!(thread.phase, Phase::Evictor(_)))
     }
 
     fn attempt(&mut self, id: Tracee, stop: Stop) {
         match self.dispatch(id, stop) {
             Ok(()) => {}
-            Err(Hitch::Wait) => self.waiting.push_back((id, stop)),
-            Err(Hitch::Step(..)) if id.has_left_stop() => {}
-            Err(Hitch::Step(step, error)) => self.pager.fail(Failure::step(step)(error)),
-            Err(Hitch::Fatal(failure)) => self.pager.fail(failure),
+            Err(Unhandled::Wait) => self.waiting.push_back((id, stop)),
+            Err(Unhandled::Step(..)) if id.has_left_stop() => {}
+            Err(Unhandled::Step(step, error)) => self.pager.fail(Failure::step(step)(error)),
+            Err(Unhandled::Fatal(failure)) => self.pager.fail(failure),
         }
     }
 
     fn dispatch(&mut self, id: Tracee, stop: Stop) -> Handled {
         self.execing.remove(&id);
         self.watch_helpers(id, stop)?;
-        self.end_detour(id, stop)?;
+        self.end_forced_attach(id, stop)?;
         if self.follow_reaper(id, stop)? {
             return Ok(());
         }
@@ -365,7 +350,7 @@ impl Tracer {
                     _ if self.first_to_go.contains(&id) => {}
                     Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
                     Stop::Exited(_) if self.images.get(&place).is_some_and(|image| image.space.dismiss_evictor()) => {}
-                    _ => self.bereaved.push((place, Instant::now())),
+                    _ => self.lost_evictors.push((place, Instant::now())),
                 }
             }
             self.leave_image(id);
@@ -375,13 +360,13 @@ impl Tracer {
         }
         if stop == Stop::Exiting {
             let waits = !self.first_to_go.is_empty() && !self.first_to_go.contains(&id);
-            return if waits { Err(Hitch::Wait) } else { self.see_off(id) };
+            return if waits { Err(Unhandled::Wait) } else { self.finish_exit(id) };
         }
-        if !self.dying && self.begin_detour(id, stop)? {
+        if !self.dying && self.begin_forced_attach(id, stop)? {
             return Ok(());
         }
-        let is_witness = self.threads.contains_key(&id) && self.is_witness(id);
-        let is_held_back = self.is_held_back(id);
+        let waits_for_dump = self.threads.contains_key(&id) && self.waits_for_dump(id);
+        let is_throttled = self.is_throttled(id);
         let is_from_helper = stop == Stop::Signal(libc::SIGCHLD) && self.is_signal_from_helper(id);
         let is_32_bit = self.is_32_bit(id);
         let alone = self.threads.len() <= 1;
@@ -395,10 +380,10 @@ impl Tracer {
             {
                 Ok(id.signal_process(libc::SIGKILL)?)
             }
-            (Phase::Unclaimed(_), _) => Err(Hitch::Wait),
+            (Phase::Unclaimed(_), _) => Err(Unhandled::Wait),
             (_, Stop::Exec) => self.begin_image(id),
-            _ if is_witness => Err(Hitch::Wait),
-            (Phase::Running, Stop::Paused) if is_held_back => Err(Hitch::Wait),
+            _ if waits_for_dump => Err(Unhandled::Wait),
+            (Phase::Running, Stop::Paused) if is_throttled => Err(Unhandled::Wait),
             (Phase::Finishing(_), _) if is_from_helper => self.follow_rest(id, Stop::Paused),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (&Phase::Evictor(place), Stop::Spawned) => {
@@ -410,9 +395,9 @@ impl Tracer {
             (Phase::Substituting(_), _) => self.follow_substitute(id, stop),
             (Phase::Confining, _) => self.follow_seccomp(id, stop),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
-            (Phase::Borrowed(_), _) => self.follow_stub(id, stop),
-            (&Phase::Newborn { forked }, _) => self.admit(id, stop, forked),
-            (_, Stop::CallEntry) => self.screen_call(id),
+            (Phase::InStub(_), _) => self.follow_stub(id, stop),
+            (&Phase::Starting { forked }, _) => self.admit(id, stop, forked),
+            (_, Stop::CallEntry) => self.route_call(id),
             (_, Stop::CallExit) => self.exit_call(id),
             (_, Stop::Spawned) => self.claim_child(id),
             (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),
@@ -487,7 +472,7 @@ impl Tracer {
             let is_its_evictor =
                 |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
             self.threads.extract_if(is_its_evictor).for_each(|(id, _)| drop(id.signal_process(libc::SIGKILL)));
-            self.bereaved.retain(|(place, _)| *place != space.place);
+            self.lost_evictors.retain(|(place, _)| *place != space.place);
         }
     }
 }

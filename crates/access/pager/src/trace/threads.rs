@@ -6,9 +6,9 @@ use std::sync::atomic::AtomicI64;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use super::calls::{Call, has, refuse};
-use super::{Handled, Hitch, Phase, Thread, Tracer};
-use crate::space::Space;
+use super::memory::calls::{Call, has, refuse};
+use super::{Handled, Phase, Thread, Tracer, Unhandled};
+use crate::memory::space::Space;
 
 impl Tracer {
     /// Each address space by its place, with one of its threads. That is not the first if there is another, since the
@@ -32,7 +32,7 @@ impl Tracer {
         id: Tracee,
         space: &Arc<Space>,
         registers: &Registers,
-    ) -> Result<Option<Call>, Hitch> {
+    ) -> Result<Option<Call>, Unhandled> {
         let flags = self.read_kept(id, space, registers.rdi)?;
         let exit_word = self.read_kept(id, space, registers.rdi.saturating_add(16))?;
         let call = match (flags, exit_word) {
@@ -66,12 +66,12 @@ impl Tracer {
         let exit_word = match self.thread(id).phase {
             Phase::Calling(Call::Clone { exit_word }) => exit_word,
             Phase::Calling(Call::Fork) => {
-                (place, forked) = (self.adopt_newborn(id), true);
+                (place, forked) = (self.adopt_forked_space(id), true);
                 self.thread(id).exit_word
             }
             _ => small_exit_word.unwrap_or(0),
         };
-        let phase = Phase::Newborn { forked };
+        let phase = Phase::Starting { forked };
         // It may have been killed and collected already.
         let exists = child.exists();
         let confinement = self.thread(id).confinement;

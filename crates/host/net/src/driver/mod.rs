@@ -17,7 +17,7 @@ use crate::read_priority::ReadPriority;
 use crate::serve::Outbox;
 use crate::stream::{Scratch, Stream};
 use crate::{now, tls};
-use fatewire_sys::boost::Watchdog;
+use fatewire_sys::watchdog::Watchdog;
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
 use handler::{Handler, OfMachine};
 use rustix::event::epoll::{self, EventData, EventFlags};

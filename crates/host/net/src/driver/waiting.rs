@@ -3,7 +3,7 @@
 use super::Driver;
 use crate::idle::wait;
 use crate::now;
-use fatewire_sys::boost::Watchdog;
+use fatewire_sys::watchdog::Watchdog;
 use fatewire_wire::Time;
 use std::time::Duration;
 

@@ -6,8 +6,9 @@
 //! A huge page's first touch cannot be cut into turns, and takes milliseconds in a virtual machine. So memory for
 //! somebody else's pages, which is announced by [`stock_up`], comes in small pages and is touched on every core in turn.
 
-mod toucher;
+mod prefaulter;
 
+use prefaulter::Prefaulter;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use rustix::thread::sched_getaffinity;
 use std::collections::BTreeMap;
@@ -17,7 +18,6 @@ use std::ops::{Deref, DerefMut, Range};
 use std::ptr;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use toucher::Toucher;
 
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
@@ -26,15 +26,15 @@ const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
 const BLOCKS_PER_RESERVATION: usize = 512;
 
 /// One more toucher starts whenever they have fallen behind, up to one for this many cores, and this many in all.
-const CORES_PER_TOUCHER: u32 = 4;
-const TOUCHERS_MAX: u32 = 4;
+const CORES_PER_PREFAULTER: u32 = 4;
+const PREFAULTERS_MAX: u32 = 4;
 
 /// For how long after [`stock_up`] new blocks are of small pages.
 const STOCKING: Duration = Duration::from_millis(250);
 
 /// The pages behind a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Grain {
+enum PageSize {
     Huge,
     Small,
 }
@@ -48,7 +48,7 @@ struct Pool {
     /// The reservations of small pages.
     small: Vec<Range<usize>>,
     stocking_until: Option<Instant>,
-    touchers: Vec<Toucher>,
+    prefaulters: Vec<Prefaulter>,
     blocks_in_use: usize,
 }
 
@@ -59,7 +59,7 @@ static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 pub fn stock_up() -> bool {
     let mut pool = Pool::lock();
     pool.stocking_until = Some(Instant::now() + STOCKING);
-    pool.restock(Grain::Small)
+    pool.restock(PageSize::Small)
 }
 
 /// Frees the memory of a block that the caller has taken out of the pool, and puts it back as unused.
@@ -77,7 +77,7 @@ impl Pool {
             unused: [Vec::new(), Vec::new()],
             small: Vec::new(),
             stocking_until: None,
-            touchers: Vec::new(),
+            prefaulters: Vec::new(),
             blocks_in_use: 0,
         }
     }
@@ -86,58 +86,62 @@ impl Pool {
         POOL.lock().expect("nothing panics under the lock")
     }
 
-    fn reserve(&mut self, grain: Grain) -> io::Result<()> {
+    fn reserve(&mut self, page_size: PageSize) -> io::Result<()> {
         let bytes = (BLOCKS_PER_RESERVATION + 1) * BLOCK_BYTES;
         let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel picks the address, so no existing memory is affected.
         let start = unsafe { mmap_anonymous(ptr::null_mut(), bytes, protection, flags) }?;
-        let advice = if grain == Grain::Huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
+        let advice = if page_size == PageSize::Huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
         // SAFETY: the advice changes no contents. A kernel without huge pages refuses it, which costs only speed.
         let _ = unsafe { madvise(start, bytes, advice) };
         let first = start.expose_provenance().next_multiple_of(BLOCK_BYTES);
-        self.small.extend((grain == Grain::Small).then_some(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES));
-        self.unused[grain as usize].extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
+        self.small
+            .extend((page_size == PageSize::Small).then_some(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES));
+        self.unused[page_size as usize]
+            .extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
         Ok(())
     }
 
-    fn unused_block(&mut self, grain: Grain) -> io::Result<usize> {
-        if self.unused[grain as usize].is_empty() {
-            self.reserve(grain)?;
+    fn unused_block(&mut self, page_size: PageSize) -> io::Result<usize> {
+        if self.unused[page_size as usize].is_empty() {
+            self.reserve(page_size)?;
         }
-        Ok(self.unused[grain as usize].pop().expect("just reserved"))
+        Ok(self.unused[page_size as usize].pop().expect("just reserved"))
     }
 
-    fn grain_of(&self, address: usize) -> Grain {
-        if self.small.iter().any(|range| range.contains(&address)) { Grain::Small } else { Grain::Huge }
+    fn page_size_of(&self, address: usize) -> PageSize {
+        if self.small.iter().any(|range| range.contains(&address)) { PageSize::Small } else { PageSize::Huge }
     }
 
     fn put_back(&mut self, block: usize) {
-        self.unused[self.grain_of(block) as usize].push(block);
+        self.unused[self.page_size_of(block) as usize].push(block);
     }
 
-    fn touchers(&self, grain: Grain) -> impl Iterator<Item = &Toucher> {
-        self.touchers.iter().filter(move |toucher| toucher.grain == grain)
+    fn prefaulters(&self, page_size: PageSize) -> impl Iterator<Item = &Prefaulter> {
+        self.prefaulters.iter().filter(move |prefaulter| prefaulter.page_size == page_size)
     }
 
     /// Says whether a touched block is ready, and adds a toucher if not.
-    fn restock(&mut self, grain: Grain) -> bool {
-        let stocked = self.touchers(grain).any(Toucher::is_ready);
+    fn restock(&mut self, page_size: PageSize) -> bool {
+        let stocked = self.prefaulters(page_size).any(Prefaulter::is_ready);
         if !stocked {
-            self.add_toucher(grain);
+            self.add_prefaulter(page_size);
         }
         stocked
     }
 
     /// If that fails, takers touch their own blocks, and meet any lack of address space themselves.
-    fn add_toucher(&mut self, grain: Grain) {
+    fn add_prefaulter(&mut self, page_size: PageSize) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
-        if self.touchers(grain).count() >= (cores.count() / CORES_PER_TOUCHER).clamp(1, TOUCHERS_MAX) as usize {
+        if self.prefaulters(page_size).count()
+            >= (cores.count() / CORES_PER_PREFAULTER).clamp(1, PREFAULTERS_MAX) as usize
+        {
             return;
         }
-        let blocks: Vec<_> = (0..toucher::BLOCKS).map_while(|_| self.unused_block(grain).ok()).collect();
-        match Toucher::start(&blocks, grain, cores) {
-            Ok(toucher) => self.touchers.push(toucher),
-            Err(_) => self.unused[grain as usize].extend(blocks),
+        let blocks: Vec<_> = (0..prefaulter::BLOCKS).map_while(|_| self.unused_block(page_size).ok()).collect();
+        match Prefaulter::start(&blocks, page_size, cores) {
+            Ok(prefaulter) => self.prefaulters.push(prefaulter),
+            Err(_) => self.unused[page_size as usize].extend(blocks),
         }
     }
 
@@ -151,13 +155,13 @@ impl Pool {
                 return Ok(frame);
             }
             let stocking = self.stocking_until.is_some_and(|until| Instant::now() < until);
-            let grain = if stocking { Grain::Small } else { Grain::Huge };
-            let fresh = self.unused_block(grain)?;
-            let block = self.touchers(grain).find_map(|toucher| toucher.trade(fresh)).unwrap_or(fresh);
+            let page_size = if stocking { PageSize::Small } else { PageSize::Huge };
+            let fresh = self.unused_block(page_size)?;
+            let block = self.prefaulters(page_size).find_map(|prefaulter| prefaulter.trade(fresh)).unwrap_or(fresh);
             self.partial.insert(block, (0..BLOCK_FRAMES).rev().map(|index| block + index * FRAME_BYTES).collect());
             self.blocks_in_use += 1;
             if self.blocks_in_use > 1 {
-                self.restock(grain);
+                self.restock(page_size);
             }
         }
     }
@@ -217,15 +221,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn blocks_are_of_small_pages_only_while_stocking_and_keep_their_grain() {
-        for (until, grain) in
-            [(None, Grain::Huge), (Some(Duration::ZERO), Grain::Huge), (Some(Duration::from_secs(3600)), Grain::Small)]
-        {
+    fn blocks_are_of_small_pages_only_while_stocking_and_keep_their_page_size() {
+        for (until, page_size) in [
+            (None, PageSize::Huge),
+            (Some(Duration::ZERO), PageSize::Huge),
+            (Some(Duration::from_secs(3600)), PageSize::Small),
+        ] {
             let mut pool = Pool { stocking_until: until.map(|left| Instant::now() + left), ..Pool::new() };
             let frame = pool.take().unwrap();
-            assert_eq!(pool.grain_of(frame), grain);
+            assert_eq!(pool.page_size_of(frame), page_size);
             pool.put_back(frame);
-            assert_eq!(pool.unused_block(grain).unwrap(), frame);
+            assert_eq!(pool.unused_block(page_size).unwrap(), frame);
         }
     }
 

@@ -21,13 +21,13 @@ use rustix::process::{Resource, getrlimit};
 
 use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages, survey};
 use crate::abi::{PAGE, area, trap};
+use crate::memory::space::Space;
 use crate::shmem::{Hold, Object, file_of, shared_mappings};
-use crate::space::Space;
-use crate::trace::calls::{has, is_evicting, span};
-use crate::trace::inject::{receive_descriptor, send_descriptor, take_descriptor};
-use crate::trace::screen::int;
-use crate::trace::signals::again;
-use crate::trace::{Handled, Hitch, Tracer, to};
+use crate::trace::attach::inject::{receive_descriptor, send_descriptor, take_descriptor};
+use crate::trace::blocking::signals::again;
+use crate::trace::entry::int;
+use crate::trace::memory::calls::{has, is_evicting, span};
+use crate::trace::{Handled, Tracer, Unhandled, to};
 use crate::{PAGE_BYTES, ZEROS, proc};
 
 /// The name of a memfd that stands for a shared anonymous mapping.
@@ -105,8 +105,8 @@ impl Tracer {
             return Some(self.resume(id, Resume::Run(0)));
         } else if self.thread(id).small.is_some() {
             return Some(self.attach_before(id, call));
-        } else if let Err(hitch) = self.await_turn(id) {
-            return Some(Err(hitch));
+        } else if let Err(unhandled) = self.lock_channel(id) {
+            return Some(Err(unhandled));
         }
         // It would be filled before it could be registered, however large it is.
         let unwanted = libc::MAP_ANONYMOUS | if is_anonymous { libc::MAP_POPULATE } else { 0 };
@@ -189,7 +189,7 @@ impl Tracer {
 
     /// What keeps all of the task's shared memory from being paged.
     fn check_obstacles(&self) -> Result<(), Reason> {
-        if let Some(reason) = self.shared.bar.clone() {
+        if let Some(reason) = self.shared.inhibitor.clone() {
             Err(reason)
         } else if allows_huge_pages() {
             Err(Reason::HugePages)
@@ -250,7 +250,7 @@ impl Tracer {
         let new = span(now.rdx, map.rsi);
         // An eviction that is under way has not write-protected the new mapping.
         self.hold_shared(id, new.clone(), |object, _| Hold::for_remapping(object))?;
-        let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Hitch::Wait)?;
+        let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Unhandled::Wait)?;
         space.table().unmap(new);
         drop(events);
         match purpose {
@@ -292,10 +292,10 @@ impl Tracer {
             Handover::Received { uffd, is_asked } => (uffd, is_asked),
             Handover::Awaited(_) | Handover::None => return Ok(()),
         };
-        let is_asked = is_asked || self.privilege.enable(&uffd, MemoryKind::Shared).map_err(Hitch::Fatal)?;
+        let is_asked = is_asked || self.privilege.enable(&uffd, MemoryKind::Shared).map_err(Unhandled::Fatal)?;
         if !uffd.is_enabled() {
             job.handover = Handover::Received { uffd, is_asked };
-            return Err(Hitch::Wait);
+            return Err(Unhandled::Wait);
         }
         // The sentinel is filled, so that no reader of it ever waits. If a step fails, the mapping stays local.
         let sentinel = space.origin.stub + area::SHARED_SENTINEL;
@@ -312,7 +312,7 @@ impl Tracer {
     fn adopt_shared(&mut self, object: &Arc<Object>, spaces: &[Arc<Space>]) -> bool {
         self.pager.objects.add(object);
         let adopted = spaces.iter().try_for_each(|space| register(space, object)).and_then(|()| object.find_pages());
-        let reason = adopted.err().map(Reason::from).or(self.shared.bar.clone());
+        let reason = adopted.err().map(Reason::from).or(self.shared.inhibitor.clone());
         self.shared.reasons.extend(reason.clone().map(|reason| (object.file, reason)));
         reason.is_none()
     }
@@ -327,7 +327,7 @@ impl Tracer {
         let is_closed =
             |it: &mut Candidate| rustix::fs::flock(&it.file, FlockOperation::NonBlockingLockExclusive).is_ok();
         for candidate in self.shared.candidates.extract_if(.., is_closed).collect::<Vec<_>>() {
-            let leaders = self.tenant_threads().filter(|(_, thread)| thread.leads_process);
+            let leaders = self.program_threads().filter(|(_, thread)| thread.leads_process);
             let processes: Vec<Tracee> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
             // The program may have taken the lock off itself.
             let is_unfit = |id: &Tracee| survey::has_descriptor_of(*id, candidate.id) || has_locked(*id, &candidate);

@@ -10,9 +10,9 @@ use fatewire_sys::ptrace::{Resume, Tracee};
 
 use crate::abi::PAGE;
 use crate::shmem::Hold;
-use crate::trace::kept::{FUTEX_OPERATION, FUTEX_WRITES};
-use crate::trace::screen::int;
-use crate::trace::{Handled, Hitch, Tracer};
+use crate::trace::entry::int;
+use crate::trace::memory::kept::{FUTEX_OPERATION, FUTEX_WRITES};
+use crate::trace::{Handled, Tracer, Unhandled};
 
 /// `futex_waitv`, `futex_wake`, `futex_wait` and `futex_requeue`. The filter cannot see whether some of them are private.
 pub const FUTEX2_CALLS: [i64; 4] = [449, 454, 455, 456];
@@ -39,10 +39,10 @@ impl Tracer {
         let operation = int(call.rsi) & FUTEX_OPERATION.cast_signed();
         if self.maps_objects(id) {
             let second = TWO_FUTEXES.contains(&operation).then_some(call.r8);
-            if let Err(hitch) =
+            if let Err(unhandled) =
                 self.hold_futexes(id, [call.rdi].into_iter().chain(second).map(|at| at / PAGE).collect())
             {
-                return Some(Err(hitch));
+                return Some(Err(unhandled));
             }
         }
         FUTEX_WRITES.iter().all(|(writing, _)| *writing != operation).then(|| self.resume(id, Resume::Run(0)))
@@ -57,7 +57,7 @@ impl Tracer {
         }
         let missing = held.holds.iter_mut().map(|hold| hold.is_ready(&space)).filter(|is_ready| !is_ready).count();
         self.shared.futexes.insert(id, held);
-        if missing == 0 { Ok(()) } else { Err(Hitch::Wait) }
+        if missing == 0 { Ok(()) } else { Err(Unhandled::Wait) }
     }
 
     /// Holds the pages of each thread's last call again, since they may be in an object that is new.

@@ -10,10 +10,10 @@ use fatewire_sys::ptrace::Tracee;
 
 use super::survey::Survey;
 use super::{EVERYTHING, Reason, allows_huge_pages};
+use crate::memory::space::Space;
+use crate::memory::table::PageCounts;
 use crate::shmem::{Hold, Object};
-use crate::space::Space;
-use crate::table::Census;
-use crate::trace::calls::Call;
+use crate::trace::memory::calls::Call;
 use crate::trace::{Phase, Tracer};
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ pub struct Review {
     /// an object if its userfaultfd were closed.
     lingering: Vec<(Arc<Space>, Instant)>,
     /// What the budget has been told.
-    counted: Census,
+    counted: PageCounts,
 }
 
 impl Review {
@@ -83,7 +83,7 @@ impl Tracer {
     fn notice_outsiders(&mut self) {
         if self.pager.objects.cannot_check_pins() {
             // No thread waits for the evictions that are under way.
-            let _ = self.bar_shared(Reason::NoPinCheck);
+            let _ = self.inhibitor_shared(Reason::NoPinCheck);
         }
         for object in self.pager.objects.all() {
             if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && !object.memory.is_leased() {
@@ -148,11 +148,11 @@ impl Tracer {
             review.survey = survey;
             // No thread waits for the evictions that are under way.
             if self.pager.objects.is_any() && allows_huge_pages() {
-                let _ = self.bar_shared(Reason::HugePages);
+                let _ = self.inhibitor_shared(Reason::HugePages);
             }
         } else if review.running.is_none() && review.survey_due.is_none_or(|due| due <= Instant::now()) {
             let objects: Vec<u64> = self.pager.objects.all().iter().map(|object| object.file.1).collect();
-            let leaders = self.tenant_threads().filter(|(_, thread)| thread.leads_process);
+            let leaders = self.program_threads().filter(|(_, thread)| thread.leads_process);
             let processes: Vec<Tracee> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
             let survey = move || {
                 let began = Instant::now();
@@ -176,7 +176,8 @@ impl Tracer {
             let reason = self.shared.reasons.get(&object.file).unwrap_or(&Reason::SystemV);
             *pages.entry(reason.clone()).or_default() += object.kept_pages();
         }
-        let (pager, now) = (Arc::clone(&self.pager), Census { pinned: pages.values().sum(), ..Census::default() });
+        let (pager, now) =
+            (Arc::clone(&self.pager), PageCounts { pinned: pages.values().sum(), ..PageCounts::default() });
         if now != self.shared.review.counted {
             pager.budget.record(std::mem::replace(&mut self.shared.review.counted, now), now);
             pager.budget.set_unpaged_shared(now.pinned);

@@ -21,9 +21,9 @@ use super::{PAGED_BYTES_MIN, Reason};
 use crate::abi::PAGE;
 use crate::proc;
 use crate::shmem::{Hold, Object, file_of, segment_of, shared_mappings};
-use crate::trace::calls::has;
-use crate::trace::screen::int;
-use crate::trace::{Handled, Hitch, Tracer};
+use crate::trace::entry::int;
+use crate::trace::memory::calls::has;
+use crate::trace::{Handled, Tracer, Unhandled};
 
 /// The least time for which a process outside the task can still attach a marked segment.
 const GRACE: Duration = Duration::from_secs(1);
@@ -51,7 +51,7 @@ impl Tracer {
         if self.thread(id).small.is_some() {
             return self.attach_before(id, call);
         }
-        self.await_turn(id)?;
+        self.lock_channel(id)?;
         // Another thread could detach the segment meanwhile, and use its addresses for something else.
         let is_alone = self.image(id).is_some_and(|image| image.users == 1);
         let open = |tracer: &Self| {
@@ -117,7 +117,7 @@ impl Tracer {
         if is_same && self.thread(id).small.is_some() {
             return self.attach_before(id, call);
         }
-        self.await_turn(id)?;
+        self.lock_channel(id)?;
         // The mapping of another segment with this id would look like one of the object. A new mapping that replaces
         // or locks memory could be touched before it is registered.
         let is_fit = is_same && self.prepare_mapping(id).is_ok() && !has(call.rdx, libc::SHM_REMAP);
@@ -125,7 +125,7 @@ impl Tracer {
             self.keep_objects(vec![Arc::clone(&object)], &Reason::SystemV)?;
             let space = self.images.values().next().map(|image| Arc::clone(&image.space));
             if space.is_some_and(|space| !Hold::whole(Arc::clone(&object)).is_ready(&space)) {
-                return Err(Hitch::Wait);
+                return Err(Unhandled::Wait);
             }
         }
         let may_run_stub = self.image(id).is_some() && self.thread(id).confinement.against_attaching().is_none();

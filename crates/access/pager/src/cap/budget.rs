@@ -1,0 +1,338 @@
+//! The cap on local memory, shared by all of a task's address spaces. Everything here is in pages.
+//!
+//! The cap covers all that the task costs its host. Paged memory and the cache get what the overhead leaves of it.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crate::abi::BATCH_PAGES;
+use crate::evict::clock::{MOMENTS_PER_CAP, Moment};
+use crate::memory::table::PageCounts;
+use crate::threads::lock;
+
+/// The most that is kept free, so that faults need not wait for evictions.
+const RESERVE_MAX: i64 = 4096;
+/// How long an eviction counts towards the reserve.
+const MEMORY: Duration = Duration::from_millis(32);
+const BATCH_PAGES_MIN: usize = 32;
+/// This much overhead comes on top of the cap, since even the smallest task has it.
+const OVERHEAD_FREE: i64 = 512;
+/// Whatever the overhead, paged memory keeps this much of the cap and a quarter, so that the program can go on.
+const PAGED_MIN: i64 = 1024;
+/// The overhead is measured again once this share of the cap has been filled, and at least these pages.
+const MEASURE_SHARE: i64 = 64;
+const MEASURE_PAGES_MIN: i64 = 128;
+const MOMENT_FRACTION_BITS: u32 = 24;
+
+pub struct Budget {
+    cap: AtomicI64,
+    charged: AtomicI64,
+    /// The part of that which is the cache's.
+    cached: AtomicI64,
+    /// What the task costs its host besides, as far as it counts against the cap.
+    overhead: AtomicI64,
+    /// The shared memory that cannot be evicted, which takes from the cap in the same way.
+    unpaged_shared: AtomicI64,
+    /// The value of [`Budget::filled`] at which to measure that again, and whether it has been reached.
+    measure_at: AtomicI64,
+    awaits_measurement: AtomicBool,
+    pinned: AtomicI64,
+    /// The part of `charged` that repeats pages which forked processes share, and so takes no memory.
+    shared: AtomicI64,
+    /// The sums of all that forks have added to that, and of all that may have been taken from it.
+    forked: AtomicI64,
+    unshared: AtomicI64,
+    /// A measurement may find much more in use than was thought. This much of the excess is tolerated while eviction
+    /// works it off, so that faults need not wait for all of that.
+    allowance: AtomicI64,
+    evicted: AtomicI64,
+    /// The evictions so far, each as its share of the cap at the time, in fractions of a [`Moment`].
+    moments: AtomicI64,
+    /// A count of evictions that fades, and when it last changed.
+    evicted_lately: AtomicI64,
+    last_eviction: Mutex<Instant>,
+}
+
+impl Budget {
+    pub fn new(cap: i64) -> Self {
+        let [charged, cached, overhead, pinned, shared, forked, unshared, allowance, evicted, evicted_lately] =
+            Default::default();
+        Self {
+            cap: cap.into(),
+            moments: 0.into(),
+            charged,
+            cached,
+            overhead,
+            unpaged_shared: 0.into(),
+            measure_at: (cap / 2).into(),
+            awaits_measurement: false.into(),
+            pinned,
+            shared,
+            forked,
+            unshared,
+            allowance,
+            evicted,
+            evicted_lately,
+            last_eviction: Instant::now().into(),
+        }
+    }
+
+    pub fn cap(&self) -> i64 {
+        self.cap.load(Relaxed)
+    }
+
+    /// Changes the cap. What exceeds a lower one is tolerated while eviction works it off.
+    pub fn set_cap(&self, cap: i64) {
+        let limit = self.limit();
+        self.cap.store(cap, Relaxed);
+        self.tolerate(limit - self.limit());
+        self.allowance.fetch_min(self.excess().max(0), Relaxed);
+        self.measure_at.fetch_min(self.filled() + (cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
+    }
+
+    /// The most that may be charged.
+    fn limit(&self) -> i64 {
+        self.pageable().max((self.cached() + self.paged_min()).min(self.cap()))
+    }
+
+    /// What is left of the cap by the memory that cannot be evicted.
+    fn pageable(&self) -> i64 {
+        self.cap() - self.overhead() - self.unpaged_shared.load(Relaxed)
+    }
+
+    pub fn set_unpaged_shared(&self, pages: i64) {
+        let limit = self.limit();
+        self.unpaged_shared.store(pages, Relaxed);
+        self.tolerate(limit - self.limit());
+    }
+
+    fn paged_min(&self) -> i64 {
+        (self.cap() / 4).max(PAGED_MIN)
+    }
+
+    /// The most that the cache may take.
+    pub fn cache_room(&self) -> i64 {
+        (self.pageable() - self.paged_min()).max(0)
+    }
+
+    pub fn cached(&self) -> i64 {
+        self.cached.load(Relaxed)
+    }
+
+    pub fn overhead(&self) -> i64 {
+        self.overhead.load(Relaxed)
+    }
+
+    /// Takes a new measurement of the overhead. A cap that has no room for any covers paged memory alone.
+    pub fn set_overhead(&self, pages: i64) {
+        let limit = self.limit();
+        self.overhead.store(if self.cap() > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
+        self.tolerate(limit - self.limit());
+        self.measure_at.store(self.filled() + (self.cap() / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
+        self.awaits_measurement.store(false, Relaxed);
+    }
+
+    /// Returns true once after each measurement, when so many pages have come in that another is needed.
+    pub fn asks_for_measurement(&self) -> bool {
+        !self.awaits_measurement()
+            && self.filled() >= self.measure_at.load(Relaxed)
+            && !self.awaits_measurement.swap(true, Relaxed)
+    }
+
+    pub fn awaits_measurement(&self) -> bool {
+        self.awaits_measurement.load(Relaxed)
+    }
+
+    /// The pages that have come in, less those that the program has discarded.
+    fn filled(&self) -> i64 {
+        self.charged() + self.evicted.load(Relaxed)
+    }
+
+    /// How much to keep free. It follows the demand, since each free page costs faults to a program that nearly fits.
+    pub fn reserve(&self) -> i64 {
+        let least = (self.cap() / 4).min(4 * self.low_watermark());
+        (least + self.evicted_lately.load(Relaxed) / 3)
+            .min((self.cap() / 32).clamp((self.cap() / 4).min(256), RESERVE_MAX))
+    }
+
+    fn low_watermark(&self) -> i64 {
+        (self.cap() / 512).clamp(16, 64)
+    }
+
+    /// How many pages to evict at a time.
+    pub fn batch(&self) -> usize {
+        usize::try_from(self.cap() / 96).unwrap_or(0).clamp(BATCH_PAGES_MIN, BATCH_PAGES)
+    }
+
+    /// The most pages that one thread may be writing or reading ahead, which bounds its buffers and rings.
+    pub fn window(&self) -> usize {
+        usize::try_from(self.cap() / 1024).unwrap_or(0).clamp(32, 192)
+    }
+
+    pub fn charged(&self) -> i64 {
+        (self.charged.load(Relaxed) - self.shared()).max(0)
+    }
+
+    pub fn shared(&self) -> i64 {
+        self.shared.load(Relaxed)
+    }
+
+    /// Takes note that a fork has shared pages, or with a negative number that as many may no longer be shared.
+    pub fn share(&self, change: i64) {
+        if change > 0 || self.shared() > 0 {
+            let before = self.shared.update(Relaxed, Relaxed, |shared| (shared + change).max(0));
+            if change > 0 { &self.forked } else { &self.unshared }.fetch_add(change.max(-before).abs(), Relaxed);
+        }
+    }
+
+    /// Whether the task would be short of room if nothing were shared.
+    pub fn relies_on_sharing(&self) -> bool {
+        self.excess() + self.shared() > 0
+    }
+
+    pub fn sharing_changes(&self) -> [i64; 2] {
+        [&self.forked, &self.unshared].map(|sum| sum.load(Relaxed))
+    }
+
+    /// Takes a measurement that began at `changes`, and returns by how much the count was wrong. If forks and exits
+    /// changed more than `error_max` meanwhile, it shows only how much is shared at most.
+    pub fn correct_shared(&self, measured: i64, changes: [i64; 2], error_max: i64) -> i64 {
+        let [forked, unshared] = [0, 1].map(|index| self.sharing_changes()[index] - changes[index]);
+        let correct =
+            |shared: i64| if forked + unshared > error_max { shared.min(measured + forked) } else { measured };
+        let before = self.shared.update(Relaxed, Relaxed, correct);
+        let error = before - correct(before);
+        self.tolerate(error);
+        error
+    }
+
+    fn tolerate(&self, pages: i64) {
+        self.allowance.fetch_add(pages.min(self.excess()).max(0), Relaxed);
+    }
+
+    pub fn pinned(&self) -> i64 {
+        self.pinned.load(Relaxed)
+    }
+
+    /// How many pages may be brought in now. The last few count as none, or faults that wait for room would take them
+    /// one by one as they are freed, with nothing left for reading ahead.
+    pub fn free(&self) -> i64 {
+        let free = self.limit() + self.allowance.load(Relaxed) - self.charged();
+        if free < self.low_watermark() { 0 } else { free }
+    }
+
+    /// How many pages must go for the reserve to be whole under the cap itself.
+    pub fn excess(&self) -> i64 {
+        self.charged() + self.reserve() - self.limit()
+    }
+
+    pub fn count_evictions(&self, pages: usize) {
+        let (pages, mut last) = (pages.cast_signed() as i64, lock(&self.last_eviction));
+        let left = MEMORY.saturating_sub(std::mem::replace(&mut *last, Instant::now()).elapsed());
+        let faded =
+            self.evicted_lately.load(Relaxed) * i64::from(left.subsec_micros()) / i64::from(MEMORY.subsec_micros());
+        self.evicted_lately.store(faded + pages, Relaxed);
+        self.evicted.fetch_add(pages, Relaxed);
+        self.moments.fetch_add(((pages * i64::from(MOMENTS_PER_CAP)) << MOMENT_FRACTION_BITS) / self.cap(), Relaxed);
+    }
+
+    pub fn has_evicted(&self) -> bool {
+        self.evicted.load(Relaxed) > 0
+    }
+
+    pub fn now(&self) -> Moment {
+        let [low, high, ..] = (self.moments.load(Relaxed) >> MOMENT_FRACTION_BITS).to_le_bytes();
+        Moment::from_le_bytes([low, high])
+    }
+
+    pub fn record(&self, before: PageCounts, after: PageCounts) {
+        if after.pinned != before.pinned {
+            self.pinned.fetch_add(after.pinned - before.pinned, Relaxed);
+        }
+        // Pages that go without being evicted may have been shared. Until that is measured, they free nothing.
+        let discarded = before.charged - after.charged - (before.moving - after.moving).max(0);
+        if discarded > 0 {
+            self.share(-discarded);
+        }
+        self.add(after.charged - before.charged);
+    }
+
+    /// Takes note of a change in the size of the cache.
+    pub fn charge(&self, change: i64) {
+        if change != 0 {
+            self.cached.fetch_add(change, Relaxed);
+            self.add(change);
+        }
+    }
+
+    fn add(&self, change: i64) {
+        if change != 0 {
+            self.charged.fetch_add(change, Relaxed);
+        }
+        // Half of what is freed may be used again at once, and half pays off the allowance.
+        if change < 0 && self.allowance.load(Relaxed) > 0 {
+            self.allowance
+                .update(Relaxed, Relaxed, |allowance| (allowance + (change - 1) / 2).min(self.excess()).max(0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fork_costs_only_what_is_found_to_have_been_copied() {
+        let (budget, pages) = (Budget::new(1 << 16), PageCounts { charged: 40_000, ..PageCounts::default() });
+        budget.record(PageCounts::default(), pages);
+        let before_the_fork = budget.sharing_changes();
+        budget.share(pages.charged);
+        budget.record(PageCounts::default(), pages);
+        assert_eq!((budget.charged(), budget.relies_on_sharing()), (40_000, true));
+        assert_eq!(budget.correct_shared(0, before_the_fork, 100), 0);
+        assert_eq!(budget.correct_shared(30_000, budget.sharing_changes(), 100), 10_000);
+        assert_eq!(budget.charged(), 50_000);
+        budget.record(pages, PageCounts::default());
+        assert_eq!((budget.charged(), budget.shared()), (40_000, 0));
+    }
+
+    #[test]
+    fn overhead_takes_from_the_cap_but_leaves_enough_to_go_on() {
+        for (cap, overhead, cached, free) in [
+            (1 << 16, OVERHEAD_FREE, 0, 1 << 16),
+            (1 << 16, OVERHEAD_FREE + 1000, 0, (1 << 16) - 1000),
+            (1 << 16, 1 << 20, 0, 1 << 14),
+            (1 << 16, 1 << 20, 1 << 15, 1 << 14),
+            (256, 1 << 20, 0, 256),
+        ] {
+            let budget = Budget::new(cap);
+            budget.set_overhead(overhead);
+            budget.charge(cached);
+            assert_eq!(budget.free(), free, "{cap} {overhead} {cached}");
+        }
+    }
+
+    #[test]
+    fn a_lower_cap_is_worked_off_without_stopping_faults_or_moving_the_clock() {
+        let budget = Budget::new(1 << 16);
+        budget.record(PageCounts::default(), PageCounts { charged: 60_000, ..PageCounts::default() });
+        budget.count_evictions(1 << 15);
+        budget.set_cap(1 << 14);
+        assert_eq!((budget.excess(), budget.now()), (60_000 + budget.reserve() - (1 << 14), MOMENTS_PER_CAP / 2));
+        assert!(budget.free() > 0);
+        budget.set_cap(1 << 17);
+        assert_eq!(budget.free(), (1 << 17) - 60_000);
+    }
+
+    #[test]
+    fn the_reserve_grows_with_demand_and_falls_back() {
+        let budget = Budget::new(1 << 18);
+        let least = budget.reserve();
+        budget.count_evictions(1 << 20);
+        assert_eq!((least, budget.reserve()), (256, RESERVE_MAX));
+        std::thread::sleep(MEMORY);
+        budget.count_evictions(0);
+        assert_eq!(budget.reserve(), least);
+    }
+}

@@ -1,0 +1,72 @@
+//! The figures that the pager publishes for `status`.
+
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use fatewire_wire::cap::Share;
+use fatewire_wire::usage::{LocalMemory, Paging};
+
+use crate::abi::PAGE;
+use crate::fault::stalls::Recent;
+use crate::pager::Pager;
+use crate::threads::lock;
+
+/// What only the tracer's thread can find out, kept where any thread that reports can read it.
+#[derive(Default)]
+pub struct Gauges {
+    /// The part of the budget's charged pages that belongs to small processes.
+    pub small_pages: AtomicI64,
+    /// The parts of the budget's pinned pages that belong to unpaged processes, and to shared memory.
+    pub unpaged_pages: AtomicI64,
+    pub shared_pages: AtomicI64,
+    /// Both are in parts per million.
+    pub stall_share: AtomicU64,
+    pub stall_budget: AtomicU64,
+}
+
+impl Pager {
+    /// Publishes the task's figures.
+    pub fn report(&self) {
+        let (budget, totals, gauges) = (&self.budget, &self.totals, &self.gauges);
+        let bytes = |pages: i64| u64::try_from(pages).unwrap_or(0) * PAGE;
+        let [small, unpaged, shared] =
+            [&gauges.small_pages, &gauges.unpaged_pages, &gauges.shared_pages].map(|pages| pages.load(Relaxed));
+        let (cached, remote) = (budget.cached(), lock(&self.slots).used());
+        self.remote.report(&Paging {
+            local: LocalMemory {
+                paged_bytes: bytes(budget.charged() - cached - small),
+                small_process_bytes: bytes(small),
+                compressed_bytes: bytes(cached),
+                overhead_bytes: bytes(budget.overhead()),
+                locked_bytes: bytes(budget.pinned() - unpaged - shared),
+                unpaged_process_bytes: bytes(unpaged),
+                shared_bytes: bytes(shared),
+            },
+            remote_bytes: bytes(remote.into()),
+            cap_bytes: bytes(budget.cap()),
+            stall_budget: Share::from_ppm(gauges.stall_budget.load(Relaxed)),
+            faults: totals.faults.load(Relaxed),
+            remote_faults: totals.remote_faults.load(Relaxed),
+            stall_nanos: totals.stall_nanos.load(Relaxed),
+            stall_share: Share::from_ppm(gauges.stall_share.load(Relaxed)),
+        });
+    }
+
+    /// Publishes the recent share of stalled time, if that is due.
+    ///
+    /// A wait is counted when it ends. So that a task which waits for a stalled rack does not look idle meanwhile,
+    /// the time since the last call counts as stalled if a fault is waiting too.
+    pub fn report_stall_share(&self, recent: &mut Recent, waits_for_rack: bool) {
+        let now = Instant::now();
+        let Some(last) = recent.due_since(now) else { return };
+        let has_fault = || {
+            self.all_spaces().iter().any(|space| !space.table().stalls.is_empty())
+                || self.objects.all().iter().any(|object| object.with_table(|table| !table.stalls.is_empty()))
+        };
+        if waits_for_rack && (self.budget.free() == 0 || has_fault()) {
+            self.totals.count_stall(last, now);
+        }
+        self.gauges.stall_share.store(recent.add(now, self.totals.stalled()).ppm(), Relaxed);
+        self.report();
+    }
+}

@@ -1,0 +1,83 @@
+//! Reclaimers: the threads that keep a reserve of local memory free, off the path of any fault.
+
+pub mod clock;
+pub mod evictor;
+pub mod inhibit;
+pub mod prefetched;
+mod spans;
+mod store;
+mod take;
+mod victims;
+mod write;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use self::victims::Choice;
+pub use self::write::Writer;
+use crate::pager::Pager;
+use crate::remote::growth;
+use crate::threads::lock;
+use crate::{Failure, PAGE_BYTES};
+
+/// How long to pause when nothing can be evicted. It doubles for as long as that lasts.
+const PAUSE_MIN: Duration = Duration::from_micros(200);
+const PAUSE_MAX: Duration = Duration::from_millis(3);
+const DISCARDS_AT_ONCE: usize = 8;
+
+pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
+    let writer = write::Writer::open(pager)?;
+    let mut reclaimer = Reclaimer { pager, writer, data: vec![0; store::PIECE_PAGES * PAGE_BYTES], pause: PAUSE_MIN };
+    while !pager.reclaimers.is_shut_down() {
+        reclaimer.step()?;
+    }
+    Ok(())
+}
+
+struct Reclaimer<'a> {
+    pager: &'a Arc<Pager>,
+    writer: write::Writer,
+    /// The contents of the pages that are being stored.
+    data: Vec<u8>,
+    pause: Duration,
+}
+
+impl Reclaimer<'_> {
+    fn step(&mut self) -> Result<(), Failure> {
+        let (pager, budget) = (self.pager, &self.pager.budget);
+        if budget.excess() <= 0 {
+            if growth::has_stale_slots(pager) {
+                return self.discard_stale_slots();
+            }
+            pager.report();
+            pager.reclaimers.park(0);
+            return Ok(());
+        }
+        if crate::shmem::evict(pager, &mut self.writer, &mut self.data)? {
+            return Ok(());
+        }
+        let Some(Choice { space, relatives, victims, is_worth_caching }) = victims::choose(pager) else {
+            std::thread::sleep(self.pause);
+            self.pause = (2 * self.pause).min(PAUSE_MAX);
+            return Ok(());
+        };
+        self.pause = PAUSE_MIN;
+        // The size of a batch follows the cap.
+        for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
+            growth::grow_ahead(pager);
+            let caches = is_worth_caching && pager.cache.is_on();
+            relatives.evict_together(pager, &space, batch, |space, batch| self.evict(space, batch, caches))?;
+        }
+        pager.report();
+        Ok(())
+    }
+
+    fn discard_stale_slots(&mut self) -> Result<(), Failure> {
+        let mut slots = lock(&self.pager.slots);
+        let ranges: Vec<_> =
+            std::iter::from_fn(|| slots.take_stale(growth::GRAIN_PAGES)).take(DISCARDS_AT_ONCE).collect();
+        drop(slots);
+        self.writer.discard(self.pager, &ranges)
+    }
+}

@@ -1,0 +1,10 @@
+//! The fault path: receiving a page fault, choosing which pages to bring in, fetching them and mapping them.
+
+pub mod fetch;
+pub mod fill;
+pub mod overcommit;
+pub mod polling;
+pub mod readahead;
+pub mod server;
+pub mod spin_wait;
+pub mod stalls;

@@ -1,0 +1,329 @@
+//! Servers: the threads that answer faults.
+//!
+//! Whoever hears a fault sees it through on its own link, so that a fault crosses between no threads. While cores are
+//! spare a server polls, and takes the faults of threads that are held awake. Otherwise it sleeps on the userfaultfds.
+//! A server that is busy for much of its time starts another, and one that is seldom busy stops.
+
+use std::collections::VecDeque;
+use std::mem::MaybeUninit;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::priority::{self, CoreWaits, Priority};
+use fatewire_sys::uffd::FillError;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
+
+use crate::abi::PAGE;
+use crate::fault::fetch::Fetcher;
+use crate::fault::fill::{RUN_PAGES_MAX, Run};
+use crate::fault::polling::Polling;
+use crate::fault::{readahead, spin_wait};
+use crate::memory::fork;
+use crate::memory::space::{Fault, Space, WAITERS_MAX};
+use crate::memory::table::State;
+use crate::pager::{Pager, REQUESTS, SHARED_UFFD, ring, silence};
+use crate::remote::growth;
+use crate::shmem::{self, Served};
+use crate::threads::lock;
+use crate::{Failure, PAGE_BYTES, ZEROS};
+
+/// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
+const FAULTS_AT_ONCE: usize = 32;
+/// How often a sleeping server looks again at faults that had to wait.
+const RETRY: Duration = Duration::from_micros(500);
+/// The same for one that polls.
+const TRY_PERIOD: Duration = Duration::from_micros(10);
+/// A server asks for slices this short, so that it runs soon after it wakes on a busy core.
+const SLICE: Duration = Duration::from_micros(200);
+/// How often the userfaultfds are polled while threads are held, since few faults then come that way.
+const LISTEN_PERIOD: Duration = Duration::from_micros(3);
+/// How often a polling server offers its core to other threads.
+const YIELD_PERIOD: Duration = Duration::from_micros(20);
+/// The time over which a server's load is judged.
+const LOAD_PERIOD: Duration = Duration::from_millis(2);
+/// A server stops below the first of these percentages of busy time. It starts another above the second if it polls,
+/// and otherwise above the third.
+const LOAD_MIN: u32 = 15;
+const POLLING_LOAD_MAX: u32 = 50;
+const SLEEPING_LOAD_MAX: u32 = 90;
+
+pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
+    // Without it a fault only waits longer for the server.
+    let _ = priority::set(Priority::Prompt(SLICE));
+    let mut now = Instant::now();
+    let mut server = Server {
+        pager,
+        fetcher: Fetcher::new(pager),
+        faults: VecDeque::new(),
+        polling: Polling::new(now),
+        last_space: None,
+        passed_over: None,
+        listened: now,
+        tried: now,
+        yielded: now,
+        core_waits: CoreWaits::of_this_thread(),
+        load: (now, Duration::ZERO),
+    };
+    while !pager.servers.is_shut_down() {
+        let (began, worked) = (now, server.step(now)?);
+        now = Instant::now();
+        if worked {
+            server.polling.note_work(now);
+            server.load.1 += now - began;
+        } else if !server.polling.is_worthwhile(now) {
+            server.sleep();
+            now = Instant::now();
+            (server.listened, server.tried) = (now - LISTEN_PERIOD, now - TRY_PERIOD);
+        }
+        now = server.share_load(now);
+        if server.polling.is_worthwhile(now) && now - server.yielded >= YIELD_PERIOD {
+            now = server.offer_core();
+        }
+    }
+    // This server may have silenced the doorbell that another sleeps on.
+    ring(&pager.request_doorbell);
+    Ok(())
+}
+
+struct Server<'a> {
+    pager: &'a Arc<Pager>,
+    fetcher: Fetcher<'a>,
+    /// At most one for each of the tenant's threads, but for those that have faulted again.
+    faults: VecDeque<Fault>,
+    polling: Polling,
+    /// The space of the last held fault, which saves looking it up.
+    last_space: Option<Arc<Space>>,
+    /// A core whose held fault this server has left for an idle one, once.
+    passed_over: Option<usize>,
+    listened: Instant,
+    tried: Instant,
+    yielded: Instant,
+    core_waits: CoreWaits,
+    /// When the present period began, and for how much of it the server has been busy.
+    load: (Instant, Duration),
+}
+
+impl Server<'_> {
+    /// Does what can be done now, and says whether there was anything.
+    fn step(&mut self, now: Instant) -> Result<bool, Failure> {
+        let mut worked = self.claim_spinning_fault(now);
+        if !worked && now - self.listened >= LISTEN_PERIOD {
+            worked |= self.listen(now)?;
+            self.listened = if self.pager.spin_table().is_some() && self.polling.is_allowed(now) {
+                now
+            } else {
+                now - LISTEN_PERIOD
+            };
+        }
+        // Trying the same faults again at once would only keep their locks from the threads that they wait for.
+        let tries = if worked || now - self.tried >= TRY_PERIOD { self.faults.len().min(FAULTS_AT_ONCE) } else { 0 };
+        for _ in 0..tries {
+            self.tried = now;
+            let Some(fault) = self.faults.pop_front() else { break };
+            if self.serve(&fault)? {
+                worked = true;
+            } else if fault.is_spinning {
+                // A held thread delays TLB flushes, and so the eviction that it may be waiting for. It sleeps instead.
+                fault.space.release(fault.address / PAGE..fault.address / PAGE + 1);
+            } else {
+                self.faults.push_back(fault);
+            }
+        }
+        worked |= self.fetcher.collect()?;
+        if let Some(run) = self.fetcher.ready.pop_front() {
+            let unfinished = run.fill(self.pager);
+            worked |= unfinished.is_none();
+            self.fetcher.ready.extend(unfinished);
+        }
+        Ok(worked || self.take_readahead()?)
+    }
+
+    fn claim_spinning_fault(&mut self, now: Instant) -> bool {
+        let Some(spin_table) = self.pager.spin_table() else { return false };
+        let Some(core) = spin_table.posted().next() else { return false };
+        if !self.fetcher.is_empty() && self.passed_over.replace(core) != Some(core) {
+            return false;
+        }
+        self.passed_over = None;
+        let Some(spinning) = spin_table.claim(core) else { return false };
+        if self.last_space.as_ref().is_none_or(|space| space.place != spinning.space || space.is_closed()) {
+            self.last_space = self.pager.space(spinning.space);
+        }
+        match &self.last_space {
+            Some(space) => self.faults.push_front(Fault::spinning(space, spinning.address, now)),
+            None => spin_table.release(spinning.space, spinning.address..spinning.address + 1),
+        }
+        true
+    }
+
+    /// Takes one run of another fault's read-ahead.
+    fn take_readahead(&mut self) -> Result<bool, Failure> {
+        if self.pager.readahead_queued.load(Relaxed) == 0 || !self.fetcher.may_read_ahead() {
+            return Ok(false);
+        }
+        let mut readahead_queue = lock(&self.pager.readahead_queue);
+        let run = readahead_queue.pop_front();
+        self.pager.readahead_queued.store(readahead_queue.len(), Relaxed);
+        drop(readahead_queue);
+        run.map_or(Ok(false), |run| self.fetcher.start(run).map(|()| true))
+    }
+
+    /// Lets another thread have the core if any wants it, and returns the time afterwards.
+    fn offer_core(&mut self) -> Instant {
+        std::thread::yield_now();
+        let now = Instant::now();
+        self.yielded = now;
+        if let Some(spin_table) = self.pager.spin_table().filter(|_| self.polling.is_worthwhile(now)) {
+            spin_table.open_for(4 * YIELD_PERIOD);
+        }
+        now
+    }
+
+    /// At the end of each period, starts another server or rests, as the load calls for. Returns the time afterwards.
+    fn share_load(&mut self, now: Instant) -> Instant {
+        let (period, busy) = (now - self.load.0, self.load.1);
+        if period < LOAD_PERIOD {
+            return now;
+        }
+        self.pager.report();
+        self.polling.note_period(now, period, self.core_waits.take());
+        let most = if self.polling.is_allowed(now) { POLLING_LOAD_MAX } else { SLEEPING_LOAD_MAX };
+        let least = if self.polling.is_allowed(now) { LOAD_MIN } else { POLLING_LOAD_MAX };
+        if busy * 100 > period * most {
+            self.pager.activate_server(usize::MAX);
+        } else if busy * 100 < period * least && self.is_free() {
+            self.park();
+        }
+        self.load = (Instant::now(), Duration::ZERO);
+        self.load.0
+    }
+
+    fn is_free(&self) -> bool {
+        self.faults.is_empty() && self.fetcher.is_empty() && self.pager.readahead_queued.load(Relaxed) == 0
+    }
+
+    /// Rests until it is needed, unless it is the last server. Says whether it did.
+    fn park(&mut self) -> bool {
+        self.last_space = None;
+        let parked = self.pager.servers.park(1);
+        if parked {
+            self.polling.note_work(Instant::now());
+        }
+        parked
+    }
+
+    /// Sleeps until there may be work.
+    fn sleep(&mut self) {
+        let pager = self.pager;
+        let retrying = !self.faults.is_empty() || self.fetcher.must_retry();
+        if self.fetcher.wait(if retrying { RETRY } else { Duration::from_secs(1) }) || (self.is_free() && self.park()) {
+            return;
+        }
+        pager.report();
+        if growth::has_stale_slots(pager) {
+            pager.activate_reclaimer(1);
+        }
+        let limit = Timespec::try_from(RETRY).ok().filter(|_| !self.is_free());
+        let _ = poll(&mut [PollFd::new(&pager.faults, PollFlags::IN)], limit.as_ref());
+    }
+
+    fn listen(&mut self, now: Instant) -> Result<bool, Failure> {
+        let pager = self.pager;
+        let Ok(_listening) = pager.listening.try_lock() else { return Ok(false) };
+        let mut events = [MaybeUninit::uninit(); 8];
+        let Ok((events, _)) = epoll::wait(&pager.faults, &mut events, Some(&Timespec::default())) else {
+            return Ok(false);
+        };
+        for key in events.iter().map(|event| event.data.u64()) {
+            if key == REQUESTS {
+                silence(&pager.request_doorbell);
+                self.faults.append(&mut lock(&pager.requests));
+            } else if let Some(space) = u32::try_from(key & !SHARED_UFFD).ok().and_then(|place| pager.space(place)) {
+                space.receive(&mut self.faults, key & SHARED_UFFD != 0, now)?;
+                spin_wait::note_fault(pager, &space);
+                if self.faults.len() > WAITERS_MAX / 2 {
+                    ring(&pager.alarm);
+                }
+                pager.make_room();
+            }
+        }
+        Ok(!events.is_empty())
+    }
+
+    /// Sets about a fault. Returns false if it has to wait.
+    fn serve(&mut self, fault: &Fault) -> Result<bool, Failure> {
+        let &Fault { ref space, address, write, heard, is_spinning, is_shared } = fault;
+        let (pager, page) = (self.pager, address / PAGE);
+        let events = space.steady();
+        if events.closed {
+            return Ok(true);
+        }
+        if pager.objects.is_any() {
+            let served = shmem::serve(pager, fault);
+            if !matches!(served, Served::Private) {
+                drop(events);
+                pager.make_room();
+                let Served::By(runs) = served else { return Ok(false) };
+                return runs.into_iter().try_for_each(|run| self.fetcher.start(run)).map(|()| true);
+            }
+        }
+        // The shared mapping has been replaced since the fault.
+        if is_shared {
+            space.wake_shared(page..page + 1);
+            return Ok(true);
+        }
+        let mut table = space.table();
+        let entry = table.get(page);
+        // A hold begins before the kernel has looked at the page, so it may be for any kind of fault.
+        if is_spinning && (entry.is_local() || (entry.is_blank() && !table.mapped.contains(&page))) {
+            drop((table, events));
+            space.release(page..page + 1);
+            return Ok(true);
+        }
+        let free = usize::try_from(fork::room(space, &pager.budget, heard)).unwrap_or(0);
+        match entry.state() {
+            State::Moving | State::Dropped => return Ok(false),
+            State::Absent if table.is_unsettled(page) => return Ok(false),
+            State::Absent => {
+                if free == 0 && !table.overcommit.allows(page, heard, Instant::now()) {
+                    drop((table, events));
+                    pager.make_room();
+                    return Ok(false);
+                }
+            }
+            State::Fetching => {}
+            // That fill may have come before the fault, and then it wakes nobody.
+            State::Filling => return Ok(false),
+            // Either this is an old fault, or the kernel has since dropped the page as the tenant asked.
+            state @ (State::Resident | State::Pinned) => {
+                table.set(page, State::Filling);
+                drop(table);
+                let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
+                space.table().set(page, state);
+                space.set_deferred(matches!(result, Err(FillError::Later)));
+                if result.is_err() {
+                    space.wake(page..page + 1);
+                }
+                return Ok(true);
+            }
+        }
+
+        // Until a forked child has been seen to, its table may name pages that the fork wiped.
+        let is_born = space.page_map.get().is_some();
+        let most = if is_born && table.unsettled.is_none() { (free / 2).max(1) } else { 1 };
+        let plan = readahead::plan(&mut table, address, write, most, pager.budget.now());
+        table.stalls.begin(page, heard, entry.slot.is_some());
+        let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan);
+        drop((table, events));
+        let urgent = usize::from(runs.first().is_some_and(|run| run.pages.contains(&page)));
+        if plan.pages.len() > RUN_PAGES_MAX && runs.len() > urgent {
+            let mut readahead_queue = lock(&pager.readahead_queue);
+            readahead_queue.extend(runs.drain(urgent..));
+            pager.readahead_queued.store(readahead_queue.len(), Relaxed);
+        }
+        runs.into_iter().try_for_each(|run| self.fetcher.start(run))?;
+        pager.make_room();
+        Ok(true)
+    }
+}

@@ -1,0 +1,345 @@
+//! Where each page of one address space is. Pages are named by number, not by address.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use crate::evict::clock::Recency;
+use crate::fault::overcommit::Overcommit;
+use crate::fault::readahead::{FetchHistory, Trials};
+use crate::fault::stalls::Stalls;
+use crate::remote::slots::Slot;
+
+/// Pages in a chunk, which is what one page table of the kernel's covers.
+pub const CHUNK_PAGES: u64 = 1 << CHUNK_BITS;
+const CHUNK_BITS: u32 = 9;
+
+/// A page's place in its life. Only the thread that moved it to `Filling` or `Moving` may fill it or take it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum State {
+    /// Not local. Its slot has its contents, or it has no slot and reads as zeros.
+    #[default]
+    Absent,
+    /// A server has promised to fill it, or else to wake its waiters.
+    Fetching,
+    /// A server is filling it now, and no event can be read meanwhile.
+    Filling,
+    /// Local, unless the kernel has dropped it at the tenant's wish. Its slot may have what it holds, as the digest will show.
+    Resident,
+    /// Local, and the last attempt to evict it failed.
+    Pinned,
+    /// The evictor has been told to take it.
+    Moving,
+    /// The tenant discarded it while it was `Moving`. Nothing may fill it until the evictor has answered.
+    Dropped,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Entry {
+    pub slot: Option<Slot>,
+    state: State,
+    pub recency: Recency,
+    pub history: FetchHistory,
+}
+
+impl Entry {
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    pub fn is_local(&self) -> bool {
+        matches!(self.state, State::Resident | State::Pinned)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.state == State::Absent && self.slot.is_none()
+    }
+
+    /// What a copy of the page tables leaves of this entry. A fetch under way serves only the original.
+    fn copied(mut self) -> Self {
+        if self.state == State::Fetching {
+            self.state = State::Absent;
+        }
+        self
+    }
+}
+
+#[derive(Clone)]
+pub struct Chunk {
+    pub entries: [Entry; 1 << CHUNK_BITS],
+}
+
+/// How many pages are in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PageCounts {
+    /// All that take local memory and count against the cap.
+    pub charged: i64,
+    pub pinned: i64,
+    /// Those for which the evictor has yet to answer.
+    pub moving: i64,
+}
+
+impl PageCounts {
+    fn count(&mut self, state: State, change: i64) {
+        match state {
+            State::Absent => {}
+            State::Pinned => self.pinned += change,
+            State::Fetching | State::Filling | State::Resident => self.charged += change,
+            State::Moving | State::Dropped => {
+                self.charged += change;
+                self.moving += change;
+            }
+        }
+    }
+}
+
+/// A traced call that may be changing the mappings in a way that the table has yet to hear of.
+#[derive(Debug, Default)]
+pub struct Unsettled {
+    /// The pages that it may replace. Their remote contents must not be filled in meanwhile.
+    pub pages: Range<u64>,
+    /// Whether remote pages could move without a report, and another process live on to touch them. That happens if
+    /// the caller is killed before its event has been read.
+    pub risks_unreported_move: bool,
+    /// The pages that an `mremap` leaves at its target, which may be more than it moves.
+    pub length_after_move: u64,
+}
+
+#[derive(Default)]
+pub struct Table {
+    chunks: BTreeMap<u64, Box<Chunk>>,
+    /// The pages that are registered with the userfaultfd.
+    pub mapped: RangeSet<u64>,
+    /// Pages that the kernel will use at a moment when it cannot wait for them, each with a count of reasons.
+    kept: BTreeMap<u64, u32>,
+    pub unsettled: Option<Unsettled>,
+    counts: PageCounts,
+    /// Slots that have lost a reference, for the owner of the table to release.
+    pub released: Vec<Slot>,
+    /// Counts faults, as the time in [`FetchHistory`]s.
+    pub faults: u16,
+    pub trials: Trials,
+    pub stalls: Stalls,
+    pub overcommit: Overcommit,
+}
+
+impl Table {
+    pub fn counts(&self) -> PageCounts {
+        self.counts
+    }
+
+    /// Whether a call that moves or copies page tables is under way, so that no page may become `Moving`.
+    pub fn is_paused(&self) -> bool {
+        self.overcommit.paused.is_some()
+    }
+
+    pub fn get(&self, page: u64) -> Entry {
+        self.chunk(page / CHUNK_PAGES).map_or_else(Entry::default, |chunk| chunk.entries[index(page)])
+    }
+
+    /// Changes a page's state, and returns its entry for further changes.
+    pub fn set(&mut self, page: u64, state: State) -> &mut Entry {
+        let blank = || Box::new(Chunk { entries: [Entry::default(); _] });
+        let entry = &mut self.chunks.entry(page / CHUNK_PAGES).or_insert_with(blank).entries[index(page)];
+        self.counts.count(entry.state, -1);
+        self.counts.count(state, 1);
+        entry.state = state;
+        entry
+    }
+
+    /// Makes a page read as zeros.
+    pub fn forget(&mut self, page: u64) {
+        let slot = self.set(page, State::Absent).slot.take();
+        self.released.extend(slot);
+    }
+
+    pub fn chunk(&self, number: u64) -> Option<&Chunk> {
+        self.chunks.get(&number).map(Box::as_ref)
+    }
+
+    pub fn chunk_mut(&mut self, number: u64) -> Option<&mut Chunk> {
+        self.chunks.get_mut(&number).map(Box::as_mut)
+    }
+
+    /// The first chunk from this number on.
+    pub fn next_chunk(&self, from: u64) -> Option<u64> {
+        self.chunks.range(from..).next().map(|(number, _)| *number)
+    }
+
+    /// Makes these pages read as zeros.
+    pub fn discard(&mut self, pages: Range<u64>) {
+        for (page, entry) in self.remove(pages) {
+            self.counts.count(entry.state, -1);
+            self.released.extend(entry.slot);
+            if matches!(entry.state, State::Moving | State::Dropped) {
+                self.set(page, State::Dropped);
+            }
+        }
+    }
+
+    pub fn unmap(&mut self, pages: Range<u64>) {
+        if !pages.is_empty() {
+            self.mapped.remove(pages.clone());
+            self.discard(pages);
+        }
+    }
+
+    pub fn map(&mut self, pages: Range<u64>) {
+        if !pages.is_empty() {
+            self.discard(pages.clone());
+            self.mapped.insert(pages);
+        }
+    }
+
+    /// Begins such a call. Fetches of its pages are cancelled, and their threads will fault again.
+    pub fn unsettle(&mut self, unsettled: Unsettled) {
+        let is_fetching = |(_, entry): &(u64, Entry)| entry.state == State::Fetching;
+        for (page, _) in self.used_pages(unsettled.pages.clone()).filter(is_fetching).collect::<Vec<_>>() {
+            self.set(page, State::Absent);
+        }
+        self.unsettled = Some(unsettled);
+    }
+
+    /// Whether a fault on an `Absent` page must wait for the end of such a call.
+    pub fn is_unsettled(&self, page: u64) -> bool {
+        self.unsettled.as_ref().is_some_and(|Unsettled { pages, risks_unreported_move, .. }| {
+            (pages.contains(&page) && self.get(page).slot.is_some())
+                || (*risks_unreported_move && (pages.contains(&page) || !self.mapped.contains(&page)))
+        })
+    }
+
+    /// Moves entries as an `mremap` has moved their pages. The source stays mapped, and empty.
+    pub fn relocate(&mut self, source: Range<u64>, target: u64) {
+        let moved = |page: u64| page - source.start + target;
+        let grown = self.unsettled.take().map_or(0, |call| call.length_after_move);
+        self.map(target..moved(source.end).max(target + grown));
+        for guard in self.mapped.gaps(&source).collect::<Vec<_>>() {
+            self.mapped.remove(moved(guard.start)..moved(guard.end));
+        }
+        for (page, entry) in self.remove(source.clone()) {
+            assert!(!matches!(entry.state, State::Moving), "a page cannot be remapped while it is being evicted");
+            self.counts.count(entry.state, -1);
+            *self.set(moved(page), entry.copied().state) = entry.copied();
+        }
+    }
+
+    /// The entries among these pages that say anything.
+    pub fn used_pages(&self, pages: Range<u64>) -> impl Iterator<Item = (u64, Entry)> {
+        let chunks = self.chunks.range(pages.start / CHUNK_PAGES..pages.end.max(pages.start).div_ceil(CHUNK_PAGES));
+        let entries = chunks.flat_map(|(number, chunk)| (number * CHUNK_PAGES..).zip(chunk.entries.iter().copied()));
+        entries.filter(move |(page, entry)| pages.contains(page) && !entry.is_blank())
+    }
+
+    /// Those of these pages that have contents and are not local.
+    pub fn remote_pages(&self, pages: Range<u64>) -> impl Iterator<Item = u64> {
+        self.used_pages(pages).filter(|(_, entry)| entry.slot.is_some() && !entry.is_local()).map(|(page, _)| page)
+    }
+
+    pub fn has_remote_pages(&self, pages: Range<u64>) -> bool {
+        self.remote_pages(pages).next().is_some()
+    }
+
+    /// The table of a forked child. The caller must add a reference to each of its [`Table::slots`].
+    pub fn fork(&self) -> Self {
+        assert!(self.counts.moving == 0, "a fork waits for evictions");
+        let mut child = Self { chunks: self.chunks.clone(), mapped: self.mapped.clone(), ..Self::default() };
+        for entry in child.chunks.values_mut().flat_map(|chunk| &mut chunk.entries) {
+            *entry = entry.copied();
+            child.counts.count(entry.state, 1);
+        }
+        child
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.chunks.values().flat_map(|chunk| &chunk.entries).filter_map(|entry| entry.slot)
+    }
+
+    /// Discards everything, when the address space has gone.
+    pub fn clear(&mut self) {
+        self.unmap(0..u64::MAX);
+    }
+
+    /// Stops a page from being chosen for eviction, until a matching [`Table::let_go`].
+    pub fn keep(&mut self, page: u64) {
+        *self.kept.entry(page).or_default() += 1;
+    }
+
+    pub fn let_go(&mut self, page: u64) {
+        if let Some(count) = self.kept.remove(&page).filter(|count| *count > 1) {
+            self.kept.insert(page, count - 1);
+        }
+    }
+
+    pub fn kept_among(&self, pages: Range<u64>) -> Vec<u64> {
+        self.kept.range(pages).map(|(page, _)| *page).collect()
+    }
+
+    pub fn is_kept(&self, page: u64) -> bool {
+        self.kept.contains_key(&page)
+    }
+
+    /// Takes out the entries that say anything, leaving the census to the caller, and frees chunks that empties.
+    fn remove(&mut self, pages: Range<u64>) -> Vec<(u64, Entry)> {
+        let mut removed = Vec::new();
+        let numbers = pages.start / CHUNK_PAGES..pages.end.div_ceil(CHUNK_PAGES);
+        let emptied = self.chunks.extract_if(numbers, |number, chunk| {
+            let first = number * CHUNK_PAGES;
+            for page in pages.start.max(first)..pages.end.min(first + CHUNK_PAGES) {
+                let entry = std::mem::take(&mut chunk.entries[index(page)]);
+                removed.extend((!entry.is_blank()).then_some((page, entry)));
+            }
+            chunk.entries.iter().all(Entry::is_blank)
+        });
+        emptied.for_each(drop);
+        removed
+    }
+}
+
+/// A page's place in its chunk.
+pub fn index(page: u64) -> usize {
+    (page % CHUNK_PAGES) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn table(pages: &[(u64, State)]) -> Table {
+        let mut table = Table::default();
+        table.map(0..2000);
+        for (page, state) in pages {
+            table.set(*page, *state).slot = Some(Slot::at(u32::try_from(*page).unwrap()));
+        }
+        table
+    }
+
+    #[test]
+    fn a_page_discarded_on_its_way_out_stays_claimed_and_loses_its_copy() {
+        let mut table = table(&[(1, State::Moving), (600, State::Resident)]);
+        table.unmap(0..1000);
+        table.map(0..1000);
+        assert_eq!((table.get(1).state(), table.get(1).slot), (State::Dropped, None));
+        assert_eq!(table.counts(), PageCounts { charged: 1, pinned: 0, moving: 1 });
+        assert_eq!((&table.released, table.next_chunk(1)), (&vec![Slot::at(1), Slot::at(600)], None));
+    }
+
+    #[test]
+    fn a_remap_carries_its_pages_and_replaces_all_that_its_target_had() {
+        let mut table =
+            table(&[(10, State::Absent), (11, State::Fetching), (1001, State::Absent), (1002, State::Fetching)]);
+        table.unsettle(Unsettled { pages: 1000..1003, length_after_move: 3, ..Unsettled::default() });
+        assert_eq!([10, 1000, 1001, 1002].map(|page| table.is_unsettled(page)), [false, false, true, true]);
+        table.relocate(10..12, 1000);
+        let moved = [1000, 1001, 1002].map(|page| (table.get(page).state(), table.get(page).slot.map(Slot::page)));
+        assert_eq!(moved, [(State::Absent, Some(10)), (State::Absent, Some(11)), (State::Absent, None)]);
+        assert_eq!((table.counts(), &table.released), (PageCounts::default(), &vec![Slot::at(1001), Slot::at(1002)]));
+        assert!(!table.has_remote_pages(10..12) && !table.is_unsettled(1001));
+    }
+
+    #[test]
+    fn a_child_gets_every_copy_but_no_fetch_under_way() {
+        let child = table(&[(1, State::Fetching), (2, State::Resident), (3, State::Absent)]).fork();
+        assert_eq!((child.get(1).state(), child.slots().count(), child.counts().charged), (State::Absent, 3, 1));
+    }
+}

@@ -1,0 +1,341 @@
+//! A running tenant, and this process as its stand-in towards whoever started it.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::child::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
+use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
+use fatewire_sys::{kernel, uffd};
+use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::abi::PAGE;
+use crate::cap::overhead::Meter;
+use crate::fault::stalls::Recent;
+use crate::pager::{Pager, silence};
+use crate::remote::Remote;
+use crate::remote::growth::shrink::Shrinker;
+use crate::supervise::sizing::Reading;
+use crate::trace::Tracer;
+use crate::trace::file_io::arrivals;
+use crate::trace::seccomp::filter;
+use crate::{Failure, Privilege};
+
+/// How many descriptors are set aside for the pager's ports and for reading `/proc`.
+const OWN_DESCRIPTORS: u64 = 256;
+/// How long the tracer polls after a stop. Stops come in bursts, and waking a sleeping core costs more than a stop.
+const SPIN: Duration = Duration::from_micros(300);
+/// The longest that the tracer goes without letting its caller look at the task's fate.
+const TURN: Duration = Duration::from_micros(200);
+/// Two copies of a signal from one sender within this time are one signal to the whole process group.
+const SAME_SIGNAL: Duration = Duration::from_millis(50);
+
+/// How the first process ended.
+#[derive(Debug)]
+pub enum Exit {
+    /// It exited with this code.
+    Code(u8),
+    /// A signal killed it.
+    Signal {
+        /// Its number.
+        number: i32,
+        /// Whether this process was sent it too, so that it came from the caller and not from a crash.
+        forwarded: bool,
+    },
+    /// The command could not be executed.
+    NotExecuted(io::Error),
+}
+
+impl Exit {
+    /// The status that a shell would give it.
+    pub fn status(&self) -> u8 {
+        match self {
+            Self::Code(code) => *code,
+            Self::Signal { number, .. } => 128 | number.to_le_bytes()[0],
+            Self::NotExecuted(error) if error.kind() == io::ErrorKind::NotFound => 127,
+            Self::NotExecuted(_) => 126,
+        }
+    }
+}
+
+/// A process tree whose private anonymous memory is paged. It is killed when the thread that started it ends.
+pub struct ProcessTree {
+    pager: Arc<Pager>,
+    tracer: Tracer,
+    meter: Meter,
+    shrinker: Shrinker,
+    recent: Recent,
+    signals: Signals,
+    first: Child,
+    exit: Option<Stop>,
+    /// The signals that this process has been sent, a bit for each.
+    forwarded: u128,
+    /// The last signal that reached the first process, and when.
+    delivered: Option<(i32, u32, Instant)>,
+    /// Whether the first process is stopped by job control, and whether this one has been asked to stop as well.
+    stopped: Option<i32>,
+    stop_asked: bool,
+    active: Instant,
+}
+
+fn cap_pages(local_bytes: u64) -> i64 {
+    i64::try_from(local_bytes.max(CAP_BYTES_MIN) / PAGE).unwrap_or(i64::MAX)
+}
+
+impl ProcessTree {
+    /// Starts `command`, frozen, with at most `local_bytes` of its memory local.
+    ///
+    /// Call it while this process has no other thread that takes signals. The tenant takes over the process's
+    /// descriptors, but for standard error, and is sent the signals that the process gets from now on.
+    pub fn start(
+        command: &[OsString],
+        local_bytes: u64,
+        mapped_devices: &[u64],
+        remote: Arc<dyn Remote>,
+        privilege: Box<dyn Privilege>,
+    ) -> Result<Self, Failure> {
+        uffd::can_move_pages().map_err(Failure::NoUserfaultfd)?.then_some(()).ok_or(Failure::OldKernel)?;
+        kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoIoUring)?;
+        let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
+        let watches_arrivals = arrivals::must_watch();
+        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty());
+        let first = Child::spawn(command, &filter, &signals).map_err(Failure::NoPtrace)?;
+        #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
+        // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
+        let released = unsafe { release_inherited_descriptors() };
+        released.map_err(Failure::step("give up inherited descriptors"))?;
+        let descriptors = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })
+            .map_err(Failure::step("raise the limit on open files"))?;
+        let for_spaces = descriptors.map_or(u64::MAX, |all| all - OWN_DESCRIPTORS.min(all / 2));
+        let pager = Pager::new(remote, cap_pages(local_bytes), for_spaces, privilege.pin_check())
+            .map_err(Failure::step("start"))?;
+        pager.report();
+        let mut tracer =
+            Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped_devices.to_vec());
+        tracer.freeze();
+        Ok(Self {
+            pager,
+            tracer,
+            shrinker: Shrinker::new(),
+            meter: Meter::new(),
+            recent: Recent::new(Instant::now()),
+            signals,
+            first,
+            exit: None,
+            forwarded: 0,
+            delivered: None,
+            stopped: None,
+            stop_asked: false,
+            active: Instant::now(),
+        })
+    }
+
+    /// The id of the first process.
+    pub fn pid(&self) -> i32 {
+        self.first.thread.0
+    }
+
+    /// Whether the command has begun to run.
+    pub fn has_started(&self) -> bool {
+        self.tracer.started
+    }
+
+    /// Why the tenant cannot go on, if it cannot. The caller must then kill it.
+    pub fn failure(&self) -> Option<&Failure> {
+        self.pager.failure()
+    }
+
+    /// Changes the most of its memory that may be local, and the budget that is published with that.
+    pub fn resize(&mut self, local_bytes: u64, stall_budget: Option<Share>) {
+        self.pager.gauges.stall_budget.store(stall_budget.map_or(0, Share::ppm), Relaxed);
+        self.tracer.resize(cap_pages(local_bytes));
+    }
+
+    /// Publishes its figures, and returns the totals of its stalls.
+    pub(crate) fn reading(&self) -> Reading {
+        let Pager { budget, totals, .. } = &*self.pager;
+        self.pager.report();
+        Reading {
+            time: Instant::now(),
+            stalled: totals.stalled(),
+            stall_nanos: totals.stall_nanos.load(Relaxed),
+            remote_stall_nanos: totals.remote_stall_nanos.load(Relaxed),
+            used_bytes: (budget.charged() + budget.overhead()).cast_unsigned() * PAGE,
+        }
+    }
+
+    /// Publishes the recent share of stalled time, if that is due.
+    pub fn report_stall_share(&mut self, waits_for_rack: bool) {
+        self.pager.report_stall_share(&mut self.recent, waits_for_rack);
+    }
+
+    /// Takes the lines that tell the user of processes that cannot be paged.
+    pub fn take_notices(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.tracer.unpaged.notices)
+    }
+
+    /// Makes sure that no thread runs any more of its own code until [`ProcessTree::thaw`]. The tenant cannot tell.
+    pub fn freeze(&mut self) {
+        self.tracer.freeze();
+    }
+
+    /// Lets the threads run.
+    pub fn thaw(&mut self) {
+        self.tracer.thaw();
+    }
+
+    /// Sends a signal to every process.
+    pub fn signal(&mut self, signal: i32) {
+        self.tracer.signal_all(signal);
+    }
+
+    /// Kills every process, and begins to free their memory once `wait` has returned.
+    pub fn kill_quietly(&mut self, wait: impl FnOnce()) {
+        // Each thread keeps its memory until its exit stop is handled.
+        self.tracer.signal_all(libc::SIGKILL);
+        wait();
+        // The first thread of an address space must be its last. Otherwise the kernel looks for an heir among all the
+        // machine's processes, under a lock that every exit needs.
+        self.pager.shut_down();
+        self.tracer.begin_teardown();
+    }
+
+    /// Follows the tenant for a moment. If it needs nothing, sleeps until it does, `also` is readable or `limit` passes.
+    ///
+    /// Once the last process has gone, it returns how the first one ended.
+    pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
+        let began = Instant::now();
+        // A frozen tenant has no next stop to be quick for, and thousands may be freezing at once.
+        let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
+        let waiting = loop {
+            if !self.take_stops() {
+                return Some(self.conclude());
+            }
+            let waiting = self.tracer.retry();
+            if std::mem::take(&mut self.tracer.progressed) {
+                self.active = Instant::now();
+            }
+            if self.active.elapsed() > spin || began.elapsed() > TURN {
+                break waiting;
+            }
+            std::thread::yield_now();
+        };
+        let mut limit = limit.min(self.tracer.keep_time()).min(self.tracer.keep_shrinking());
+        if !self.tracer.frozen {
+            self.shrinker.tick(&self.pager);
+            limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
+        }
+        let limit = match self.active.elapsed() {
+            quiet if quiet < spin => Duration::ZERO,
+            quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
+            _ => limit,
+        };
+        let fds = [Some(self.pager.alarm.as_fd()), Some(self.signals.as_fd()), also];
+        let fds = fds.into_iter().flatten().chain(self.tracer.debugger_sockets());
+        let mut fds: Vec<_> = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
+        let [alarm, signals] = [0, 1].map(|index| !fds[index].revents().is_empty());
+        if fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty()) {
+            self.tracer.serve_debugger();
+        }
+
+        while signals && let Some(received) = self.signals.take() {
+            self.forward(received);
+        }
+        self.follow_job_control();
+        if alarm {
+            silence(&self.pager.alarm);
+        }
+        None
+    }
+
+    /// Hands the tracer the stops that have come, for up to a turn. Returns whether any thread is left.
+    fn take_stops(&mut self) -> bool {
+        let began = Instant::now();
+        loop {
+            match ptrace::next_stop() {
+                Wait::NoneLeft => return false,
+                Wait::Running => return true,
+                Wait::Stopped(thread, stop) => {
+                    if thread == self.first.thread && self.exit.is_none() {
+                        self.note_first(thread, stop);
+                    }
+                    self.tracer.handle(thread, stop);
+                    self.active = Instant::now();
+                    if self.active - began > TURN {
+                        return true;
+                    }
+                }
+            }
+        }
+    }
+
+    fn note_first(&mut self, thread: Tracee, stop: Stop) {
+        match stop {
+            Stop::Exited(_) | Stop::Killed(_) => self.exit = Some(stop),
+            Stop::Signal(signal) => self.delivered = thread.signal_sender().ok().map(|by| (signal, by, Instant::now())),
+            Stop::GroupStop(signal) => self.stopped = Some(signal),
+            _ => self.stopped = None,
+        }
+    }
+
+    /// Passes a signal on, unless the tenant has had its own copy as a member of the same process group.
+    fn forward(&mut self, Received { signal, sender }: Received) {
+        if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
+            return;
+        }
+        self.forwarded |= 1 << signal;
+        match signal {
+            libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => self.stop_asked = true,
+            libc::SIGCONT => (self.stop_asked, self.stopped) = (false, None),
+            _ => {}
+        }
+        // A terminal signals the whole group, except that it tells only a session's leader of a hangup.
+        let leads_session = || rustix::process::getsid(None) == Ok(rustix::process::getpid());
+        if sender.is_none() && !(signal == libc::SIGALRM || (signal == libc::SIGHUP && leads_session())) {
+            return;
+        }
+        self.take_stops();
+        let is_same = |(other, by, when): (i32, u32, Instant)| {
+            other == signal && Some(by) == sender && when.elapsed() < SAME_SIGNAL
+        };
+        if self.exit.is_some() {
+            self.tracer.signal_all(signal);
+        } else if !self.delivered.take().is_some_and(is_same) {
+            let _ = self.first.thread.signal_process(signal);
+        }
+    }
+
+    /// Stops when the tenant does, so that a shell sees the job stop. Whatever has not stopped is frozen meanwhile,
+    /// since nobody would be watching its lease.
+    fn follow_job_control(&mut self) {
+        if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
+            (self.stop_asked, self.stopped) = (false, None);
+            self.tracer.freeze();
+            act_on_signal(signal);
+        }
+    }
+
+    fn conclude(&mut self) -> Exit {
+        // The terminal's signal to this process may still be unread.
+        while let Some(received) = self.signals.take() {
+            self.forwarded |= 1 << received.signal;
+        }
+        match (self.first.start_failure(), self.exit) {
+            (Some(StartFailure::Exec(error)), _) => Exit::NotExecuted(error),
+            (Some(StartFailure::Filter(error)), _) => {
+                self.pager.fail(Failure::step("install a seccomp filter")(error));
+                Exit::Code(1)
+            }
+            (None, Some(Stop::Killed(number))) => Exit::Signal { number, forwarded: self.forwarded >> number & 1 == 1 },
+            (None, Some(Stop::Exited(code))) => Exit::Code(code),
+            (None, _) => unreachable!("the first process is this one's child"),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Giving back the end of the private region once the tenant has freed memory, to its quota and to the blades.
+//!
+//! The pages that are left lie anywhere in the region. So its last stripes are closed to new pages, those that they still
+//! hold are copied to lower slots, and the stripes that have become empty are dropped. A slot is never dropped while
+//! anything refers to it, so a page that the copying misses only keeps its stripe.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+
+use crate::memory::table::{State, Table};
+use crate::pager::Pager;
+use crate::remote::growth::GROWTH_PAGES_MIN;
+use crate::remote::slots::{Slot, Stored};
+use crate::remote::{Link, Request};
+use crate::threads::lock;
+use crate::{Failure, PAGE_BYTES};
+
+/// How long memory must stay free before it is given back.
+const DELAY_MIN: Duration = Duration::from_millis(500);
+/// The delay doubles, up to this, each time that the region has had to grow again soon after it shrank.
+const DELAY_MAX: Duration = Duration::from_secs(16);
+const SOON: Duration = Duration::from_secs(60);
+/// How often an attempt that fell short is made again. A late write ends one, and so does a page that cannot be moved.
+const RETRIES_MAX: u8 = 4;
+/// Pages that are being fetched or written are passed over, so the copying has a few goes.
+const PASSES_MAX: usize = 8;
+const PASS_PAUSE: Duration = Duration::from_millis(20);
+const PAGES_AT_ONCE: usize = 32;
+/// The page tables are searched about this many times in a pass, which bounds the list of copied slots.
+const SEARCHES: u32 = 16;
+const RETRY: Duration = Duration::from_millis(500);
+
+/// Decides when the region should shrink.
+pub struct Shrinker {
+    looked: Instant,
+    delay: Duration,
+    /// The most slots that have been in use since the last attempt.
+    peak: u32,
+    /// When the last attempt began, and the capacity that it aimed for.
+    last: Option<(Instant, u32)>,
+    retries_left: u8,
+    worker: Option<JoinHandle<()>>,
+}
+
+impl Shrinker {
+    pub fn new() -> Self {
+        Self { looked: Instant::now(), delay: DELAY_MIN, peak: 0, last: None, retries_left: 0, worker: None }
+    }
+
+    /// Starts a thread that shrinks the region, if its use has stayed well below its peak.
+    pub fn tick(&mut self, pager: &Arc<Pager>) {
+        if self.looked.elapsed() < self.delay || self.worker.as_ref().is_some_and(|it| !it.is_finished()) {
+            return;
+        }
+        self.looked = Instant::now();
+        let mut slots = lock(&pager.slots);
+        let recent = slots.take_peak();
+        if self.worker.take().is_some() {
+            // That peak includes the copies that the last attempt made.
+            return;
+        }
+        self.peak = self.peak.max(recent);
+        // This leaves more room than makes the region grow again.
+        let wanted = recent.saturating_add(recent / 4).saturating_add(GROWTH_PAGES_MIN);
+        if recent <= self.peak - self.peak / 8 {
+            self.retries_left = RETRIES_MAX;
+        } else if self.retries_left > 0 && self.last.is_some_and(|(_, end)| recent < end && end < slots.capacity()) {
+            self.retries_left -= 1;
+        } else {
+            return;
+        }
+        let Some(end) = slots.close_beyond(wanted) else { return };
+        drop(slots);
+        let has_regrown = self.last.is_some_and(|(at, end)| at.elapsed() < SOON && self.peak > end);
+        self.delay = if has_regrown { (self.delay * 2).min(DELAY_MAX) } else { DELAY_MIN };
+        (self.peak, self.last) = (recent, Some((self.looked, end)));
+        let owner = Arc::clone(pager);
+        let work = move || shrink(&owner).unwrap_or_else(|failure| owner.fail(failure));
+        match std::thread::Builder::new().name("shrink".into()).spawn(work) {
+            Ok(worker) => self.worker = Some(worker),
+            Err(_) => lock(&pager.slots).reopen(),
+        }
+    }
+}
+
+fn shrink(pager: &Pager) -> Result<(), Failure> {
+    // A task that has no port to spare still gives back the stripes that are empty already.
+    if let Ok(link) = pager.remote.link() {
+        let mut mover = Mover { pager, link, moved: HashMap::default() };
+        for _ in 0..PASSES_MAX {
+            mover.pass()?;
+            if lock(&pager.slots).next_closed(0).is_none() || pager.reclaimers.is_shut_down() {
+                break;
+            }
+            std::thread::sleep(PASS_PAUSE);
+        }
+    }
+    while !pager.reclaimers.is_shut_down() {
+        let growth = lock(&pager.growth);
+        let capacity = lock(&pager.slots).drop_closed(GROWTH_PAGES_MIN / 2);
+        let is_done = pager.remote.shrink(capacity);
+        drop(growth);
+        if is_done {
+            break;
+        }
+        std::thread::sleep(RETRY);
+    }
+    pager.report();
+    Ok(())
+}
+
+/// Copies pages out of the closed stripes.
+struct Mover<'a> {
+    pager: &'a Pager,
+    link: Box<dyn Link>,
+    /// Each slot that has been copied, and its copy. The mover has a reference to both, so neither is overwritten.
+    moved: HashMap<Slot, Slot>,
+}
+
+impl Mover<'_> {
+    fn pass(&mut self) -> Result<(), Failure> {
+        let (pager, mut next) = (self.pager, 0);
+        let most = (lock(&pager.slots).used() / SEARCHES).max(GROWTH_PAGES_MIN) as usize;
+        while !pager.reclaimers.is_shut_down() {
+            let (mut slots, mut batch) = (lock(&pager.slots), Vec::new());
+            while batch.len() < PAGES_AT_ONCE
+                && let Some(page) = slots.next_closed(next)
+            {
+                batch.extend(slots.share_if_readable(page));
+                next = page + 1;
+            }
+            drop(slots);
+            if batch.is_empty() {
+                break;
+            }
+            self.copy(&batch)?;
+            if self.moved.len() >= most {
+                self.redirect();
+            }
+        }
+        self.redirect();
+        Ok(())
+    }
+
+    /// Copies slots to which the caller has taken a reference.
+    fn copy(&mut self, batch: &[Slot]) -> Result<(), Failure> {
+        let pager = self.pager;
+        let mut contents = vec![Vec::new(); batch.len()];
+        for (token, slot) in (0..).zip(batch) {
+            self.link.submit(token, slot.page(), Request::Read).map_err(Failure::Remote)?;
+        }
+        if !self.finish(batch.len(), |index, data| contents[index] = data.to_vec())? {
+            return Ok(());
+        }
+        let mut copies = Vec::new();
+        for (old, data) in batch.iter().zip(&contents) {
+            let digest = pager.key.digest(data);
+            if data.len() != PAGE_BYTES || digest != lock(&pager.slots).digest(*old) {
+                return Err(Failure::WrongPage(old.page()));
+            }
+            let stored = lock(&pager.slots).store_copy(digest, GROWTH_PAGES_MIN / 2);
+            if let Some(Stored::Write(new)) = stored {
+                self.link.submit(0, new.page(), Request::Write(data)).map_err(Failure::Remote)?;
+                copies.push((*old, new));
+            } else {
+                self.release(*old);
+            }
+        }
+        if self.finish(copies.len(), |_, _| ())? {
+            copies.iter().for_each(|(_, new)| lock(&pager.slots).written(*new));
+            self.moved.extend(copies);
+        }
+        Ok(())
+    }
+
+    /// Waits for so many answers, and passes each on with its token. Returns false if the tenant has ended first.
+    fn finish(&mut self, mut answers: usize, mut answered: impl FnMut(usize, &[u8])) -> Result<bool, Failure> {
+        while !self.pager.reclaimers.is_shut_down() {
+            let mut take = |token: u64, data: &[u8]| {
+                answered(usize::try_from(token).expect("a token is a place in a batch"), data);
+                answers -= 1;
+            };
+            self.link.poll(RETRY, &mut take).map_err(Failure::Remote)?;
+            if answers == 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Points the page tables at the copies. A page that another thread is working on keeps its slot.
+    fn redirect(&mut self) {
+        if self.moved.is_empty() {
+            return;
+        }
+        for space in self.pager.all_spaces() {
+            let mut next = 0;
+            while self.redirect_chunk(&mut space.table(), &mut next) {}
+        }
+        for object in self.pager.objects.all() {
+            let mut next = 0;
+            while object.with_table(|table| self.redirect_chunk(table, &mut next)) {}
+        }
+        for slot in std::mem::take(&mut self.moved).into_iter().flat_map(<[Slot; 2]>::from) {
+            self.release(slot);
+        }
+    }
+
+    /// Does that for the first chunk from `next` on, and moves `next` past it. Returns false if there is none.
+    fn redirect_chunk(&self, table: &mut Table, next: &mut u64) -> bool {
+        let Some(number) = table.next_chunk(*next) else { return false };
+        let mut replaced = Vec::new();
+        for entry in table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries) {
+            if (entry.state() == State::Absent || entry.is_local())
+                && let Some(new) = entry.slot.and_then(|old| self.moved.get(&old))
+            {
+                lock(&self.pager.slots).share(*new);
+                replaced.extend(entry.slot.replace(*new));
+            }
+        }
+        table.released.extend(replaced);
+        *next = number + 1;
+        true
+    }
+
+    fn release(&self, slot: Slot) {
+        if lock(&self.pager.slots).release(slot) {
+            self.pager.cache.forget(slot, &self.pager.budget);
+        }
+    }
+}

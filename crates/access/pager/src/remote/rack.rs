@@ -1,0 +1,179 @@
+//! A task's private region on the rack's memory blades, as a [`Remote`].
+
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Acquire, Ordering::Release};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use fatewire_client::pipelined::{self, Op, Time, now, split};
+use fatewire_client::{Attachment, Error, Port, Refusal, Task};
+use fatewire_wire::usage::Paging;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::remote::{LANES_MAX, Link, NoRoom, Remote, Request};
+use crate::threads::lock;
+
+pub struct PrivateRegion {
+    task: Task,
+    latest: Arc<Latest>,
+    /// Pages of the region that the pager has given up, and that the controller may not have dropped yet.
+    unconfirmed: Mutex<Option<Range<u64>>>,
+}
+
+/// The pager's pages are the region's extents laid end to end. The region itself has gaps where it has shrunk.
+#[derive(Clone)]
+struct ExtentMap {
+    attachment: Attachment,
+    /// Where each extent ends among the pager's pages.
+    ends: Vec<u32>,
+}
+
+impl ExtentMap {
+    fn of(attachment: Attachment) -> Self {
+        let mut end = 0_u32;
+        let ends = attachment.extents.iter().map(|extent| {
+            end = end.saturating_add(extent.pages);
+            end
+        });
+        Self { ends: ends.collect(), attachment }
+    }
+
+    /// The region's number for one of the pager's pages.
+    fn locate(&self, page: u32) -> Option<u64> {
+        let index = self.ends.partition_point(|end| *end <= page);
+        let first = self.ends[..index].last().copied().unwrap_or(0);
+        Some(self.attachment.extents.get(index)?.first + u64::from(page - first))
+    }
+}
+
+/// The layout, and a count of its changes that links can read without the lock.
+struct Latest {
+    layout: Mutex<ExtentMap>,
+    changes: AtomicU64,
+}
+
+impl Latest {
+    fn set(&self, attachment: Attachment) {
+        *lock(&self.layout) = ExtentMap::of(attachment);
+        self.changes.fetch_add(1, Release);
+    }
+}
+
+impl PrivateRegion {
+    pub fn new(task: Task, attachment: Attachment) -> Self {
+        let latest = Arc::new(Latest { layout: Mutex::new(ExtentMap::of(attachment)), changes: 0.into() });
+        Self { task, latest, unconfirmed: Mutex::default() }
+    }
+
+    /// Has the controller drop what the pager has given up.
+    fn confirm_shrink(&self) -> Result<(), Error> {
+        let mut unconfirmed = lock(&self.unconfirmed);
+        if let Some(pages) = unconfirmed.clone() {
+            self.task.shrink(pages)?;
+        }
+        *unconfirmed = None;
+        Ok(())
+    }
+}
+
+impl Remote for PrivateRegion {
+    fn link(&self) -> Result<Box<dyn Link>, String> {
+        let options = pipelined::Options { links_max: LANES_MAX.into(), direct_after: 16, ..self.task.port_options() };
+        let mut port = self.task.port_with(options).map_err(|error| error.to_string())?;
+        let changes = self.latest.changes.load(Acquire);
+        let layout = lock(&self.latest.layout).clone();
+        port.pipelined().attach(&layout.attachment).map_err(|error| error.to_string())?;
+        Ok(Box::new(RackLink { port, layout, changes, latest: Arc::clone(&self.latest) }))
+    }
+
+    fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom> {
+        // Otherwise the answer could list extents that a late shrink would take away.
+        self.confirm_shrink().map_err(|error| NoRoom::Later(error.to_string()))?;
+        let grown = self.task.grow_across(pages.into(), lanes).map_err(|error| match error {
+            Error::Refused(Refusal::Full(cause) | Refusal::Invalid(cause)) => NoRoom::Refused(cause),
+            error => NoRoom::Later(error.to_string()),
+        })?;
+        self.latest.set(grown);
+        Ok(())
+    }
+
+    fn shrink(&self, pages: u32) -> bool {
+        let ExtentMap { mut attachment, ends } = lock(&self.latest.layout).clone();
+        let dropped = attachment.extents.split_off(ends.partition_point(|end| *end <= pages));
+        if let (Some(first), Some(last)) = (dropped.first(), dropped.last()) {
+            let mut unconfirmed = lock(&self.unconfirmed);
+            *unconfirmed = Some(first.first..unconfirmed.as_ref().map_or(last.end(), |earlier| earlier.end));
+            self.latest.set(attachment);
+        }
+        self.confirm_shrink().is_ok()
+    }
+
+    fn stripes(&self) -> Vec<u32> {
+        lock(&self.latest.layout).ends.clone()
+    }
+
+    fn report(&self, paging: &Paging) {
+        self.task.control_page().set_paging(paging);
+    }
+
+    fn set_waiting(&self, reason: &str) {
+        self.task.control_page().set_waiting(reason);
+    }
+}
+
+struct RackLink {
+    port: Port,
+    /// The region as the port knows it.
+    layout: ExtentMap,
+    /// The count of changes at which that was the latest.
+    changes: u64,
+    latest: Arc<Latest>,
+}
+
+impl Link for RackLink {
+    fn room(&mut self) -> usize {
+        self.port.pipelined().room()
+    }
+
+    fn submit(&mut self, token: u64, page: u32, request: Request<'_>) -> Result<(), String> {
+        let (changes, port) = (self.latest.changes.load(Acquire), self.port.pipelined());
+        if changes != self.changes {
+            (self.changes, self.layout) = (changes, lock(&self.latest.layout).clone());
+            port.attach(&self.layout.attachment).map_err(|error| error.to_string())?;
+        }
+        let page = self.layout.locate(page).ok_or("a page lies outside the private region")?;
+        let op = match request {
+            Request::Read => Op::Read { page },
+            Request::Write(data) => Op::Write { page, offset: 0, data },
+            // What lies beyond the first extent stays on the blades until it is written again.
+            Request::Discard(pages) => split::discards(&self.layout.attachment.extents, page..page + u64::from(pages))
+                .next()
+                .ok_or("a discard lies outside the private region")?,
+        };
+        port.submit(token, self.layout.attachment.mapping, op).map_err(|error| error.to_string())
+    }
+
+    fn poll(&mut self, limit: Duration, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String> {
+        let mut failure = None::<pipelined::Error>;
+        let until = if limit.is_zero() { Time::default() } else { now() + limit };
+        self.port.pipelined().poll(until, |completion| match completion.result {
+            Ok(data) => answer(completion.token, data),
+            Err(error) => failure = Some(error),
+        });
+        failure.map_or(Ok(()), |error| Err(error.to_string()))
+    }
+
+    fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8])) {
+        self.port.pipelined().unanswered_writes().for_each(|(token, data)| visit(token, data));
+    }
+
+    fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration) {
+        let port = self.port.pipelined();
+        port.flush();
+        let limit = limit.min(port.deadline().since(now()));
+        let mut fds = [port.as_fd(), also].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        // Waking early does no harm.
+        let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
+    }
+}

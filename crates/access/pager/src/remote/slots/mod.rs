@@ -1,0 +1,314 @@
+//! Which pages of the private region are in use, by how many address spaces, and with what contents.
+
+mod closing;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use xxhash_rust::xxh3::xxh3_128_with_secret;
+
+const RECORDS_PER_BLOCK: usize = 256;
+const STRIPE_RUN_PAGES: u32 = 16;
+
+/// A page of the private region. Its contents do not change while more than one reference to it exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(NonZeroU32);
+
+impl Slot {
+    pub fn at(page: u32) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(page))
+    }
+
+    pub fn page(self) -> u32 {
+        self.0.get() - 1
+    }
+}
+
+/// 96 bits of a keyed hash of a page. Equal digests are taken to mean equal contents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Digest([u8; 12]);
+
+/// The key of the digests, which the tenant and its clients cannot know.
+pub struct DigestKey([u8; 1024]);
+
+impl DigestKey {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn digest(&self, page: &[u8]) -> Digest {
+        let hash = xxh3_128_with_secret(page, &self.0).to_le_bytes();
+        Digest(std::array::from_fn(|index| hash[index]))
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    digest: Digest,
+    /// A task has too few address spaces and servers for more.
+    references: u16,
+    is_being_written: bool,
+}
+
+/// What [`Slots::store`] decided.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Stored {
+    /// The page's former slot holds these contents already.
+    Unchanged(Slot),
+    /// The contents must be written here, and [`Slots::written`] called.
+    Write(Slot),
+}
+
+/// The allocator of slots.
+#[derive(Default)]
+pub struct Slots {
+    /// In blocks, since the stripes fill up side by side and their ends may never be used.
+    records: Vec<Option<Box<[Record; RECORDS_PER_BLOCK]>>>,
+    /// Free slots that still take up a blade's memory. They are reused first.
+    stale: RangeSet<u32>,
+    stale_count: u32,
+    /// Free slots that take up none, as parts of stripes.
+    empty: VecDeque<Range<u32>>,
+    /// Where each stripe ends.
+    ends: Vec<u32>,
+    /// The contents of slots whose writes are late. A stripe that has one is *stalled*, and gets no write if that can
+    /// be helped.
+    late: BTreeMap<u32, Box<[u8]>>,
+    /// The links that have been left to wait for late answers.
+    pub late_links: usize,
+    capacity: u32,
+    used: u32,
+    /// The most that `used` has been lately.
+    peak: u32,
+    closed: Option<closing::Closed>,
+}
+
+impl Slots {
+    pub fn capacity(&self) -> u32 {
+        self.capacity
+    }
+
+    pub fn used(&self) -> u32 {
+        self.used
+    }
+
+    pub fn stale(&self) -> u32 {
+        self.stale_count
+    }
+
+    /// Takes in the stripes that end beyond the present capacity.
+    pub fn extend(&mut self, ends: impl IntoIterator<Item = u32>) {
+        for end in ends {
+            if end > self.capacity {
+                self.reopen();
+                self.ends.push(end);
+                self.empty.push_back(std::mem::replace(&mut self.capacity, end)..end);
+            }
+        }
+    }
+
+    fn stripe(&self, index: usize) -> Range<u32> {
+        self.ends[..index].last().copied().unwrap_or(0)..self.ends[index]
+    }
+
+    fn is_stalled(&self, page: u32) -> bool {
+        !self.late.is_empty()
+            && self.late.range(self.stripe(self.ends.partition_point(|end| *end <= page))).next().is_some()
+    }
+
+    /// The stale slots of the stripes that are not stalled.
+    fn unstalled_stale(&self) -> impl Iterator<Item = Range<u32>> {
+        let stripes = (0..self.ends.len()).map(|index| self.stripe(index)).filter(|it| !self.is_stalled(it.start));
+        stripes.flat_map(|stripe| {
+            let Range { start, end } = stripe;
+            self.stale.overlapping(stripe).map(move |stale| stale.start.max(start)..stale.end.min(end))
+        })
+    }
+
+    /// Whether some stripe is stalled, and the others have fewer than this many free slots.
+    pub fn lacks_unstalled_room(&self, pages: u32) -> bool {
+        let empty = self.empty.iter().filter(|range| !self.is_stalled(range.start)).cloned();
+        let mut missing = pages;
+        !self.late.is_empty()
+            && empty.chain(self.unstalled_stale()).all(|free| {
+                missing = missing.saturating_sub(free.end - free.start);
+                missing > 0
+            })
+    }
+
+    /// Keeps the contents of a slot whose write is late, until [`Slots::written`].
+    pub fn keep_late(&mut self, slot: Slot, data: &[u8]) {
+        self.late.insert(slot.page(), data.into());
+    }
+
+    /// The contents of a slot that is not readable because its write is late.
+    pub fn late_copy(&self, slot: Slot) -> Option<&[u8]> {
+        self.late.get(&slot.page()).map(Box::as_ref)
+    }
+
+    /// Takes a few adjacent slots from each stripe in turn, so that a batch of writes holds up no lane for long.
+    fn take_empty(&mut self) -> Option<u32> {
+        let mut stripe = self.empty.pop_front()?;
+        let page = stripe.next()?;
+        match stripe {
+            _ if stripe.is_empty() => {}
+            _ if stripe.start.is_multiple_of(STRIPE_RUN_PAGES) => self.empty.push_back(stripe),
+            _ => self.empty.push_front(stripe),
+        }
+        Some(page)
+    }
+
+    /// Finds a home for an evicted page, and takes over its reference to `former`. `None` if the region is full.
+    pub fn store(&mut self, former: Option<Slot>, digest: Digest) -> Option<Stored> {
+        let slot = match former {
+            Some(slot) if self.digest(slot) == digest => return Some(Stored::Unchanged(slot)),
+            // Going back to the same slot keeps neighbouring pages in one extent.
+            Some(slot) if self.record(slot).references == 1 && !self.is_stalled(slot.page()) => slot,
+            _ => {
+                former.inspect(|slot| _ = self.release(*slot));
+                self.take_free()?
+            }
+        };
+        // The write has a reference of its own, so that no later write to this slot can overtake it.
+        *self.record_mut(slot) = Record { digest, references: 2, is_being_written: true };
+        Some(Stored::Write(slot))
+    }
+
+    fn take_free(&mut self) -> Option<Slot> {
+        if !self.late.is_empty() || (self.stale.is_empty() && self.empty.is_empty()) {
+            self.reopen();
+        }
+        let mut stale = self.stale.first().map(|range| range.start);
+        if !self.late.is_empty() {
+            let empty = self.empty.iter().position(|range| !self.is_stalled(range.start));
+            self.empty.rotate_left(empty.unwrap_or(0));
+            stale = self.unstalled_stale().next().map(|range| range.start).or(stale.filter(|_| empty.is_none()));
+        }
+        stale.inspect(|page| self.stale.remove(*page..page + 1));
+        let page = stale.or_else(|| self.take_empty())?;
+        self.stale_count -= u32::from(stale.is_some());
+        self.used += 1;
+        self.peak = self.peak.max(self.used);
+        Some(Slot::at(page))
+    }
+
+    pub fn written(&mut self, slot: Slot) {
+        self.record_mut(slot).is_being_written = false;
+        self.late.remove(&slot.page());
+        self.release(slot);
+    }
+
+    /// Whether a read of the slot is sure to see its contents.
+    pub fn is_readable(&self, slot: Slot) -> bool {
+        !self.record(slot).is_being_written
+    }
+
+    pub fn digest(&self, slot: Slot) -> Digest {
+        self.record(slot).digest
+    }
+
+    fn record(&self, slot: Slot) -> &Record {
+        let page = slot.page() as usize;
+        &self.records[page / RECORDS_PER_BLOCK].as_ref().expect("the slot is in use")[page % RECORDS_PER_BLOCK]
+    }
+
+    fn record_mut(&mut self, slot: Slot) -> &mut Record {
+        let (block, index) = (slot.page() as usize / RECORDS_PER_BLOCK, slot.page() as usize % RECORDS_PER_BLOCK);
+        self.records.resize_with(self.records.len().max(block + 1), || None);
+        &mut self.records[block].get_or_insert_with(|| Box::new([Record::default(); _]))[index]
+    }
+
+    pub fn share(&mut self, slot: Slot) {
+        let record = self.record_mut(slot);
+        record.references = record.references.checked_add(1).expect("spaces and fetches are bounded");
+    }
+
+    /// Gives up a reference, and says whether it was the last.
+    pub fn release(&mut self, slot: Slot) -> bool {
+        let record = self.record_mut(slot);
+        record.references = record.references.checked_sub(1).expect("a slot is released once for each reference");
+        let is_free = record.references == 0;
+        if is_free {
+            self.put_stale(slot.page()..slot.page() + 1);
+            self.used -= 1;
+        }
+        is_free
+    }
+
+    /// Takes up to `most` adjacent stale slots out of use, until [`Slots::discarded`]. They never cross a multiple of `most`.
+    pub fn take_stale(&mut self, most: u32) -> Option<Range<u32>> {
+        let last = self.stale.last()?;
+        let range = last.start.max((last.end - 1) / most * most)..last.end;
+        self.stale.remove(range.clone());
+        self.stale_count -= range.end - range.start;
+        self.used += range.end - range.start;
+        Some(range)
+    }
+
+    pub fn discarded(&mut self, range: Range<u32>) {
+        self.used -= range.end - range.start;
+        self.put_empty(range);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn written(slots: &mut Slots, former: Option<Slot>, content: u8) -> Slot {
+        let Some(Stored::Write(slot)) = slots.store(former, Digest([content; 12])) else { panic!("no write") };
+        assert!(!slots.is_readable(slot));
+        slots.written(slot);
+        slot
+    }
+
+    #[test]
+    fn a_slot_is_overwritten_only_when_nothing_else_refers_to_it() {
+        let mut slots = Slots::default();
+        slots.extend([1, 2]);
+        let first = written(&mut slots, None, 1);
+        assert_eq!(slots.store(Some(first), Digest([1; 12])), Some(Stored::Unchanged(first)));
+        assert_eq!(written(&mut slots, Some(first), 2), first);
+
+        slots.share(first);
+        assert_ne!(written(&mut slots, Some(first), 3), first);
+        assert_eq!((slots.digest(first), slots.store(None, Digest([4; 12]))), (Digest([2; 12]), None));
+    }
+
+    #[test]
+    fn a_stripe_with_a_late_write_gets_no_other_until_nothing_else_has_room() {
+        let mut slots = Slots::default();
+        slots.extend([3, 5]);
+        let rewritten = written(&mut slots, None, 1);
+        let Some(Stored::Write(late)) = slots.store(None, Digest([2; 12])) else { panic!("no write") };
+        slots.keep_late(late, b"kept");
+        assert_eq!(slots.late_copy(late), Some(&b"kept"[..]));
+        assert!(slots.lacks_unstalled_room(3) && !slots.lacks_unstalled_room(2));
+
+        let moved = written(&mut slots, Some(rewritten), 3);
+        assert_eq!([moved.page(), written(&mut slots, None, 4).page()], [3, 4]);
+        slots.release(moved);
+        assert_eq!([written(&mut slots, None, 5), written(&mut slots, None, 6)], [moved, rewritten]);
+
+        slots.written(late);
+        assert!(slots.late_copy(late).is_none() && !slots.lacks_unstalled_room(3));
+        assert_eq!(written(&mut slots, Some(rewritten), 7), rewritten);
+    }
+
+    #[test]
+    fn a_slot_is_not_reused_while_a_write_or_a_discard_is_in_flight() {
+        let mut slots = Slots::default();
+        slots.extend([1]);
+        let Some(Stored::Write(slot)) = slots.store(None, Digest([1; 12])) else { panic!("no write") };
+        slots.release(slot);
+        assert_eq!(slots.store(None, Digest([2; 12])), None);
+        slots.written(slot);
+
+        let discarding = slots.take_stale(256).unwrap();
+        assert_eq!(slots.store(None, Digest([2; 12])), None);
+        slots.discarded(discarding);
+        assert_eq!((written(&mut slots, None, 2), slots.used(), slots.stale()), (slot, 1, 0));
+    }
+}

@@ -1,0 +1,164 @@
+//! Paging of shared memory.
+//!
+//! Behind each such mapping is a file in memory. The pager has that file open as an [`Object`], with one
+//! table for all the processes that map it. A page is evicted by making a hole in the file, and comes back into the
+//! file. Each mapping is registered with its address space's [`Space::shared_uffd`], so a thread that meets a hole waits.
+//!
+//! The pager keeps no record of who maps what. It asks the kernel at each fault, and if the answer is out of date by
+//! the time that the page comes, the page still goes to its own place in its own file.
+
+mod evict;
+mod hold;
+mod object;
+mod protection;
+mod serve;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, RwLock, Weak};
+
+use fatewire_sys::maps::{Mapping, Maps};
+
+pub use self::evict::evict;
+pub use self::hold::Hold;
+pub use self::object::Object;
+pub use self::serve::{Served, serve};
+use crate::abi::PAGE;
+use crate::memory::space::{Space, addresses, pages};
+use crate::privilege::PinCheck;
+use crate::threads;
+
+/// A System V segment is on the same device as memfds, and has its id for the number of its file. This bit is added.
+pub const SEGMENT: u64 = 1 << 63;
+
+/// A task's paged shared memory.
+pub struct Objects {
+    /// By their files.
+    all: RwLock<BTreeMap<(u64, u64), Arc<Object>>>,
+    is_any: AtomicBool,
+    /// Their pages that are local, and those of them that may be evicted.
+    local: AtomicI64,
+    evictable: AtomicI64,
+    /// The address spaces that have a userfaultfd for shared memory. One stays here for as long as an outsider could use it.
+    mappers: Mutex<Vec<Weak<Space>>>,
+    pin_check: PinCheck,
+    cannot_check_pins: AtomicBool,
+}
+
+/// The part of an object that one mapping shows.
+pub struct Window {
+    pub object: Arc<Object>,
+    /// The object's pages.
+    pub pages: Range<u64>,
+    /// The page of the address space at which they begin.
+    pub first: u64,
+}
+
+impl Objects {
+    pub fn new(pin_check: PinCheck) -> Self {
+        Self {
+            all: RwLock::default(),
+            is_any: false.into(),
+            local: 0.into(),
+            evictable: 0.into(),
+            mappers: Mutex::default(),
+            pin_check,
+            cannot_check_pins: false.into(),
+        }
+    }
+
+    pub fn add_mapper(&self, space: &Arc<Space>) {
+        threads::lock(&self.mappers).push(Arc::downgrade(space));
+    }
+
+    pub fn mapper_count(&self) -> usize {
+        let mut mappers = threads::lock(&self.mappers);
+        mappers.retain(|space| space.strong_count() > 0);
+        mappers.len()
+    }
+
+    fn mappers(&self) -> Vec<Arc<Space>> {
+        threads::lock(&self.mappers).iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Whether an eviction has found that this host or this user cannot check pages for pins.
+    pub fn cannot_check_pins(&self) -> bool {
+        self.cannot_check_pins.load(SeqCst)
+    }
+
+    /// Whether there is any. This is all that a task without one pays on a fault.
+    pub fn is_any(&self) -> bool {
+        self.is_any.load(SeqCst)
+    }
+
+    pub fn local_pages(&self) -> i64 {
+        self.local.load(Relaxed)
+    }
+
+    pub fn all(&self) -> Vec<Arc<Object>> {
+        threads::read(&self.all).values().cloned().collect()
+    }
+
+    pub fn has(&self, file: (u64, u64)) -> bool {
+        threads::read(&self.all).contains_key(&file)
+    }
+
+    pub fn add(&self, object: &Arc<Object>) {
+        threads::write(&self.all).insert(object.file, Arc::clone(object));
+        self.is_any.store(true, SeqCst);
+    }
+
+    /// Forgets an object that no address space maps any more.
+    pub fn remove(&self, object: &Object) {
+        let mut all = threads::write(&self.all);
+        all.remove(&object.file);
+        self.is_any.store(!all.is_empty(), SeqCst);
+        drop(all);
+        object.close();
+    }
+
+    pub fn behind(&self, mapping: &Mapping) -> Option<Arc<Object>> {
+        threads::read(&self.all).get(&file_of(mapping)).filter(|_| mapping.is_shared).cloned()
+    }
+
+    /// What these pages of an address space show of the objects, in order.
+    pub fn within(&self, space: &Space, range: Range<u64>) -> io::Result<Vec<Window>> {
+        let mut windows = Vec::new();
+        let range = addresses(range.start.min(u64::MAX / PAGE)..range.end.min(u64::MAX / PAGE));
+        let Some(maps) = space.maps.get().filter(|_| self.is_any()) else { return Ok(windows) };
+        for mapping in shared_mappings(maps, range.clone())? {
+            if let Some(object) = self.behind(&mapping) {
+                let shown = mapping.addresses.start.max(range.start)..mapping.addresses.end.min(range.end);
+                // A mapping may have been made to reach past the end of its file.
+                let offset = |address: u64| (mapping.offset + (address - mapping.addresses.start)).min(object.bytes());
+                let pages = pages(offset(shown.start)..offset(shown.end));
+                windows.push(Window { object, pages, first: shown.start / PAGE });
+            }
+        }
+        Ok(windows)
+    }
+}
+
+/// The id of the System V segment that a mapping shows, if it shows one.
+pub fn segment_of(mapping: &Mapping) -> Option<i32> {
+    i32::try_from(mapping.file.1).ok().filter(|_| mapping.name.starts_with(b"/SYSV"))
+}
+
+/// What tells a mapping's file from all others.
+pub fn file_of(mapping: &Mapping) -> (u64, u64) {
+    (mapping.file.0, mapping.file.1 | segment_of(mapping).map_or(0, |_| SEGMENT))
+}
+
+/// An address space's shared mappings that overlap these addresses, in order.
+pub fn shared_mappings(maps: &Maps, mut range: Range<u64>) -> io::Result<Vec<Mapping>> {
+    let mut mappings = Vec::new();
+    while !range.is_empty()
+        && let Some(mapping) = maps.next_shared(range.start)?.filter(|mapping| mapping.addresses.start < range.end)
+    {
+        range.start = mapping.addresses.end;
+        mappings.push(mapping);
+    }
+    Ok(mappings)
+}

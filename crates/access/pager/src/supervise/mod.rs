@@ -1,0 +1,266 @@
+//! Holds a tenant to its task's fate: frozen while it is held or has no lease, and ended when it fails.
+
+mod law;
+pub(crate) mod sizing;
+
+use std::cmp::max_by_key;
+use std::ffi::OsString;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use fatewire_client::pipelined::now;
+use fatewire_client::{Cause, Event, Events, Task};
+use fatewire_sys::priority::{self, Priority};
+use fatewire_wire::cap::Cap;
+use fatewire_wire::control_page::{Gauge, State};
+use fatewire_wire::usage::{LocalMemory, Paging};
+
+use self::sizing::Sizing;
+use crate::abi::PAGE;
+use crate::remote::growth::GROWTH_PAGES_MIN;
+use crate::remote::rack::PrivateRegion;
+use crate::{Exit, Failure, ProcessTree, privilege};
+
+/// A wait that lasts this long is explained.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long to wait for the task's notice after a page was refused, since the notice has the better cause.
+const NOTICE_WAIT: Duration = Duration::from_secs(2);
+/// A pager that has just been held waits this long for its verdict alone. Its threads' stops can be handled later, and
+/// thousands of other pagers may still need the cores to freeze.
+const VERDICT_WAIT: Duration = Duration::from_millis(100);
+/// A held pager asks for slices this short, so that on a busy machine it gets a core as soon as its notice comes.
+const HELD_SLICE: Duration = Duration::from_micros(100);
+
+/// What to run.
+#[derive(Debug)]
+pub struct Job<'a> {
+    /// The program and its arguments.
+    pub command: &'a [OsString],
+    /// How much of its memory may be local, until it is resized.
+    pub cap: Cap,
+    /// The device numbers of its mapped files, on which asynchronous I/O is restricted.
+    pub mapped_devices: &'a [u64],
+}
+
+/// How a job ended.
+#[derive(Debug)]
+pub enum Ending {
+    /// By itself, or at a signal from outside the rack.
+    Exit(Exit),
+    /// The task failed for this reason, and its processes were ended.
+    Fate(String),
+}
+
+/// What paging cost a job.
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    /// How long it ran.
+    pub elapsed: Duration,
+    /// For how much of that at least one thread waited for a fault.
+    pub stalled: Duration,
+    /// Its figures at the end.
+    pub last: Paging,
+    /// Its local memory when it was seen to have the most.
+    pub fullest: LocalMemory,
+}
+
+impl Job<'_> {
+    /// The private region with which the task must be opened.
+    pub const PRIVATE_BYTES: u64 = GROWTH_PAGES_MIN as u64 * PAGE;
+
+    /// Runs the job as `task` until its last process has gone. `say` takes lines for the user. The caller must then
+    /// close the task, or crash it, unless its fate has ended it.
+    ///
+    /// An error means that the program never began. See [`ProcessTree::start`] for what this takes over.
+    pub fn run(&self, task: &Task, say: &dyn Fn(&str)) -> Result<(Ending, Summary), Failure> {
+        self.start(task, say).and_then(|mut supervisor| {
+            let (began, ending) = (Instant::now(), supervisor.follow()?);
+            let (stalled, fullest) = (supervisor.tree.reading().stalled, supervisor.fullest);
+            Ok((ending, Summary { elapsed: began.elapsed(), stalled, last: task.control_page().paging(), fullest }))
+        })
+    }
+
+    fn start<'a>(&self, task: &'a Task, say: &'a dyn Fn(&str)) -> Result<Supervisor<'a>, Failure> {
+        let events = task.events().map_err(|error| Failure::Remote(error.to_string()))?;
+        let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
+        let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
+        let cap = task.admission().cap.unwrap_or(self.cap);
+        let tree =
+            ProcessTree::start(self.command, cap.first_bytes(), self.mapped_devices, remote, privilege::find(task)?)?;
+        Ok(Supervisor {
+            task,
+            say,
+            events,
+            tree,
+            sizing: Sizing::new(cap),
+            fullest: LocalMemory::default(),
+            fate: None,
+            kill_at: None,
+            stopping: false,
+            overdue: false,
+            wait: None,
+        })
+    }
+}
+
+struct Supervisor<'a> {
+    task: &'a Task,
+    say: &'a dyn Fn(&str),
+    events: Events,
+    tree: ProcessTree,
+    sizing: Sizing,
+    /// See [`Summary::fullest`].
+    fullest: LocalMemory,
+    /// The cause in the task's notice.
+    fate: Option<String>,
+    /// When a signal's grace runs out.
+    kill_at: Option<Instant>,
+    /// Whether `fatewire stop` has asked for the end, so that a death by SIGTERM is no crash.
+    stopping: bool,
+    /// Whether the processor blade has ended the task because its stop timeout ran out.
+    overdue: bool,
+    /// Since when the tenant has been waiting, and the reason that was last printed.
+    wait: Option<(Instant, Option<String>)>,
+}
+
+impl Supervisor<'_> {
+    fn follow(&mut self) -> Result<Ending, Failure> {
+        let mut exit = loop {
+            let mut next = self.events.try_next();
+            while let Some(event) = next {
+                let is_held = matches!(event, Event::Held(_));
+                self.obey(event);
+                next = if is_held { self.events.next(Some(VERDICT_WAIT)) } else { self.events.try_next() };
+            }
+            if self.tree.has_started() {
+                self.task.control_page().gauge(Gauge::Pid).store(self.tree.pid().cast_unsigned().into(), Relaxed);
+            }
+            let limit = self.enforce();
+            let limit = limit.min(self.sizing.tick(self.task, &mut self.tree, self.wait.is_some()));
+            self.tree.report_stall_share(self.wait.is_some());
+            self.fullest = max_by_key(self.fullest, self.task.control_page().paging().local, LocalMemory::total_bytes);
+            let exit = self.tree.turn(Some(self.events.as_fd()), limit);
+            for notice in self.tree.take_notices() {
+                (self.say)(&format!("task {}: {notice}", self.task.name()));
+            }
+            if let Some(exit) = exit {
+                break exit;
+            }
+        };
+        if let (None, Some(failure)) = (&self.fate, self.tree.failure()) {
+            if !self.tree.has_started() {
+                return Err(Failure::Remote(failure.to_string()));
+            }
+            return Ok(Ending::Fate(self.fail()));
+        }
+        if self.overdue {
+            (self.say)(&format!("task {} did not stop in time, and was killed", self.task.name()));
+            exit = Exit::Signal { number: libc::SIGKILL, forwarded: true };
+        } else if let Exit::Signal { number: libc::SIGTERM, forwarded } = &mut exit {
+            *forwarded |= self.stopping;
+        }
+        Ok(self.fate.take().map_or(Ending::Exit(exit), Ending::Fate))
+    }
+
+    fn obey(&mut self, event: Event) {
+        match event {
+            Event::Held(number) => {
+                self.tree.freeze();
+                self.task.frozen(number);
+                let _ = priority::set(Priority::Prompt(HELD_SLICE));
+            }
+            Event::Released => drop(priority::set(Priority::Prompt(Duration::ZERO))),
+            Event::Advice(advice) => (self.say)(&advice),
+            Event::Stop => {
+                self.stopping = true;
+                self.tree.signal(libc::SIGTERM);
+            }
+            Event::Ended => {
+                self.overdue = true;
+                self.tree.signal(libc::SIGKILL);
+            }
+            Event::Failed(cause) => {
+                let mitigation = self.task.admission().mitigation;
+                if mitigation.signal == libc::SIGKILL {
+                    self.tree.kill_quietly(|| {
+                        self.task.signalled();
+                        self.task.make_way();
+                    });
+                } else {
+                    self.tree.signal(mitigation.signal);
+                    self.kill_at = Some(Instant::now() + mitigation.grace);
+                    self.task.signalled();
+                }
+                self.fate = Some(cause);
+            }
+        }
+    }
+
+    /// Freezes, thaws or kills the tenant as things stand, and returns how long that stays right.
+    fn enforce(&mut self) -> Duration {
+        if self.tree.failure().is_some() || self.kill_at.is_some_and(|due| due <= Instant::now()) {
+            self.tree.signal(libc::SIGKILL);
+            return PATIENCE;
+        }
+        let grace = self.kill_at.map_or(PATIENCE, |due| due.saturating_duration_since(Instant::now()));
+        let control_page = self.task.control_page();
+        // The clock comes first, so that a pause between the two cannot make an old lease look good.
+        let time = now();
+        let lease = control_page.lease().since(time);
+        let frozen_because = match control_page.state() {
+            _ if self.fate.is_some() => None,
+            State::Open if lease.is_zero() => {
+                Some("its processor blade has lost touch with the switch, and it is not known which is at fault")
+            }
+            State::Open => None,
+            State::Held(_) | State::Failed | State::Ended => Some(
+                "the rack is deciding on its fate; which part is at fault is not known here, and `fatewire status` names it",
+            ),
+        };
+        match frozen_because {
+            Some(_) => self.tree.freeze(),
+            None => self.tree.thaw(),
+        }
+        self.explain(control_page.waiting().or(frozen_because.map(String::from)), frozen_because.is_some());
+        if lease.is_zero() { grace } else { grace.min(lease) }.min(PATIENCE)
+    }
+
+    /// Says once why the tenant waits, and once that it no longer does. A port has been patient already.
+    fn explain(&mut self, reason: Option<String>, patiently: bool) {
+        let Some(reason) = reason else {
+            if let Some((_, Some(_))) = self.wait.take() {
+                (self.say)(&format!("task {} goes on", self.task.name()));
+            }
+            return;
+        };
+        let (since, said) = self.wait.get_or_insert((Instant::now(), None));
+        if (!patiently || since.elapsed() >= PATIENCE) && said.as_ref() != Some(&reason) {
+            (self.say)(&format!("task {} is waiting: {reason}", self.task.name()));
+            *said = Some(reason);
+        }
+    }
+
+    /// Fails the task after the pager has ended its tenant, and returns the cause.
+    fn fail(&mut self) -> String {
+        let Some(failure) = self.tree.failure() else { return String::new() };
+        let text = failure.to_string();
+        if let Failure::Remote(_) = failure {
+            let began = Instant::now();
+            while let Some(event) = self.events.next(Some(NOTICE_WAIT.saturating_sub(began.elapsed()))) {
+                match event {
+                    Event::Held(number) => self.task.frozen(number),
+                    Event::Failed(cause) => {
+                        self.task.signalled();
+                        return cause;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let is_quota = matches!(failure, Failure::Quota(_));
+        self.task.crash(if is_quota { Cause::Quota(text.clone()) } else { Cause::Crashed(text.clone()) });
+        text
+    }
+}

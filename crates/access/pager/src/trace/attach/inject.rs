@@ -1,0 +1,547 @@
+//! Borrowing a stopped thread to run the stub: once when its program is no longer small, and once more if the space needs an evictor.
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use fatewire_sys::keep_alive::KeepAliveRing;
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::uffd::{MemoryKind, Uffd};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_getfd, pidfd_open, prlimit};
+
+use super::lower_cap::ForcedAttach;
+use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
+use crate::abi::{TRAP_CALL, area, job, trap};
+use crate::evict::evictor::Evictor;
+use crate::memory::space::{Origin, addresses, pages};
+use crate::memory::table::Table;
+use crate::proc::{self, Layout};
+use crate::threads;
+use crate::trace::file_io::rings::has_ring;
+use crate::trace::memory::calls::open_page_map;
+use crate::trace::memory::mappings::adopt_used;
+use crate::trace::memory::relocations::adopt_copy;
+use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled, to};
+
+const STUB: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stub.bin"));
+const _: () = assert!(STUB.len() as u64 <= area::CODE_END);
+
+/// `xchg eax, ebp; syscall; xchg rax, rbx; syscall`: makes the call in `ebp`, then traps with its result in `rbx`.
+const BOOTSTRAP: u64 = u64::from_le_bytes([0x95, 0x0F, 0x05, 0x48, 0x93, 0x0F, 0x05, 0xCC]);
+/// Under a lower limit on address space or data, the stub's area could be what makes the program fail.
+const MEMORY_LIMIT_MIN: u64 = 16 << 20;
+/// Small processes, and spaces that have no evictor, together map less than the cap divided by this.
+pub(in crate::trace) const UNEVICTABLE_SHARE: u64 = 8;
+
+/// What a borrowed thread is owed, and how far its job has come.
+pub struct Injection {
+    registers: Registers,
+    /// Its state when it was borrowed, for the sake of the SSE registers, which the stub changes and a call does not.
+    state: Vec<u8>,
+    signal_mask: u64,
+    /// Whether it has been let out of a group stop, to which it must return.
+    group_stopped: bool,
+    step: Step,
+    /// The limit on open files, if it has been lifted for the job: as it was, and as it was made.
+    files: Option<[Rlimit; 2]>,
+}
+
+enum Step {
+    /// It is mapping the stub's area, with a word of the vDSO replaced. Reading the program's own code could mean
+    /// waiting for a file system.
+    Bootstrap {
+        code: u64,
+        layout: Layout,
+    },
+    Attach {
+        stub: u64,
+        layout: Layout,
+        handover: Option<io::Result<(OwnedFd, KeepAliveRing)>>,
+    },
+    /// The stub has finished, and the userfaultfd may be waiting for the processor blade to enable it.
+    Enable {
+        uffd: Uffd,
+        origin: Origin,
+        layout: Layout,
+        asked: bool,
+    },
+    Done,
+    StartEvictor,
+    EnableRing,
+    MapShared,
+    /// It is copying the last of these runs of relocated pages.
+    Copy(Vec<Range<u64>>),
+}
+
+impl Tracer {
+    /// The thread has begun a new program, in a new address space.
+    pub(in crate::trace) fn begin_image(&mut self, id: Tracee) -> Handled {
+        // A thread other than the first takes over the first one's id.
+        let former = id.other()?;
+        let confinement = self.threads.get(&former).map(|thread| thread.confinement).unwrap_or_default();
+        let was_unpaged = self.threads.get(&former).is_none_or(Thread::is_unpaged);
+        self.waiting.retain(|(waiter, _)| *waiter != former);
+        self.execing.remove(&former);
+        for gone in [former, id] {
+            self.leave_image(gone);
+            self.threads.remove(&gone);
+        }
+        self.threads.insert(id, Thread { confinement, ..Thread::new(id, Phase::Running) });
+
+        if !std::mem::replace(&mut self.started, true) {
+            if !self.watches_arrivals {
+                self.pager.inhibitor.watch_mounts();
+            }
+            // No eviction can be under way, so there is none to wait for.
+            let _ = self.check_foreign_descriptors(id);
+        }
+        let saved = Registers { rax: 0, ..id.registers()? };
+        let obstacle = if saved.cs != CODE_SEGMENT_64_BIT {
+            Some(Obstacle::Not64Bit)
+        } else if was_unpaged && has_ring(id) {
+            Some(Obstacle::ForeignRing)
+        } else {
+            confinement.against_attaching()
+        };
+        if let Some(obstacle) = obstacle {
+            self.leave_unpaged(id, &obstacle);
+        } else if !self.begin_small(id) && self.begin_attaching(id, saved)? {
+            return Ok(());
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Has a thread attach to its program, and then go on with the registers `saved`. Returns false, with the thread
+    /// still stopped and its process left unpaged, if that cannot be tried.
+    pub(in crate::trace) fn begin_attaching(&mut self, id: Tracee, saved: Registers) -> Result<bool, Unhandled> {
+        let patch = |layout: Layout| Ok((id.swap_word(layout.vdso, BOOTSTRAP)?, layout));
+        let patched = match self.obstacle_to_attaching(id) {
+            Some(obstacle) => Err(obstacle),
+            None => proc::layout(id).and_then(patch).map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied => Obstacle::Uninspectable,
+                _ => Obstacle::Step("place its code there", error),
+            }),
+        };
+        let (code, layout) = match patched {
+            Ok(patched) => patched,
+            Err(obstacle) => {
+                self.leave_unpaged(id, &obstacle);
+                return Ok(false);
+            }
+        };
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
+        let mapping = Registers {
+            rip: layout.vdso,
+            rbp: libc::SYS_mmap.cast_unsigned(),
+            rbx: TRAP_CALL.into(),
+            rdi: 0,
+            rsi: area::BYTES,
+            rdx: (libc::PROT_READ | libc::PROT_EXEC).cast_unsigned().into(),
+            r10: flags.cast_unsigned().into(),
+            r8: u64::MAX,
+            r9: 0,
+            ..saved
+        };
+        self.begin_injection(id, saved, false, Step::Bootstrap { code, layout })?;
+        self.redirect(id, mapping).map(|()| true)
+    }
+
+    /// What is known to keep the stub out of a process at present, before it is tried.
+    fn obstacle_to_attaching(&self, id: Tracee) -> Option<Obstacle> {
+        let mut limits = proc::limits(id, ["Max address space", "Max data size"]).into_iter().flatten();
+        if self.is_full() {
+            Some(Obstacle::TooManyProcesses(self.pager.places))
+        } else {
+            limits.any(|[soft, _]| soft < MEMORY_LIMIT_MIN).then_some(Obstacle::LittleMemory)
+        }
+    }
+
+    /// The same for an evictor that this thread would start.
+    fn obstacle_to_evicting(&self, id: Tracee) -> Option<Obstacle> {
+        let elsewhere = || proc::sends_children_elsewhere(id).then_some(Obstacle::OtherNamespace);
+        self.threads[&id].confinement.against_evicting().or_else(elsewhere)
+    }
+
+    /// Whether the thread's space lacks an evictor, and the thread could start one now.
+    pub(in crate::trace) fn may_start_evictor(&mut self, id: Tracee) -> Result<bool, Unhandled> {
+        let is_launching = self.is_launching(id);
+        match self.image(id) {
+            None => Ok(false),
+            Some(image) if is_launching || image.owner.is_some_and(|owner| owner != id) => Err(Unhandled::Wait),
+            Some(image) => Ok(!image.has_had_evictor && self.obstacle_to_evicting(id).is_none()),
+        }
+    }
+
+    /// Whether another thread of this one's space is starting an evictor.
+    pub(in crate::trace) fn is_launching(&self, id: Tracee) -> bool {
+        let place = self.threads[&id].image;
+        let is_starter = |thread: &Thread| matches!(&thread.phase, Phase::InStub(injection) if matches!(injection.step, Step::StartEvictor));
+        self.threads.values().any(|thread| thread.image == place && is_starter(thread))
+    }
+
+    /// Lets a thread go on from a stop at which no call is under way, after starting an evictor if one is due.
+    pub(in crate::trace) fn go_on(&mut self, id: Tracee, group_stopped: bool) -> Handled {
+        let how = if group_stopped { Resume::Listen } else { Resume::Run(0) };
+        let Some(image) = self.threads[&id].image.and_then(|place| self.images.get_mut(&place)) else {
+            return self.resume(id, how);
+        };
+        // A call that is to be restarted has to return through the kernel's handling of signals.
+        let registers = id.registers()?;
+        let is_restarting = (-516..=-512).contains(&registers.rax.cast_signed());
+        if image.has_had_evictor || image.owner.is_some() || is_restarting {
+            return self.resume(id, how);
+        }
+        let mapped = image.space.table().mapped.iter().map(|range| range.end - range.start).sum();
+        self.unevictable -= std::mem::take(&mut image.unevictable);
+        if self.unevictable + self.pager.gauges.small_pages.load(SeqCst).cast_unsigned() + mapped
+            <= self.pager.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE
+        {
+            image.unevictable = mapped;
+            self.unevictable += mapped;
+            return self.resume(id, how);
+        }
+        self.start_evictor(id, registers, group_stopped)
+    }
+
+    /// Has a thread start its space's evictor, and then go on with `registers`.
+    pub(in crate::trace) fn start_evictor(&mut self, id: Tracee, registers: Registers, group_stopped: bool) -> Handled {
+        let Some(image) = self.threads[&id].image.and_then(|place| self.images.get_mut(&place)) else { return Ok(()) };
+        self.unevictable -= std::mem::take(&mut image.unevictable);
+        image.has_had_evictor = true;
+        let stub = image.space.origin.stub;
+        self.begin_injection(id, registers, group_stopped, Step::StartEvictor)?;
+        if let Some(obstacle) = self.obstacle_to_evicting(id) {
+            return self.end_job(id, Some(obstacle));
+        }
+        let forbids_reclaiming = self.threads[&id].confinement.forbids_reclaiming;
+        if let Some(image) = self.image(id) {
+            image.space.must_move_pages.fetch_or(forbids_reclaiming, SeqCst);
+            // The launcher closes its copies of the descriptors, which may wait for a file system that another thread serves.
+            image.owner = None;
+        }
+        self.redirect(id, entering(stub, job::START_EVICTOR, registers))
+    }
+
+    /// Has a thread enable the io_uring that its call is returning, and then go on with `registers`.
+    pub(in crate::trace) fn enable_ring(&mut self, id: Tracee, registers: Registers) -> Handled {
+        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
+        self.begin_injection(id, registers, false, Step::EnableRing)?;
+        self.redirect(id, Registers { rdx: registers.rax, ..entering(stub, job::ENABLE_RING, registers) })
+    }
+
+    /// Has a thread make a shared mapping from a descriptor of the pager's. If it cannot, it goes on with `registers`.
+    pub(in crate::trace) fn begin_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        self.begin_injection(id, registers, false, Step::MapShared)?;
+        let needs_uffd = space.shared_uffd.get().is_none();
+        self.redirect(
+            id,
+            Registers { rdx: needs_uffd.into(), ..entering(space.origin.stub, job::MAP_SHARED, registers) },
+        )
+    }
+
+    pub(in crate::trace) fn end_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
+        if let Phase::InStub(injection) = &mut self.thread(id).phase {
+            injection.registers = registers;
+        }
+        self.restore_thread(id, false)
+    }
+
+    /// Has a thread copy these runs of relocated pages, and then go on with `registers`.
+    pub(in crate::trace) fn copy_relocations(
+        &mut self,
+        id: Tracee,
+        registers: Registers,
+        runs: Vec<Range<u64>>,
+    ) -> Handled {
+        self.begin_injection(id, registers, false, Step::Copy(runs))?;
+        self.copy_next(id)
+    }
+
+    fn copy_next(&mut self, id: Tracee) -> Handled {
+        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
+        if let Phase::InStub(injection) = &self.threads[&id].phase
+            && let Step::Copy(runs) = &injection.step
+            && let Some(Range { start, end }) = runs.last().cloned().map(addresses)
+        {
+            return self
+                .redirect(id, Registers { rdx: start, rcx: end, ..entering(stub, job::COPY, injection.registers) });
+        }
+        self.pager.make_room();
+        self.restore_thread(id, false)
+    }
+
+    fn begin_injection(&mut self, id: Tracee, registers: Registers, group_stopped: bool, step: Step) -> Handled {
+        let (state, signal_mask) = (id.state()?, id.swap_signal_mask(u64::MAX)?);
+        self.own(id);
+        self.thread(id).phase =
+            Phase::InStub(Box::new(Injection { registers, state, signal_mask, group_stopped, step, files: None }));
+        Ok(())
+    }
+
+    /// Runs the thread with these registers, skipping the call at which it is stopped.
+    fn redirect(&mut self, id: Tracee, registers: Registers) -> Handled {
+        id.set_registers(&Registers { orig_rax: u64::MAX, ..registers })?;
+        self.resume(id, Resume::Run(0))
+    }
+
+    pub(in crate::trace) fn follow_stub(&mut self, id: Tracee, stop: Stop) -> Handled {
+        let place = self.thread(id).image;
+        let Phase::InStub(injection) = &mut self.thread(id).phase else { return Ok(()) };
+        match stop {
+            Stop::CallEntry => return self.follow_trap(id),
+            Stop::Spawned => {
+                let launcher = id.other()?;
+                if launcher.exists() {
+                    self.threads.insert(launcher, Thread::new(launcher, Phase::Launcher));
+                    self.helpers.add_launcher(launcher);
+                    place.inspect(|place| self.join_image(launcher, *place));
+                }
+            }
+            Stop::GroupStop(_) => injection.group_stopped = true,
+            Stop::Signal(libc::SIGSTOP) => return self.resume(id, Resume::Run(libc::SIGSTOP)),
+            // Every other signal is blocked, so this one comes from a fault or from a filter that the pager is under too.
+            Stop::Signal(signal) => return self.end_job(id, Some(Obstacle::Signal(signal))),
+            _ => {}
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    fn follow_trap(&mut self, id: Tracee) -> Handled {
+        let now = id.registers()?;
+        let Phase::InStub(injection) = &mut self.threads.get_mut(&id).expect("it has stopped").phase else {
+            return Ok(());
+        };
+        match &mut injection.step {
+            Step::Bootstrap { code, layout } => {
+                let stub = now.rbx;
+                let copy =
+                    |()| File::options().write(true).open(format!("/proc/{}/mem", id.0))?.write_all_at(STUB, stub);
+                if let Err(error) = succeeded(stub.wrapping_neg()).and_then(copy) {
+                    return self.end_job(id, Some(Obstacle::Step("place its code there", error)));
+                }
+                id.swap_word(layout.vdso, *code)?;
+                let start = entering(stub, job::ATTACH, injection.registers);
+                injection.step = Step::Attach { stub, layout: std::mem::take(layout), handover: None };
+                self.redirect(id, start)
+            }
+            // If this fails, the stub finds its channel closed and gives up.
+            Step::Attach { handover, .. } if now.rdi == trap::CHANNEL => {
+                let keep_alive =
+                    take_descriptor(id, now.rdx).and_then(|ring| KeepAliveRing::new(ring, 2 * self.pager.places));
+                *handover = Some(keep_alive.and_then(|keep_alive| {
+                    let socket = take_descriptor(id, now.rsi)?;
+                    send_descriptor(&socket, self.privilege.device()).map(|()| (socket, keep_alive))
+                }));
+                self.resume(id, Resume::Run(0))
+            }
+            Step::Attach { stub, layout, handover } => match conclude_attaching(handover.take(), now.rsi) {
+                Ok((uffd, keep_alive)) => {
+                    let (origin, layout) = (Origin { stub: *stub, keep_alive }, std::mem::take(layout));
+                    injection.step = Step::Enable { uffd, origin, layout, asked: false };
+                    self.follow_trap(id)
+                }
+                Err(Obstacle::FewDescriptors) if injection.files.is_none() => {
+                    injection.files = lift_limit_on_files(id);
+                    let start = entering(*stub, job::ATTACH, injection.registers);
+                    match injection.files {
+                        Some(_) => self.redirect(id, start),
+                        None => self.end_job(id, Some(Obstacle::FewDescriptors)),
+                    }
+                }
+                Err(obstacle) => self.end_job(id, Some(obstacle)),
+            },
+            Step::Enable { uffd, asked, .. } => {
+                *asked = *asked || self.privilege.enable(uffd, MemoryKind::Private).map_err(Unhandled::Fatal)?;
+                if !uffd.is_enabled() {
+                    return Err(Unhandled::Wait);
+                }
+                // This thread owns no space, so forks may have taken the last place since it began to attach.
+                if self.is_full() {
+                    return self.end_job(id, Some(Obstacle::TooManyProcesses(self.pager.places)));
+                }
+                let Phase::InStub(injection) = &mut self.thread(id).phase else { return Ok(()) };
+                if let Step::Enable { uffd, origin, layout, .. } = std::mem::replace(&mut injection.step, Step::Done) {
+                    self.attach(id, uffd, origin, layout)?;
+                }
+                self.restore_thread(id, true)
+            }
+            Step::Done => Ok(()),
+            Step::MapShared => self.follow_mapping(id, now),
+            Step::EnableRing => self.restore_thread(id, false),
+            Step::Copy(runs) => {
+                if let (Some(run), Ok(()), Some(image)) = (runs.pop(), succeeded(now.rsi), self.image(id)) {
+                    adopt_copy(&image.space, run);
+                }
+                self.copy_next(id)
+            }
+            Step::StartEvictor => {
+                let has_evictor = self.image(id).is_some_and(|image| image.space.evictor().is_some());
+                let obstacle = match succeeded(now.rsi) {
+                    Ok(()) => (!has_evictor).then_some(Obstacle::Uninspectable),
+                    Err(error) => Some(match error.raw_os_error() {
+                        Some(libc::EAGAIN) => Obstacle::FewProcesses,
+                        Some(libc::EMFILE) => Obstacle::FewDescriptors,
+                        _ => Obstacle::Step("start an evictor", error),
+                    }),
+                };
+                self.end_job(id, obstacle)
+            }
+        }
+    }
+
+    /// Ends a job that has failed for a reason, or else that of starting an evictor.
+    fn end_job(&mut self, id: Tracee, obstacle: Option<Obstacle>) -> Handled {
+        let Phase::InStub(injection) = &self.thread(id).phase else { return Ok(()) };
+        if let Step::Bootstrap { code, layout } = &injection.step {
+            id.swap_word(layout.vdso, *code)?;
+        }
+        if let Some(image) = self.image(id) {
+            // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
+            threads::write(&image.space.evictor).take_if(|evictor| !evictor.has_process());
+            // Without an evictor, the clock counts the space's cold pages as pinned.
+            image.space.under_clock.store(true, SeqCst);
+            self.pager.make_room();
+            obstacle.inspect(|obstacle| self.explain(id, obstacle));
+        } else if let Some(obstacle) = obstacle {
+            self.leave_unpaged(id, &obstacle);
+        }
+        self.forget_reaped_helpers();
+        self.restore_thread(id, false)
+    }
+
+    fn attach(&mut self, id: Tracee, uffd: Uffd, origin: Origin, layout: Layout) -> Handled {
+        let heap_end = layout.heap_end.map_or_else(|| proc::heap_start(id), Ok).map_err(to("find a program's heap"))?;
+        let space = self.pager.add_space(uffd, origin.into(), Table::default()).map_err(Unhandled::Fatal)?;
+        let place = self.add_image(space, heap_end).space.place;
+        if self.watches_arrivals {
+            // The evictions that it would wait for are in other address spaces.
+            let _ = self.check_all_descriptors(id);
+        }
+        let has_run = self.thread(id).small.is_some();
+        self.outgrow(id, place);
+        let space = &self.images[&place].space;
+        open_page_map(id, space);
+        space.uffd.register(space.sentinel()).map_err(to("register a program's memory"))?;
+        layout.segments.into_iter().for_each(|segment| adopt_used(space, pages(segment), has_run));
+        Ok(())
+    }
+
+    fn restore_thread(&mut self, id: Tracee, may_need_evictor: bool) -> Handled {
+        let Phase::InStub(injection) = &self.thread(id).phase else { return Ok(()) };
+        id.set_state(&injection.state)?;
+        id.set_registers(&Registers { orig_rax: u64::MAX, ..injection.registers })?;
+        id.swap_signal_mask(injection.signal_mask)?;
+        if let Some([former, lifted]) = injection.files {
+            // Another process may have set the limit meanwhile, and then its choice stands.
+            let _ = set_files(id, former).map(|found| (found != lifted).then(|| set_files(id, found)));
+        }
+        if injection.group_stopped || matches!(self.thread(id).forced_attach, Some(ForcedAttach::Taken(..))) {
+            id.interrupt()?;
+        }
+        self.release(id);
+        if may_need_evictor { self.go_on(id, false) } else { self.resume(id, Resume::Run(0)) }
+    }
+
+    /// Takes the evictor's channel from its launcher, and then the evictor itself.
+    pub(in crate::trace) fn follow_launcher(&mut self, id: Tracee, stop: Stop) -> Handled {
+        match stop {
+            Stop::Signal(signal) if signal == libc::SIGSYS || id.has_faulted() => id.signal_process(libc::SIGKILL)?,
+            // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
+            Stop::CallEntry => {
+                if let (Ok(channel), Some(image)) = (take_descriptor(id, id.registers()?.rsi), self.image(id)) {
+                    let evictor =
+                        Evictor::new(channel.into(), Arc::clone(&image.has_registered), image.space.origin.stub);
+                    *threads::write(&image.space.evictor) = Some(evictor.into());
+                }
+            }
+            Stop::Spawned => {
+                let evictor = id.other()?;
+                if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
+                    self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
+                    self.helpers.add_evictor(evictor, id);
+                    self.images[&place].space.evictor().iter().for_each(|end| end.set_process(evictor));
+                }
+            }
+            _ => {}
+        }
+        self.resume(id, Resume::Run(0))
+    }
+}
+
+/// The registers with which the stub begins a job.
+fn entering(stub: u64, job: u64, registers: Registers) -> Registers {
+    const TRAP_AND_DIRECTION_FLAGS: u64 = 0x500;
+    // As if it had been called, with a return address on the stack.
+    let rsp = stub + if job == job::START_EVICTOR { area::STARTER_STACK } else { area::INJECTED_STACK } - 8;
+    Registers { rip: stub, rsp, rdi: job, rsi: stub, eflags: registers.eflags & !TRAP_AND_DIRECTION_FLAGS, ..registers }
+}
+
+/// Takes the userfaultfd from a stub that has attached, or else says why it has not. `result` is what it reported.
+fn conclude_attaching(
+    handover: Option<io::Result<(OwnedFd, KeepAliveRing)>>,
+    result: u64,
+) -> Result<(Uffd, KeepAliveRing), Obstacle> {
+    let step = |error| Obstacle::Step("make a userfaultfd there", error);
+    let handover = handover.transpose().map_err(step)?;
+    succeeded(result & !trap::FROM_IO_URING).map_err(|error| match error.raw_os_error() {
+        Some(libc::EMFILE | libc::ETOOMANYREFS) => Obstacle::FewDescriptors,
+        _ if result & trap::FROM_IO_URING != 0 => Obstacle::NoIoUring(error),
+        _ => step(error),
+    })?;
+    let (socket, keep_alive) = handover.ok_or_else(|| step(io::ErrorKind::InvalidData.into()))?;
+    Ok((receive_descriptor(&socket).map_err(step)?.into(), keep_alive))
+}
+
+/// Makes room for the stub's descriptors, which past the hard limit takes privilege. Returns the limit before and after.
+fn lift_limit_on_files(id: Tracee) -> Option<[Rlimit; 2]> {
+    let [soft, hard] = proc::limits(id, ["Max open files"])[0]?;
+    let most = Some(hard.max(soft.saturating_add(3)));
+    let lifted = Rlimit { current: most, maximum: most };
+    Some([set_files(id, lifted).ok()?, lifted])
+}
+
+/// Replaces a process's limit on open files, and returns the former one.
+fn set_files(id: Tracee, limit: Rlimit) -> io::Result<Rlimit> {
+    Ok(prlimit(Some(Pid::from_raw(id.0).ok_or(io::ErrorKind::NotFound)?), Resource::Nofile, limit)?)
+}
+
+fn succeeded(error_number: u64) -> io::Result<()> {
+    match i32::try_from(error_number) {
+        Ok(error @ 1..4096) => Err(io::Error::from_raw_os_error(error)),
+        _ => Ok(()),
+    }
+}
+
+pub(in crate::trace) fn take_descriptor(id: Tracee, fd: u64) -> io::Result<OwnedFd> {
+    let process =
+        pidfd_open(Pid::from_raw(proc::process_of(id).0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+    Ok(pidfd_getfd(process, i32::try_from(fd).map_err(io::Error::other)?, PidfdGetfdFlags::empty())?)
+}
+
+pub fn send_descriptor(socket: &OwnedFd, fd: BorrowedFd<'_>) -> io::Result<()> {
+    let (fds, mut space) = ([fd], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&fds));
+    Ok(rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map(drop)?)
+}
+
+pub(in crate::trace) fn receive_descriptor(socket: &OwnedFd) -> io::Result<OwnedFd> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
+    let mut received = control.drain().flat_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(fds) => fds.collect(),
+        _ => Vec::new(),
+    });
+    received.next().ok_or_else(|| rustix::io::Errno::MFILE.into())
+}

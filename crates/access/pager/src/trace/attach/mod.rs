@@ -1,0 +1,6 @@
+//! Deciding when a process becomes paged, and injecting the stub that makes it so.
+
+pub mod inject;
+pub mod lower_cap;
+pub mod small;
+pub mod unpaged;

@@ -1,0 +1,172 @@
+//! Small processes, which run without a userfaultfd until they grow.
+//!
+//! Most processes are small and short-lived, and attaching to one costs more than all of its other stops. So a new
+//! program only has its requests for memory counted, each in full and for good, against the cap. It is attached to
+//! before any call that would take the small processes past their share, and before any that is not listed here.
+//! Starting a thread is one of those, so a small process is always attached to while nothing else runs in its memory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+
+use super::inject::UNEVICTABLE_SHARE;
+use crate::abi::PAGE;
+use crate::memory::table::PageCounts;
+use crate::pager::Pager;
+use crate::proc;
+use crate::trace::blocking::signals::again;
+use crate::trace::entry::int;
+use crate::trace::file_io::arrivals::may_pass_descriptors;
+use crate::trace::memory::calls::has;
+use crate::trace::{Handled, Tracer};
+
+/// A process with more than this part of the share leaves the last quarter of it to others. Otherwise a build's
+/// compilers would fill it, and its shells would be attached to, which slows every one of their forks.
+const TINY_SHARE: i64 = 32;
+
+/// A small process's address space. Its `vfork` child shares it.
+pub struct Small {
+    pager: Arc<Pager>,
+    /// No fewer pages than its private anonymous mappings have. They are charged to the cap.
+    pub pages: AtomicI64,
+    /// The highest program break that it has asked for, or zero.
+    heap_end: AtomicU64,
+}
+
+/// What a small process's thread has asked of the clone that it began last.
+#[derive(Clone, Copy, Default)]
+pub struct Cloning {
+    shares_memory: bool,
+    exit_word: u64,
+}
+
+impl Small {
+    fn charge(&self, pages: i64) {
+        self.pages.fetch_add(pages, Relaxed);
+        self.pager.gauges.small_pages.fetch_add(pages, Relaxed);
+        self.pager.budget.record(PageCounts::default(), PageCounts { charged: pages, ..PageCounts::default() });
+    }
+}
+
+impl Drop for Small {
+    fn drop(&mut self) {
+        self.charge(-self.pages.load(Relaxed));
+    }
+}
+
+impl Tracer {
+    /// Lets a new program run as a small process if it fits, and says whether it does.
+    pub(in crate::trace) fn begin_small(&mut self, id: Tracee) -> bool {
+        let pages = proc::data_pages(id).filter(|pages| self.has_room(0, *pages));
+        self.thread(id).small = pages.map(|pages| self.add_small(pages, 0));
+        pages.is_some()
+    }
+
+    fn add_small(&self, pages: i64, heap_end: u64) -> Arc<Small> {
+        let small = Small { pager: Arc::clone(&self.pager), pages: 0.into(), heap_end: heap_end.into() };
+        small.charge(pages);
+        self.pager.make_room();
+        small.into()
+    }
+
+    /// Whether a small process that has `own` pages may have `more`.
+    fn has_room(&self, own: i64, more: i64) -> bool {
+        let share = self.pager.budget.cap() / UNEVICTABLE_SHARE.cast_signed();
+        let most = if own + more <= share / TINY_SHARE { share } else { share - share / 4 };
+        more == 0 || (self.unevictable_pages().cast_signed() + more <= most && more <= self.pager.budget.free())
+    }
+
+    /// The mapped pages of the small processes, and of the spaces that have no evictor.
+    pub(in crate::trace) fn unevictable_pages(&self) -> u64 {
+        self.unevictable + self.pager.gauges.small_pages.load(Relaxed).cast_unsigned()
+    }
+
+    pub(in crate::trace) fn enter_small_call(&mut self, id: Tracee, small: Arc<Small>) -> Handled {
+        let small = &*small;
+        let call = id.registers()?;
+        let may_run = match call.orig_rax.cast_signed() {
+            libc::SYS_mmap if !has(call.r10, libc::MAP_ANONYMOUS) => !proc::is_zero_device(id, call.r8),
+            libc::SYS_mmap => !has(call.r10, libc::MAP_LOCKED | libc::MAP_GROWSDOWN) && self.claim(small, call.rsi),
+            libc::SYS_mremap if has(call.r10, libc::MREMAP_DONTUNMAP) => false,
+            libc::SYS_mremap => self.claim(small, call.rdx.saturating_sub(call.rsi)),
+            libc::SYS_brk => self.claim_heap(id, small, call.rdi),
+            libc::SYS_madvise => int(call.rdx) == libc::MADV_DONTNEED,
+            libc::SYS_fork => self.allow_clone(id, small, 0, 0),
+            libc::SYS_vfork => {
+                self.allow_clone(id, small, (libc::CLONE_VM | libc::CLONE_VFORK).cast_unsigned().into(), 0)
+            }
+            libc::SYS_clone => self.allow_clone(id, small, call.rdi, call.r10),
+            libc::SYS_clone3 => match [0, 16].map(|offset| read_if_present(id, call.rdi.saturating_add(offset))) {
+                [Some(flags), Some(exit_word)] => self.allow_clone(id, small, flags, exit_word),
+                _ => false,
+            },
+            libc::SYS_set_tid_address => {
+                self.thread(id).exit_word = call.rdi;
+                true
+            }
+            libc::SYS_mprotect | libc::SYS_execve | libc::SYS_execveat | libc::SYS_exit => true,
+            libc::SYS_recvmsg | libc::SYS_recvmmsg => !may_pass_descriptors(id, call.rdi),
+            _ => false,
+        };
+        if may_run { self.resume(id, Resume::Run(0)) } else { self.attach_before(id, call) }
+    }
+
+    /// Attaches to a small process, which then makes its call again.
+    pub(in crate::trace) fn attach_before(&mut self, id: Tracee, call: Registers) -> Handled {
+        if self.begin_attaching(id, again(call))? { Ok(()) } else { self.route_call(id) }
+    }
+
+    fn claim(&self, small: &Small, bytes: u64) -> bool {
+        let pages = bytes.div_ceil(PAGE).cast_signed();
+        let fits = self.has_room(small.pages.load(Relaxed), pages);
+        if fits {
+            small.charge(pages);
+            self.pager.make_room();
+        }
+        fits
+    }
+
+    fn claim_heap(&self, id: Tracee, small: &Small, wanted: u64) -> bool {
+        let known = Some(small.heap_end.load(Relaxed)).filter(|end| *end != 0);
+        let Some(end) = known.or_else(|| proc::heap_start(id).ok()) else { return false };
+        small.heap_end.store(end.max(wanted), Relaxed);
+        self.claim(small, wanted.saturating_sub(end))
+    }
+
+    /// Whether a clone with these flags leaves the process small. Its child is then small too.
+    fn allow_clone(&mut self, id: Tracee, small: &Small, flags: u64, exit_word: u64) -> bool {
+        let shares_memory = has(flags, libc::CLONE_VM);
+        let exit_word = if has(flags, libc::CLONE_CHILD_CLEARTID) { exit_word } else { 0 };
+        self.thread(id).cloning = Cloning { shares_memory, exit_word };
+        let runs_beside = shares_memory && !has(flags, libc::CLONE_VFORK);
+        !has(flags, libc::CLONE_UNTRACED | libc::CLONE_THREAD)
+            && !runs_beside
+            && (shares_memory || self.has_room(0, small.pages.load(Relaxed)))
+    }
+
+    /// The address space and the exit word of the child that a thread has just made, if that thread is small.
+    pub(in crate::trace) fn small_child(&self, id: Tracee) -> Option<(Arc<Small>, u64)> {
+        let (small, Cloning { shares_memory, exit_word }) =
+            (self.threads[&id].small.as_ref()?, self.threads[&id].cloning);
+        let copy = || self.add_small(small.pages.load(Relaxed), small.heap_end.load(Relaxed));
+        Some((if shares_memory { Arc::clone(small) } else { copy() }, exit_word))
+    }
+
+    /// Makes a thread, and the `vfork` parents that share its memory, users of its new image.
+    pub(in crate::trace) fn outgrow(&mut self, id: Tracee, place: u32) {
+        let small = self.thread(id).small.take();
+        let shares = |other: &Arc<Small>| small.as_ref().is_some_and(|small| Arc::ptr_eq(small, other));
+        let sharers = self.threads.iter_mut().filter_map(|(id, it)| it.small.take_if(|it| shares(it)).map(|_| *id));
+        for user in sharers.chain([id]).collect::<Vec<_>>() {
+            self.join_image(user, place);
+            self.keep_only_exit_word(user);
+        }
+    }
+}
+
+/// Reads a word of a process that has no image, unless that could mean waiting for a file system.
+pub(in crate::trace) fn read_if_present(id: Tracee, address: u64) -> Option<u64> {
+    (proc::is_present(id, address) && proc::is_present(id, address.saturating_add(7)))
+        .then(|| id.read_word(address).ok())?
+}

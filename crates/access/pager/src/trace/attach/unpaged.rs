@@ -1,0 +1,196 @@
+//! Processes that cannot be paged. They run with local memory, which is counted, and they share the task's fate.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use foldhash::HashSet;
+
+use crate::memory::space::Space;
+use crate::memory::table::{PageCounts, State};
+use crate::proc;
+use crate::trace::entry::int;
+use crate::trace::memory::calls::refuse;
+use crate::trace::seccomp::filter::{ARCHITECTURE_X86_64, X32_CALLS};
+use crate::trace::{Handled, Thread, Tracer, Unhandled};
+
+/// How often their memory is measured.
+const COUNT_PERIOD: Duration = Duration::from_millis(500);
+/// How many pages are asked for at a time before a fork.
+const FETCH_PAGES: usize = 256;
+pub const CODE_SEGMENT_64_BIT: u64 = 0x33;
+
+/// Why a process keeps its memory local.
+#[derive(Debug, thiserror::Error)]
+pub enum Obstacle {
+    #[error("it is a 32-bit program")]
+    Not64Bit,
+    #[error("it forbids inspection, as an execute-only file does, and `run` is not root")]
+    Uninspectable,
+    #[error("its seccomp filter forbids {0}, which paging needs")]
+    Forbidden(&'static str),
+    #[error("its seccomp filter could not be read")]
+    UnknownFilter,
+    #[error("it may not use io_uring ({0}); see the sysctl kernel.io_uring_disabled")]
+    NoIoUring(io::Error),
+    #[error("it has inherited an io_uring that was made outside the task, or by a process that is not paged")]
+    ForeignRing,
+    #[error("its limit on open files leaves fewer than three free descriptors")]
+    FewDescriptors,
+    #[error("its limit on address space or data is too tight for the pager's code")]
+    LittleMemory,
+    #[error("its limit on processes leaves no room for an evictor and its launcher")]
+    FewProcesses,
+    #[error("its children go into another pid namespace, where its evictor must not be")]
+    OtherNamespace,
+    #[error("the task has {0} paged processes already, which is the most that it may")]
+    TooManyProcesses(u32),
+    #[error("the pager's code in it got signal {0}")]
+    Signal(i32),
+    #[error("the pager could not {0}: {1}")]
+    Step(&'static str, io::Error),
+}
+
+#[derive(Default)]
+pub struct Unpaged {
+    /// The reasons that have been given. Each is given once, since a build may meet it in thousands of processes.
+    given: HashSet<String>,
+    /// Lines for the user.
+    pub notices: Vec<String>,
+    /// When their memory is next measured, once there has been one.
+    due: Option<Instant>,
+    /// What that measurement found last.
+    counted: PageCounts,
+}
+
+impl Tracer {
+    /// Tells the user why a process keeps its memory local.
+    pub(in crate::trace) fn explain(&mut self, id: Tracee, obstacle: &Obstacle) {
+        if !proc::is_dying(id) {
+            let subject = format!("{} (pid {}) keeps its memory local, past the cap: ", proc::name(id), id.0);
+            self.say_once(obstacle.to_string(), &subject);
+        }
+    }
+
+    pub(in crate::trace) fn say_once(&mut self, reason: String, subject: &str) {
+        let notice = format!("{subject}{reason}");
+        if self.unpaged.given.insert(reason) {
+            self.unpaged.notices.push(notice);
+        }
+    }
+
+    /// The thread's program goes without an address space of the pager's, and so do its forks.
+    pub(in crate::trace) fn leave_unpaged(&mut self, id: Tracee, obstacle: &Obstacle) {
+        self.explain(id, obstacle);
+        self.thread(id).small = None;
+        self.unpaged.due.get_or_insert_with(Instant::now);
+        self.started = true;
+    }
+
+    /// Counts their memory as pinned, if that is due.
+    pub(in crate::trace) fn count_unpaged(&mut self) {
+        if self.unpaged.due.is_none_or(|due| due > Instant::now()) {
+            return;
+        }
+        let processes = self.program_threads().filter(|(_, thread)| thread.leads_process && thread.is_unpaged());
+        let pinned = processes.map(|(id, _)| proc::anonymous_pages(*id)).sum();
+        let now = PageCounts { pinned, ..PageCounts::default() };
+        self.pager.budget.record(std::mem::replace(&mut self.unpaged.counted, now), now);
+        self.pager.gauges.unpaged_pages.store(pinned, Relaxed);
+        self.pager.report();
+        self.unpaged.due = Some(Instant::now() + COUNT_PERIOD);
+    }
+
+    /// Lets a call of an unpaged process run, unless it would make a child that escapes the tracer and so its fate.
+    pub(in crate::trace) fn enter_unpaged_call(&mut self, id: Tracee) -> Handled {
+        let mut call = id.registers()?;
+        match call.orig_rax.cast_signed() & !i64::from(X32_CALLS) {
+            // Its flags are in memory. Libraries fall back to `clone`.
+            libc::SYS_clone3 => return self.answer(id, call, -libc::ENOSYS),
+            libc::SYS_clone => {
+                call.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
+                id.set_registers(&call)?;
+            }
+            _ => {}
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// The same for a call by the numbers of i386 or x32.
+    pub(in crate::trace) fn enter_foreign_call(&mut self, id: Tracee, architecture: u32) -> Handled {
+        const CLONE: i32 = 120;
+        const PRCTL: i32 = 172;
+        const SECCOMP: i32 = 354;
+        const CLONE3: i32 = 435;
+        if architecture == ARCHITECTURE_X86_64 {
+            return self.enter_unpaged_call(id);
+        }
+        let call = id.registers()?;
+        match (int(call.orig_rax), int(call.rbx)) {
+            (CLONE3, _) => return self.answer(id, call, -libc::ENOSYS),
+            (CLONE, _) => {
+                id.set_registers(&Registers {
+                    rbx: call.rbx & !u64::from(libc::CLONE_UNTRACED.cast_unsigned()),
+                    ..call
+                })?;
+            }
+            (SECCOMP, _) | (PRCTL, libc::PR_SET_SECCOMP) => self.confine(id, None, true),
+            _ => {}
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Whether the thread runs 32-bit code, whose calls have other numbers than the tracer knows.
+    pub(in crate::trace) fn is_32_bit(&self, id: Tracee) -> bool {
+        self.threads.get(&id).is_some_and(Thread::is_unpaged)
+            && id.registers().is_ok_and(|now| now.cs != CODE_SEGMENT_64_BIT)
+    }
+
+    /// Lets such a thread go on from a signal or a freeze. A call that this broke off starts again, unless a handler runs.
+    pub(in crate::trace) fn resume_32_bit(&mut self, id: Tracee, signal: i32) -> Handled {
+        const CLOSE: i32 = 6;
+        const RESTART_UNLESS_HANDLED: i64 = -514;
+        let now = id.registers()?;
+        if int(now.rax) == -libc::EINTR && int(now.orig_rax) >= 0 && int(now.orig_rax) != CLOSE {
+            id.set_registers(&Registers { rax: RESTART_UNLESS_HANDLED.cast_unsigned(), ..now })?;
+        }
+        self.resume(id, Resume::Run(signal))
+    }
+
+    /// Makes every page of a space local before a fork whose child cannot be paged. Returns false, and refuses the
+    /// fork, if more than the cap would have to be fetched. Eviction must be paused.
+    pub(in crate::trace) fn prepare_unpaged_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<bool, Unhandled> {
+        let (cap, obstacle) = (self.pager.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
+        let room = usize::try_from(cap).unwrap_or(0).checked_sub(self.remote_shared_pages(id));
+        if room.is_none_or(|room| space.table().remote_pages(0..u64::MAX).nth(room).is_some()) {
+            self.say_once(format!("{obstacle}, so a large process's `fork` fails with EAGAIN"), "");
+            return refuse(id, &id.registers()?, libc::EAGAIN).map(|()| false);
+        }
+        self.share_with_unpaged_child(id)?;
+        self.fetch_everything(space)?;
+        self.say_once(obstacle.to_string(), "a new child keeps its memory local, past the cap: ");
+        self.unpaged.due.get_or_insert_with(Instant::now);
+        Ok(true)
+    }
+
+    /// Waits until no page of the space is remote. Eviction must be paused.
+    pub(in crate::trace) fn fetch_everything(&self, space: &Arc<Space>) -> Handled {
+        let remote: Vec<u64> = space.table().remote_pages(0..u64::MAX).take(FETCH_PAGES).collect();
+        for page in &remote {
+            if space.table().get(*page).state() == State::Absent {
+                self.pager.request(space, *page);
+            }
+        }
+        if remote.is_empty() { Ok(()) } else { Err(Unhandled::Wait) }
+    }
+
+    /// Whether the anchors may have no place for another address space. Each owner of one may be forking.
+    pub(in crate::trace) fn is_full(&self) -> bool {
+        // A space with shared memory has two more descriptors, so it counts as one and a half.
+        let spaces = self.images.len() + self.pager.objects.mapper_count().div_ceil(2);
+        let places = self.pager.places as usize;
+        2 * spaces >= places && spaces + self.images.values().filter(|image| image.owner.is_some()).count() >= places
+    }
+}

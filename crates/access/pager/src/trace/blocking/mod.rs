@@ -1,0 +1,7 @@
+//! Hiding ptrace stops from blocking system calls, which a stop would otherwise end early.
+
+pub mod descriptor;
+pub mod finish;
+pub mod remainder;
+pub mod signals;
+pub mod sleepers;

@@ -1,0 +1,407 @@
+//! What is left of a blocking call that was interrupted, as a further call that differs only in its registers.
+//!
+//! Where the rest cannot be asked for safely there is no remainder, and the call returns as it does after SIGSTOP.
+#![allow(non_upper_case_globals, reason = "libc names the calls so")]
+
+use std::time::Duration;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+use libc::*;
+
+use super::descriptor::{Descriptor, Socket, plain_bytes};
+use crate::proc;
+use crate::trace::Unhandled;
+use crate::trace::memory::calls::has;
+
+pub const INTERRUPTED: i64 = -4;
+const RESTART_AS_HANDLER_SAYS: i64 = -512;
+pub const RESTART_UNLESS_HANDLED: i64 = -514;
+/// The most bytes that the kernel moves in one call.
+const TRANSFER_MAX: u64 = 0x7FFF_F000;
+const VECTOR_MAX: u64 = 1024;
+
+// The sizes of `iovec`, `mmsghdr` and `io_event`, and offsets in `mmsghdr`.
+const SEGMENT_BYTES: u64 = 16;
+const MESSAGE_BYTES: u64 = 64;
+const EVENT_BYTES: u64 = 32;
+const MESSAGE_VECTOR: u64 = 16;
+const MESSAGE_SEGMENTS: u64 = 24;
+const MESSAGE_CONTROL: u64 = 32;
+const MESSAGE_CONTROL_BYTES: u64 = 40;
+const MESSAGE_LENGTH: u64 = 56;
+
+/// The flags of `preadv2` and `pwritev2` that mean nothing to a pipe, a socket or a terminal.
+const STORAGE_FLAGS: i32 = RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND | RWF_NOAPPEND;
+
+const RING_GETEVENTS: i32 = 1;
+const RING_EXT_ARG: i32 = 1 << 3;
+/// With either of these flags the timeout is absolute, or is in memory that belongs to the ring.
+const RING_OTHER_TIMEOUT: i32 = 1 << 5 | 1 << 6;
+const SYS_io_pgetevents: i64 = 333;
+
+pub struct Remainder {
+    pub call: Registers,
+    pub merge: Merge,
+    pub timeout: Option<Timeout>,
+}
+
+/// How a remainder's result becomes part of the tenant's.
+#[derive(Clone, Copy)]
+pub enum Merge {
+    Replace,
+    Discard,
+    Add,
+    /// It is added to the 32 bits at this address.
+    AddAt(u64),
+}
+
+#[derive(Clone, Copy)]
+pub struct Timeout {
+    pub length: Duration,
+    pub kind: Expiry,
+}
+
+#[derive(Clone, Copy)]
+pub enum Expiry {
+    /// The call waits for this long in all. If it has done nothing by then, it fails with this error, or returns zero.
+    Total(i32),
+    /// The same, but the time starts again whenever the call makes progress.
+    Idle(i32),
+    /// The kernel has left the time that remains at this address, as seconds and then units of so many nanoseconds.
+    Stored { address: u64, unit: u32 },
+}
+
+/// How far a vector has been searched, so that finishing a long one takes linear time.
+#[derive(Clone, Copy, Default)]
+pub struct Cursor {
+    message: u64,
+    index: u64,
+    bytes: u64,
+}
+
+/// Where a call's bytes are.
+#[derive(Clone, Copy)]
+enum Buffers {
+    /// An address and a length.
+    One(u64, u64),
+    /// The address and the number of some `iovec`s.
+    Vector(u64, u64),
+    /// The address of a `msghdr`.
+    Message(u64),
+}
+
+/// An interrupted call.
+pub struct InterruptedCall<'a> {
+    pub id: Tracee,
+    /// The call's arguments, and its result so far.
+    pub registers: Registers,
+    pub cursor: Cursor,
+    pub read: &'a mut dyn FnMut(u64) -> Result<Option<u64>, Unhandled>,
+}
+
+/// Why there is no remainder: none is needed or possible, or a page must be waited for.
+type Nothing = Option<Unhandled>;
+
+pub fn is_interruption(result: i64) -> bool {
+    [INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED].contains(&result)
+}
+
+fn require(holds: bool) -> Result<(), Nothing> {
+    holds.then_some(()).ok_or(None)
+}
+
+/// An argument of type `int` or `unsigned`, whose register may have anything in its upper half.
+fn low(register: u64) -> u64 {
+    register & u64::from(u32::MAX)
+}
+
+fn bits(flags: i32) -> u64 {
+    flags.cast_unsigned().into()
+}
+
+fn total(length: Option<Duration>, error: i32) -> Option<Timeout> {
+    length.map(|length| Timeout { length, kind: Expiry::Total(error) })
+}
+
+fn idle(length: Option<Duration>, error: i32) -> Option<Timeout> {
+    length.map(|length| Timeout { length, kind: Expiry::Idle(error) })
+}
+
+impl InterruptedCall<'_> {
+    pub fn remainder(&mut self) -> Result<Remainder, Nothing> {
+        let result = self.registers.rax.cast_signed();
+        match self.number() {
+            SYS_io_uring_enter if result >= 0 || is_interruption(result) => self.ring_wait(),
+            _ if result > 0 => self.rest(),
+            _ if is_interruption(result) => self.whole(),
+            _ => Err(None),
+        }
+    }
+
+    fn number(&self) -> i64 {
+        self.registers.orig_rax.cast_signed()
+    }
+
+    fn word(&mut self, address: u64) -> Result<u64, Nothing> {
+        (self.read)(address)?.ok_or(None)
+    }
+
+    /// Reads a `timespec` or a `timeval`. A null pointer means no limit.
+    fn time(&mut self, address: u64, unit: u32) -> Result<Option<Duration>, Nothing> {
+        if address == 0 {
+            return Ok(None);
+        }
+        let fraction = Duration::from_nanos(self.word(address.wrapping_add(8))?.saturating_mul(unit.into()));
+        Ok(Duration::from_secs(self.word(address)?).checked_add(fraction))
+    }
+
+    fn stored(&mut self, address: u64, unit: u32) -> Result<Option<Timeout>, Nothing> {
+        Ok(self.time(address, unit)?.map(|length| Timeout { length, kind: Expiry::Stored { address, unit } }))
+    }
+
+    fn socket(&self, fd: u64) -> Option<Socket> {
+        if let Descriptor::Socket(socket) = Descriptor::of(self.id, fd) { Some(socket) } else { None }
+    }
+
+    /// A call that has done nothing is made again as it was, and only its timeout needs care.
+    fn whole(&mut self) -> Result<Remainder, Nothing> {
+        let call = self.registers;
+        let has_failed = call.rax.cast_signed() == INTERRUPTED;
+        let timeout = match self.number() {
+            SYS_select => self.stored(call.r8, 1000)?,
+            SYS_pselect6 => self.stored(call.r8, 1)?,
+            SYS_ppoll => self.stored(call.rdx, 1)?,
+            SYS_epoll_wait | SYS_epoll_pwait => {
+                total(i32::try_from(low(call.r10)).is_ok().then(|| Duration::from_millis(low(call.r10))), 0)
+            }
+            SYS_epoll_pwait2 => total(self.time(call.r10, 1)?, 0),
+            SYS_io_getevents | SYS_io_pgetevents => total(self.time(call.r8, 1)?, 0),
+            SYS_rt_sigtimedwait => total(self.time(call.rdx, 1)?, EAGAIN),
+            SYS_semtimedop => total(self.time(call.r10, 1)?, EAGAIN),
+            SYS_semop => None,
+            SYS_read | SYS_readv | SYS_preadv2 => match Descriptor::of(self.id, call.rdi) {
+                Descriptor::Socket(socket) => total(socket.receive_timeout, EAGAIN),
+                Descriptor::Terminal { least: 0, timeout } => total(timeout, 0),
+                _ => return Err(None),
+            },
+            // Without a timeout, the kernel restarts a call on a socket by itself.
+            _ if call.rax.cast_signed() == RESTART_AS_HANDLER_SAYS => return Err(None),
+            SYS_recvfrom | SYS_recvmsg | SYS_accept | SYS_accept4 => {
+                total(self.socket(call.rdi).ok_or(None)?.receive_timeout, EAGAIN)
+            }
+            SYS_recvmmsg => idle(self.socket(call.rdi).ok_or(None)?.receive_timeout, EAGAIN),
+            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg | SYS_sendfile => {
+                self.send_timeout(self.socket(call.rdi).ok_or(None)?)
+            }
+            SYS_splice => match self.socket(call.rdx) {
+                Some(socket) => self.send_timeout(socket),
+                None => total(self.socket(call.rdi).ok_or(None)?.receive_timeout, EAGAIN),
+            },
+            SYS_connect => {
+                let socket = self.socket(call.rdi).ok_or(None)?;
+                total(socket.send_timeout, if socket.is_unix { EAGAIN } else { EINPROGRESS })
+            }
+            _ => return Err(None),
+        };
+        require(timeout.is_some() || has_failed)?;
+        Ok(Remainder { call, merge: Merge::Replace, timeout })
+    }
+
+    fn send_timeout(&self, socket: Socket) -> Option<Timeout> {
+        let is_one_send = !socket.is_unix && !matches!(self.number(), SYS_sendmmsg | SYS_sendfile | SYS_splice);
+        if is_one_send { total(socket.send_timeout, EAGAIN) } else { idle(socket.send_timeout, EAGAIN) }
+    }
+
+    /// An interrupted wait for completions returns the number of submissions, as a finished one does.
+    fn ring_wait(&mut self) -> Result<Remainder, Nothing> {
+        let call = self.registers;
+        let has_submitted_all = call.rax.cast_signed() < 0 || call.rax == low(call.rsi);
+        require(has(call.r10, RING_GETEVENTS) && low(call.rdx) > 0 && has_submitted_all)?;
+        let is_timed = has(call.r10, RING_EXT_ARG) && !has(call.r10, RING_OTHER_TIMEOUT) && call.r8 != 0;
+        let time = if is_timed { self.word(call.r8.wrapping_add(16))? } else { 0 };
+        let timeout = total(self.time(time, 1)?, ETIME);
+        Ok(if call.rax.cast_signed() > 0 {
+            Remainder { call: Registers { rsi: 0, ..call }, merge: Merge::Discard, timeout }
+        } else {
+            Remainder { call, merge: Merge::Replace, timeout }
+        })
+    }
+
+    /// A call that has done part of its work is made again for the rest.
+    fn rest(&mut self) -> Result<Remainder, Nothing> {
+        let (call, done) = (self.registers, self.registers.rax);
+        let left = |whole: u64| whole.min(TRANSFER_MAX).checked_sub(done).filter(|left| *left > 0).ok_or(None);
+        let adding = |call, timeout| Remainder { call, merge: Merge::Add, timeout };
+        let (buffer, vector) = (Buffers::One(call.rsi, call.rdx), Buffers::Vector(call.rsi, low(call.rdx)));
+        match self.number() {
+            SYS_getrandom => Ok(adding(Registers { rdi: call.rdi + done, rsi: left(call.rsi)?, ..call }, None)),
+            SYS_read | SYS_pread64 => self.receive(buffer, done, None),
+            SYS_readv | SYS_preadv => self.receive(vector, done, None),
+            SYS_preadv2 if low(call.r9) & !bits(STORAGE_FLAGS) == 0 => self.receive(vector, done, None),
+            SYS_recvfrom => self.receive(buffer, done, Some(call.r10)),
+            SYS_recvmsg => self.receive(Buffers::Message(call.rsi), done, Some(call.rdx)),
+            SYS_write => self.send(buffer, done, None),
+            SYS_writev => self.send(vector, done, None),
+            SYS_pwritev2 if low(call.r9) & !bits(STORAGE_FLAGS) == 0 => self.send(vector, done, None),
+            SYS_sendto => self.send(buffer, done, Some(call.r10)),
+            SYS_sendmsg => self.send(Buffers::Message(call.rsi), done, Some(call.rdx)),
+            SYS_sendmmsg | SYS_recvmmsg => self.messages(),
+            SYS_sendfile => Ok(adding(Registers { r10: left(call.r10)?, ..call }, self.sink(call.rdi)?)),
+            SYS_copy_file_range => Ok(adding(Registers { r8: left(call.r8)?, ..call }, None)),
+            // It returns once its pipe is empty, and the flag makes the rest do the same.
+            SYS_splice => {
+                let rest = Registers { r8: left(call.r8)?, r9: call.r9 | u64::from(SPLICE_F_NONBLOCK), ..call };
+                Ok(adding(rest, self.sink(call.rdx)?))
+            }
+            SYS_io_getevents | SYS_io_pgetevents => {
+                let (rsi, rdx, r10) = (left(call.rsi)?, left(call.rdx)?, call.r10 + done * EVENT_BYTES);
+                Ok(adding(Registers { rsi, rdx, r10, ..call }, total(self.time(call.r8, 1)?, 0)))
+            }
+            _ => Err(None),
+        }
+    }
+
+    /// The timeout of a splice to this descriptor. One to a pipe has no remainder, since it returns when that is full.
+    fn sink(&self, fd: u64) -> Result<Option<Timeout>, Nothing> {
+        match Descriptor::of(self.id, fd) {
+            Descriptor::Socket(socket) if socket.is_stream => Ok(self.send_timeout(socket)),
+            Descriptor::File | Descriptor::Terminal { .. } => Ok(None),
+            _ => Err(None),
+        }
+    }
+
+    fn messages(&mut self) -> Result<Remainder, Nothing> {
+        let (call, done) = (self.registers, self.registers.rax);
+        let (sends, last) = (self.number() == SYS_sendmmsg, call.rsi + (done - 1) * MESSAGE_BYTES);
+        let socket = self.socket(call.rdi).ok_or(None)?;
+        let wants_one = !sends && has(call.r10, MSG_WAITFORONE);
+        require(!has(call.r10, MSG_DONTWAIT))?;
+        // On a stream, the last message counts even if only some of its bytes were moved.
+        if socket.is_stream && (sends || !(has(call.r10, MSG_PEEK) || (wants_one && done > 1))) {
+            let (bytes, message) = (low(self.word(last + MESSAGE_LENGTH)?), Buffers::Message(last));
+            let flags = Some(call.r10 & !bits(MSG_WAITFORONE));
+            let is_short = (sends || has(call.r10, MSG_WAITALL)) && self.locate(message, bytes)?.is_some();
+            match if sends { self.send(message, bytes, flags) } else { self.receive(message, bytes, flags) } {
+                Ok(rest @ Remainder { merge: Merge::Add, .. }) => {
+                    return Ok(Remainder { merge: Merge::AddAt(last + MESSAGE_LENGTH), ..rest });
+                }
+                Err(None) if !is_short => {}
+                other => return other,
+            }
+        }
+        let count = if sends { low(call.rdx).min(VECTOR_MAX) } else { low(call.rdx) };
+        // The kernel has left the time that remains to `recvmmsg` in its argument.
+        require(done < count && !wants_one && (sends || self.time(call.r8, 1)? != Some(Duration::ZERO)))?;
+        // A stream's messages are received one by one, or the kernel would go on past one that was cut short.
+        let rdx = if socket.is_stream && !sends { 1 } else { count - done };
+        let call = Registers { rsi: last + MESSAGE_BYTES, rdx, ..call };
+        let timeout = idle(if sends { socket.send_timeout } else { socket.receive_timeout }, EAGAIN);
+        Ok(Remainder { call, merge: Merge::Add, timeout })
+    }
+
+    /// `flags` is `None` for `write` and its kin.
+    fn send(&mut self, buffers: Buffers, done: u64, flags: Option<u64>) -> Result<Remainder, Nothing> {
+        // Each zero-copy send has a number, and the tenant would not expect another.
+        require(!has(flags.unwrap_or(0), MSG_DONTWAIT | MSG_OOB | MSG_ZEROCOPY))?;
+        let (rsi, rdx) = self.locate(buffers, done)?.ok_or(None)?;
+        let timeout = match Descriptor::of(self.id, self.registers.rdi) {
+            Descriptor::Socket(socket) if socket.is_stream => {
+                // Descriptors went with the first byte, but other families' control data may apply to every byte.
+                if let (Buffers::Message(header), false) = (buffers, socket.is_unix) {
+                    require(self.word(header + MESSAGE_CONTROL_BYTES)? == 0)?;
+                }
+                self.send_timeout(socket)
+            }
+            Descriptor::Pipe | Descriptor::Terminal { .. } | Descriptor::Generator => None,
+            _ => return Err(None),
+        };
+        let call = Registers { rsi, rdx, ..self.registers };
+        let call = match (flags, buffers, self.cursor) {
+            (Some(flags), ..) => {
+                self.with_flags(call, SYS_sendto, flags & !bits(MSG_FASTOPEN) | bits(MSG_NOSIGNAL), buffers)?
+            }
+            (_, Buffers::Vector(vector, count), Cursor { index, bytes, .. }) if bytes == done => {
+                let (rsi, rdx) = (vector + index * SEGMENT_BYTES, count - index);
+                Registers { orig_rax: SYS_writev.cast_unsigned(), rsi, rdx, ..call }
+            }
+            _ => Registers { orig_rax: SYS_write.cast_unsigned(), ..call },
+        };
+        Ok(Remainder { call, merge: Merge::Add, timeout })
+    }
+
+    /// `flags` is `None` for `read` and its kin.
+    fn receive(&mut self, buffers: Buffers, done: u64, flags: Option<u64>) -> Result<Remainder, Nothing> {
+        let (fd, given) = (self.registers.rdi, flags.unwrap_or(0) & !bits(MSG_CMSG_CLOEXEC));
+        require(!has(given, MSG_DONTWAIT | MSG_OOB | MSG_ERRQUEUE))?;
+        let (least, timeout, is_unix) = match Descriptor::of(self.id, fd) {
+            Descriptor::Socket(socket) if socket.is_stream => {
+                let least = if has(given, MSG_WAITALL) { u64::MAX } else { socket.low_water };
+                (least, total(socket.receive_timeout, EAGAIN), socket.is_unix)
+            }
+            Descriptor::Terminal { least, timeout } => (least, idle(timeout, 0), false),
+            Descriptor::Generator => (u64::MAX, None, false),
+            _ => return Err(None),
+        };
+        require(done < least)?;
+        let (rsi, bytes) = self.locate(buffers, done)?.ok_or(None)?;
+        let call = Registers { rsi, rdx: bytes.min(least - done), ..self.registers };
+        // The kernel has replaced the size of a control buffer with what it used, so no later call can use that buffer.
+        let control = match buffers {
+            Buffers::Message(header) if self.word(header + MESSAGE_CONTROL)? != 0 => {
+                Some(self.word(header + MESSAGE_CONTROL_BYTES)?)
+            }
+            _ => None,
+        };
+        let (call, merge) = match (flags, control) {
+            (None, _) => (Registers { orig_rax: SYS_read.cast_unsigned(), ..call }, Merge::Add),
+            _ if has(given, MSG_PEEK) => require(control.is_none()).map(|()| (self.registers, Merge::Replace))?,
+            // Descriptors would be lost. So the call waits for bytes, and takes them only if they come alone.
+            (_, Some(used)) if is_unix => {
+                match require(used == 0).and(plain_bytes(self.id, fd, call.rdx).ok_or(None))? {
+                    0 => (
+                        self.with_flags(Registers { rdx: 1, ..call }, SYS_recvfrom, bits(MSG_PEEK), buffers)?,
+                        Merge::Discard,
+                    ),
+                    rdx => (self.with_flags(Registers { rdx, ..call }, SYS_recvfrom, given, buffers)?, Merge::Add),
+                }
+            }
+            _ => (self.with_flags(call, SYS_recvfrom, given, buffers)?, Merge::Add),
+        };
+        Ok(Remainder { call, merge, timeout })
+    }
+
+    /// A `sendto` or `recvfrom` with no address.
+    fn with_flags(&self, call: Registers, number: i64, flags: u64, buffers: Buffers) -> Result<Registers, Nothing> {
+        // A filter of the tenant's own might kill it for a call that it never makes itself.
+        let filters = |id| proc::status_field(id, "Seccomp_filters").and_then(|count| count.parse::<u32>().ok());
+        let has_only_ours = || filters(self.id) == filters(Tracee(std::process::id().cast_signed())).map(|own| own + 1);
+        require(matches!(buffers, Buffers::One(..)) || has_only_ours())?;
+        Ok(Registers { orig_rax: number.cast_unsigned(), r10: flags, r8: 0, r9: 0, ..call })
+    }
+
+    /// The address and length of what is left of the buffer in which byte `done` lies.
+    fn locate(&mut self, buffers: Buffers, done: u64) -> Result<Option<(u64, u64)>, Nothing> {
+        let rest = |base: u64, bytes: u64, offset: u64| {
+            let left = bytes.saturating_sub(offset).min(TRANSFER_MAX.saturating_sub(done));
+            (left > 0).then(|| (base.wrapping_add(offset), left))
+        };
+        let (message, vector, count) = match buffers {
+            Buffers::One(base, bytes) => return Ok(rest(base, bytes, done)),
+            Buffers::Vector(vector, count) => (0, vector, count),
+            Buffers::Message(at) => (at, self.word(at + MESSAGE_VECTOR)?, self.word(at + MESSAGE_SEGMENTS)?),
+        };
+        if self.cursor.message != message || self.cursor.bytes > done {
+            self.cursor = Cursor { message, index: 0, bytes: 0 };
+        }
+        while self.cursor.index < count.min(VECTOR_MAX) {
+            let segment = vector.wrapping_add(self.cursor.index * SEGMENT_BYTES);
+            let (bytes, offset) = (self.word(segment.wrapping_add(8))?, done - self.cursor.bytes);
+            if offset < bytes {
+                return Ok(rest(self.word(segment)?, bytes, offset));
+            }
+            self.cursor.index += 1;
+            self.cursor.bytes += bytes;
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,145 @@
+//! Signals and freezes. Tracing lets both interrupt a call that they otherwise would not, and the tenant must not see that.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+
+use super::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
+use crate::abi::PAGE;
+use crate::proc;
+use crate::trace::{Handled, Phase, Tracer, Unhandled};
+
+/// The length of the `syscall` instruction.
+const CALL_BYTES: u64 = 2;
+/// How many pages are asked for at a time before a core dump.
+const GATHER_PAGES: usize = 256;
+/// The longest that a thread stays stopped so that another can take an ignored signal.
+const SIGNAL_WAIT: Duration = Duration::from_millis(2);
+
+/// A thread's signals, as sets with a bit for each.
+pub(in crate::trace) struct SignalSets {
+    /// Those of which an untraced process would never hear.
+    ignored: u64,
+    /// Those that are pending and not blocked, for the thread and for its process.
+    own: u64,
+    shared: u64,
+    is_alone: bool,
+}
+
+impl SignalSets {
+    pub fn of(id: Tracee) -> Self {
+        let status = proc::read(id, "status").unwrap_or_default();
+        let field = |name| proc::word_after(&status, name);
+        let set = |name| field(name).and_then(|bits| u64::from_str_radix(bits, 16).ok()).unwrap_or(0);
+        let harmless = [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH].map(|signal| 1 << (signal - 1));
+        Self {
+            ignored: set("SigIgn:") | harmless.iter().sum::<u64>() & !set("SigCgt:"),
+            own: set("SigPnd:") & !set("SigBlk:"),
+            shared: set("ShdPnd:") & !set("SigBlk:"),
+            is_alone: field("Threads:") == Some("1"),
+        }
+    }
+
+    pub fn is_any_pending(&self) -> bool {
+        self.own | self.shared != 0
+    }
+}
+
+/// The registers with which a thread that is stopped in a call makes it again.
+pub(in crate::trace) fn again(registers: Registers) -> Registers {
+    Registers { rip: registers.rip - CALL_BYTES, rax: registers.orig_rax, orig_rax: u64::MAX, ..registers }
+}
+
+pub(in crate::trace) fn dumps_core(signal: i32) -> bool {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+    [SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS].contains(&signal)
+}
+
+impl Tracer {
+    /// Lets a thread go on from a signal, or from a freeze if `signal` is zero.
+    pub(in crate::trace) fn resume_interrupted(&mut self, id: Tracee, signal: i32) -> Handled {
+        if dumps_core(signal) && proc::leaves_to_default(id, signal) {
+            match proc::leads_namespace(id) {
+                // The kernel shields it from signals, and while it is traced even from a fault, which would recur for ever.
+                true if id.has_faulted() => return Ok(id.signal_process(libc::SIGKILL)?),
+                false if proc::core_limit(id) > 0 => return self.dump_core(id, signal),
+                _ => {}
+            }
+        }
+        if let Phase::Dumping { .. } = self.thread(id).phase {
+            self.release(id);
+        }
+        let mut registers = id.registers()?;
+        let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
+        if (signal == 0 || self.is_unseen(id, signal)?) && self.begin_rest(id, registers)? {
+            return self.resume(id, Resume::UntilCallExit);
+        }
+        if call >= 0 && result == INTERRUPTED && call != libc::SYS_close {
+            registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
+            id.set_registers(&registers)?;
+        }
+        self.resume(id, Resume::Run(signal))
+    }
+
+    /// Whether an untraced thread would never have heard of this signal.
+    ///
+    /// An ignored signal that comes during this thread's stop interrupts another thread. If this one went on and took
+    /// that signal first, the other would return from its call without a stop. So this one waits a little.
+    pub(in crate::trace) fn is_unseen(&mut self, id: Tracee, signal: i32) -> Result<bool, Unhandled> {
+        let signals = SignalSets::of(id);
+        let is_contested = !self.frozen && !signals.is_alone && signals.shared & signals.ignored != 0;
+        let since = &mut self.thread(id).yields_since;
+        if is_contested && since.get_or_insert_with(Instant::now).elapsed() < SIGNAL_WAIT {
+            return Err(Unhandled::Wait);
+        }
+        *since = None;
+        Ok(signals.ignored >> (signal - 1) & 1 == 1)
+    }
+
+    /// The kernel does not wait for a page while it dumps core. So the other threads are stopped and all pages are
+    /// brought in first, past the cap, unless they exceed the limit on cores or half of the machine's free memory.
+    fn dump_core(&mut self, id: Tracee, signal: i32) -> Handled {
+        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(signal)) };
+        if image.owner.is_some_and(|owner| owner != id) {
+            return Err(Unhandled::Wait);
+        }
+        let space = Arc::clone(&image.space);
+        if !matches!(self.thread(id).phase, Phase::Dumping { .. }) {
+            let private = space.table().remote_pages(0..u64::MAX).count();
+            let bytes = (private + self.remote_shared_pages(id)) as u64 * PAGE;
+            if bytes > proc::core_limit(id).min(proc::available_bytes() / 2) {
+                return self.resume(id, Resume::Run(signal));
+            }
+            let sharers =
+                self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(space.place));
+            sharers.for_each(|(other, _)| drop(other.interrupt()));
+            self.thread(id).phase = Phase::Dumping { asked: Vec::new() };
+        }
+        self.pause_eviction(id, &space)?;
+        self.hold_all_shared(id)?;
+        let Phase::Dumping { asked } = &mut self.thread(id).phase else { return Ok(()) };
+        let table = space.table();
+        let next = table.remote_pages(asked.first().copied().unwrap_or(0)..u64::MAX).next();
+        if next.is_some_and(|page| asked.contains(&page)) {
+            return Err(Unhandled::Wait);
+        }
+        *asked = next.into_iter().flat_map(|page| table.remote_pages(page..u64::MAX)).take(GATHER_PAGES).collect();
+        let wanted = asked.clone();
+        drop(table);
+        if wanted.is_empty() {
+            return self.resume(id, Resume::Run(signal));
+        }
+        wanted.into_iter().for_each(|page| self.pager.request(&space, page));
+        self.progressed = true;
+        Err(Unhandled::Wait)
+    }
+
+    /// Whether another thread of this one's address space is about to dump core.
+    pub(in crate::trace) fn waits_for_dump(&self, id: Tracee) -> bool {
+        let owner = self.threads[&id].image.and_then(|place| self.images.get(&place)?.owner);
+        owner.is_some_and(|owner| {
+            owner != id && self.threads.get(&owner).is_some_and(|thread| matches!(thread.phase, Phase::Dumping { .. }))
+        })
+    }
+}

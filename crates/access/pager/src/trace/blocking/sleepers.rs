@@ -1,0 +1,111 @@
+//! Since when each thread has been asleep, which the kernel does not tell of a call that it has interrupted.
+//!
+//! Stopping every timed call to note its start would slow event loops. So the threads are sampled, and a thread that
+//! has not given up its core between a sample and its stop was already in the same sleep at that sample.
+
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::Tracee;
+
+use crate::proc::{self, word_after};
+use crate::trace::Tracer;
+
+/// The least time between rounds, and so about the most by which an interrupted timeout is late.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// The time between rounds grows to this while nothing runs, by one part in [`IDLE_SHARE`] of that time.
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE_SHARE: u32 = 100;
+/// A task with many threads has this long between rounds for each, which is about 50 times what a sample takes.
+const INTERVAL_PER_THREAD: Duration = Duration::from_millis(1);
+/// The most threads that are sampled at a time, since the tracer must stay ready to freeze.
+const BATCH: usize = 32;
+
+/// A sleep in which a thread was seen.
+#[derive(Clone, Copy)]
+pub struct Sleep {
+    seen: Instant,
+    switches: u64,
+    transfers: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Sampler {
+    /// The threads that this round has yet to sample.
+    left: Vec<Tracee>,
+    /// The processor time of all the processes when the round began.
+    spent: Duration,
+    idle_since: Option<Instant>,
+    due: Option<Instant>,
+}
+
+impl Tracer {
+    /// Samples some threads if that is due, and returns when it next is.
+    pub(in crate::trace) fn sample_sleepers(&mut self) -> Instant {
+        let began = Instant::now();
+        if let Some(due) = self.sampler.due.filter(|due| *due > began) {
+            return due;
+        }
+        if self.sampler.left.is_empty() {
+            let processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
+            let spent = processes.filter_map(|(id, _)| id.process_time().ok()).sum();
+            // A task in which nothing has run costs no more than this.
+            if std::mem::replace(&mut self.sampler.spent, spent) != spent {
+                self.sampler.left = self.program_threads().map(|(id, _)| *id).collect();
+                self.sampler.idle_since = None;
+            } else {
+                let idle = self.sampler.idle_since.get_or_insert(began).elapsed();
+                return *self.sampler.due.insert(began + (idle / IDLE_SHARE).clamp(INTERVAL, IDLE_INTERVAL));
+            }
+        }
+        for id in self.sampler.left.split_off(self.sampler.left.len().saturating_sub(BATCH)) {
+            let is_execing = self.is_execing(id);
+            let Some(thread) = self.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
+            // A thread that is awake keeps its record, since it may be on its way to the stop that needs it.
+            if let Some((switches, true)) = switches(id)
+                && thread.sleep.is_none_or(|sleep| sleep.switches != switches)
+            {
+                thread.sleep = Some(Sleep { switches, transfers: transfers(id), seen: Instant::now() });
+            }
+        }
+        if !self.sampler.left.is_empty() {
+            return began;
+        }
+        let threads = u32::try_from(self.threads.len()).unwrap_or(u32::MAX);
+        *self.sampler.due.insert(Instant::now() + INTERVAL.max(INTERVAL_PER_THREAD * threads))
+    }
+
+    /// Takes note that this stopped thread's call had begun by `seen`, although the thread has run the stub since.
+    pub(in crate::trace) fn backdate_sleep(&mut self, id: Tracee, seen: Instant) {
+        let before_this_stop = |(switches, _): (u64, bool)| switches.saturating_sub(1);
+        self.thread(id).sleep =
+            switches(id).map(before_this_stop).map(|switches| Sleep { seen, switches, transfers: transfers(id) });
+    }
+
+    /// A time by which the call that this stopped thread was in had begun.
+    pub(in crate::trace) fn asleep_since(&self, id: Tracee, call: i64) -> Instant {
+        use libc::{SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
+        let own_transfers = match call {
+            libc::SYS_sendfile => 2,
+            _ => [SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2].contains(&call).into(),
+        };
+        // The stop is one switch. A thread that woke, and was interrupted in its next call before it could sleep, has
+        // the same count. But it has usually read or written something in between.
+        let is_same = |sleep: &Sleep| {
+            switches(id).is_some_and(|(switches, _)| switches == sleep.switches + 1)
+                && transfers(id) <= sleep.transfers.map(|transfers| transfers + own_transfers)
+        };
+        self.threads[&id].sleep.filter(is_same).map_or_else(Instant::now, |sleep| sleep.seen)
+    }
+}
+
+/// How often a thread has given up its core, and whether it is in an interruptible sleep.
+fn switches(id: Tracee) -> Option<(u64, bool)> {
+    let status = proc::read(id, "status").ok()?;
+    Some((word_after(&status, "voluntary_ctxt_switches:")?.parse().ok()?, word_after(&status, "State:")? == "S"))
+}
+
+/// How many reads and writes a thread has finished.
+fn transfers(id: Tracee) -> Option<u64> {
+    let counts = proc::read(id, "io").ok()?;
+    ["syscr:", "syscw:"].iter().map(|name| word_after(&counts, name)?.parse::<u64>().ok()).sum()
+}

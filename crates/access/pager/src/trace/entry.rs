@@ -1,0 +1,95 @@
+//! The first look at each traced call. Those that do not concern paged memory are dealt with from here.
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+
+use super::blocking::signals::again;
+use super::file_io::asynchronous::is_uncheckable;
+use super::memory::calls::has;
+use super::seccomp::filter::{ARCHITECTURE_X86_64, TAG, X32_CALLS};
+use super::{Handled, Phase, Tracer};
+
+/// The `int` that a call finds in a register.
+pub(super) fn int(register: u64) -> i32 {
+    u32::try_from(register & u64::from(u32::MAX)).map_or(0, u32::cast_signed)
+}
+
+impl Tracer {
+    pub(super) fn route_call(&mut self, id: Tracee) -> Handled {
+        let (architecture, number, tag) = id.call()?;
+        // The tenant's own filter has asked for a tracer, and natively there would be none.
+        if tag != TAG {
+            return self.answer(id, id.registers()?, -libc::ENOSYS);
+        }
+        let is_native = architecture == ARCHITECTURE_X86_64 && number < X32_CALLS.into();
+        let small = self.thread(id).small.clone();
+        let is_paged = self.thread(id).image.is_some() || small.is_some();
+        if is_native && matches!(number, libc::SYS_execve | libc::SYS_execveat) {
+            self.note_exec(id);
+        }
+        match number {
+            _ if !self.mapped_devices.is_empty() && is_uncheckable(architecture, number) => {
+                self.answer(id, id.registers()?, -libc::ENOSYS)
+            }
+            // These calls have other numbers, by which the tracer cannot follow memory.
+            _ if !is_native && is_paged => self.answer(id, id.registers()?, -libc::ENOSYS),
+            _ if !is_native => self.enter_foreign_call(id, architecture),
+            libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
+            libc::SYS_io_submit => self.enter_submit(id),
+            libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => self.enter_splice(id),
+            libc::SYS_socket | libc::SYS_socketpair => {
+                self.check_new_socket()?;
+                self.resume(id, Resume::Run(0))
+            }
+            libc::SYS_io_setup => {
+                self.direct_scans.has_aio = true;
+                self.resume(id, Resume::Run(0))
+            }
+            libc::SYS_kill => self.enter_kill(id),
+            _ if let Some(handled) = self.enter_shared_call(id, number) => handled,
+            libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {
+                self.enter_shared_mmap(id, id.registers()?)
+            }
+            _ if let Some(small) = small => self.enter_small_call(id, small),
+            libc::SYS_unshare => self.start_evictor_first(id),
+            libc::SYS_prctl if int(id.registers()?.rdi) == libc::PR_SET_CHILD_SUBREAPER => self.start_evictor_first(id),
+            libc::SYS_seccomp | libc::SYS_prctl if super::seccomp::confinement::installs_filter(&id.registers()?) => {
+                self.enter_seccomp(id)
+            }
+            _ if !is_paged => self.enter_unpaged_call(id),
+            libc::SYS_futex => self.enter_futex(id).unwrap_or_else(|| self.enter_call(id)),
+            _ => self.enter_call(id),
+        }
+    }
+
+    /// After this call an evictor would be the process's own child, or the first process of a new pid namespace.
+    fn start_evictor_first(&mut self, id: Tracee) -> Handled {
+        if self.may_start_evictor(id)? {
+            return self.start_evictor(id, again(id.registers()?), false);
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Skips the call at whose entry the thread is stopped, and gives it this result.
+    pub(super) fn answer(&mut self, id: Tracee, call: Registers, result: i32) -> Handled {
+        id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(result).cast_unsigned(), ..call })?;
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Has the thread make `call` in place of its own, and then go on with the registers `after`.
+    pub(super) fn substitute(&mut self, id: Tracee, call: Registers, after: Registers) -> Handled {
+        id.set_registers(&call)?;
+        self.thread(id).phase = Phase::Substituting(Box::new(after));
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    pub(super) fn follow_substitute(&mut self, id: Tracee, stop: Stop) -> Handled {
+        if stop != Stop::CallExit {
+            return self.resume(id, Resume::UntilCallExit);
+        }
+        if let Phase::Substituting(after) = std::mem::replace(&mut self.thread(id).phase, Phase::Running) {
+            id.set_registers(&after)?;
+        }
+        self.forget_reaped_helpers();
+        self.resume(id, Resume::Run(0))
+    }
+}

@@ -1,0 +1,168 @@
+//! AIO, io_uring and splicing in a task that has mapped files.
+//!
+//! FUSE cuts a call after 256 pages of its buffers, and the file's server keeps pages whole by looking at the caller's
+//! system call. A thread that makes an asynchronous call is not waiting in it. So an AIO request on a mapped file is
+//! refused if FUSE could end a piece of it within a page. A ring's requests cannot be seen, so the task has no rings.
+//! The kernel cuts a splice wherever its pipe fills, so none may touch a mapped file.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use fatewire_sys::mount::device_number;
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use foldhash::HashMap;
+
+use crate::abi::PAGE;
+use crate::trace::memory::calls::{Call, may_inspect, span};
+use crate::trace::seccomp::filter::{ARCHITECTURE_X86_64, X32_CALLS};
+use crate::trace::{Handled, Phase, Tracer, Unhandled};
+
+/// The pages of the caller's memory in a full FUSE request.
+const REQUEST_PAGES: u64 = 256;
+/// The kernel takes no more buffers than this in one request.
+const BUFFERS_MAX: u64 = 1024;
+/// A batch is ended after the request that takes the tracer past this many reads, so that other stops do not wait long.
+const WORDS_MAX: usize = 16_384;
+
+/// Whether the call sets up or submits asynchronous requests that the tracer cannot check.
+pub(in crate::trace) fn is_uncheckable(architecture: u32, number: i64) -> bool {
+    const I386_SETUP_AND_SUBMIT: [i64; 2] = [245, 248];
+    const X32_SETUP_AND_SUBMIT: [i64; 2] = [543, 544];
+    let number = number & !i64::from(X32_CALLS);
+    let foreign = if architecture == ARCHITECTURE_X86_64 { X32_SETUP_AND_SUBMIT } else { I386_SETUP_AND_SUBMIT };
+    // The calls of io_uring have the same numbers on every architecture.
+    matches!(number, libc::SYS_io_uring_setup | libc::SYS_io_uring_enter) || foreign.contains(&number)
+}
+
+/// Why a request is not submitted yet.
+enum Rejection {
+    Refused(i32),
+    Unhandled(Unhandled),
+}
+
+impl Tracer {
+    /// Deals with the entry to `io_submit`. As in the kernel, a bad request ends the batch, and gives an error only if
+    /// it is the first.
+    pub(in crate::trace) fn enter_submit(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let (count, mut is_mapped) = (call.rsi.cast_signed().max(0).cast_unsigned(), HashMap::default());
+        let (mut taken, mut reads) = (0, 0);
+        while taken < count && reads < WORDS_MAX {
+            match self.check_request(id, call.rdx.wrapping_add(8 * taken), &mut is_mapped) {
+                Ok(words) => (taken, reads) = (taken + 1, reads + words),
+                Err(Rejection::Unhandled(unhandled)) => return Err(unhandled),
+                Err(Rejection::Refused(_)) if taken > 0 => break,
+                Err(Rejection::Refused(error)) => {
+                    self.release(id);
+                    return self.answer(id, call, -error);
+                }
+            }
+        }
+        self.release(id);
+        if taken == count {
+            return self.resume(id, Resume::Run(0));
+        }
+        id.set_registers(&Registers { rsi: taken, ..call })?;
+        self.thread(id).phase = Phase::Calling(Call::Submit { count });
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    /// Deals with the entry to `sendfile`, `splice` or `copy_file_range`. Programs take `EINVAL` from these to mean
+    /// that they should read and write instead.
+    pub(in crate::trace) fn enter_splice(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let second = if call.orig_rax.cast_signed() == libc::SYS_sendfile { call.rsi } else { call.rdx };
+        let is_safe = |fd: u64| {
+            matches!(
+                self.is_mapped_file(id, fd & u64::from(u32::MAX)),
+                Ok(false) | Err(Rejection::Refused(libc::EBADF))
+            )
+        };
+        if is_safe(call.rdi) && is_safe(second) {
+            self.resume(id, Resume::Run(0))
+        } else {
+            self.answer(id, call, -libc::EINVAL)
+        }
+    }
+
+    /// Gives the program back the count of a batch that was shortened.
+    pub(in crate::trace) fn exit_submit(&mut self, id: Tracee, count: u64) -> Handled {
+        id.set_registers(&Registers { rsi: count, ..id.registers()? })?;
+        self.release(id);
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Checks the `iocb` whose address is stored at `slot`, and returns how many words that took.
+    fn check_request(&mut self, id: Tracee, slot: u64, is_mapped: &mut HashMap<u64, bool>) -> Result<usize, Rejection> {
+        const READ: u64 = 0;
+        const WRITE: u64 = 1;
+        const READ_VECTOR: u64 = 7;
+        const WRITE_VECTOR: u64 = 8;
+        let request = self.peek(id, slot, 0)?;
+        let word = self.peek(id, request, 2)?;
+        let (operation, fd) = (word & 0xFFFF, word >> 32);
+        if !matches!(operation, READ | WRITE | READ_VECTOR | WRITE_VECTOR) {
+            return Ok(2);
+        }
+        let mapped = is_mapped.get(&fd).map_or_else(|| self.is_mapped_file(id, fd), |known| Ok(*known))?;
+        is_mapped.insert(fd, mapped);
+        if !mapped {
+            return Ok(2);
+        }
+        let (address, count) = (self.peek(id, request, 3)?, self.peek(id, request, 4)?);
+        let mut buffers = Vec::new();
+        if matches!(operation, READ | WRITE) {
+            buffers.push((address, count));
+        } else {
+            for index in 0..count.min(BUFFERS_MAX) {
+                buffers.push((self.peek(id, address, 2 * index)?, self.peek(id, address, 2 * index + 1)?));
+            }
+        }
+        if ends_pieces_with_pages(self.peek(id, request, 5)?, &buffers) {
+            Ok(4 + 2 * buffers.len())
+        } else {
+            Err(Rejection::Refused(libc::EINVAL))
+        }
+    }
+
+    fn is_mapped_file(&self, id: Tracee, fd: u64) -> Result<bool, Rejection> {
+        match device_number(format!("/proc/{}/fd/{fd}", id.0)) {
+            Ok(device) => Ok(self.mapped_devices.contains(&device)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(Rejection::Refused(libc::EBADF)),
+            // A mapped file always answers a tracer that may inspect the thread.
+            Err(_) if may_inspect(id) => Ok(false),
+            Err(_) => Err(Rejection::Refused(libc::EPERM)),
+        }
+    }
+
+    /// Reads a word of an array. The words are remembered, so the check makes progress even if their pages leave again.
+    fn peek(&mut self, id: Tracee, array: u64, index: u64) -> Result<u64, Rejection> {
+        let address = array.wrapping_add(8 * index);
+        if let Some(word) = self.thread(id).peeked.get(&address) {
+            return Ok(*word);
+        }
+        let mut word = id.read_word(address);
+        if let (Err(_), Some(image)) = (&word, self.image(id)) {
+            let space = Arc::clone(&image.space);
+            self.bring_in(id, space, span(address, 8)).map_err(Rejection::Unhandled)?;
+            word = id.read_word(address);
+        }
+        let word = word.map_err(|_| Rejection::Refused(if may_inspect(id) { libc::EFAULT } else { libc::EPERM }))?;
+        self.thread(id).peeked.insert(address, word);
+        Ok(word)
+    }
+}
+
+/// Whether every FUSE request for these buffers, each an address and a length, ends where a page of the file ends.
+fn ends_pieces_with_pages(offset: u64, buffers: &[(u64, u64)]) -> bool {
+    let (mut position, mut pages, mut is_in_step) = (offset, 0_u64, true);
+    for &(address, length) in buffers.iter().filter(|(_, length)| *length > 0) {
+        let touched = (address % PAGE).saturating_add(length).div_ceil(PAGE);
+        // A cut can fall after the buffer, and wherever a page of memory ends within it.
+        is_in_step &= touched == 1 || address % PAGE == position % PAGE;
+        position = position.wrapping_add(length);
+        is_in_step &= position.is_multiple_of(PAGE);
+        pages = pages.saturating_add(touched);
+    }
+    is_in_step || (pages <= REQUEST_PAGES && position.is_multiple_of(PAGE))
+}

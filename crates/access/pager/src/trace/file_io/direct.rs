@@ -1,0 +1,287 @@
+//! Direct I/O on file systems that do not pin their buffers, such as NFS and CephFS.
+//!
+//! They hold a buffer's pages by plain references, which `UFFDIO_MOVE` cannot see, so a read could land in a page that
+//! has been evicted. Nothing is evicted while such a read is possible: while any process of the task has such a
+//! descriptor, or could get one unseen, and for as long as a read of a closed one may last.
+
+use std::fs;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::kernel;
+use fatewire_sys::ptrace::Tracee;
+use foldhash::HashSet;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
+
+use super::arrivals::may_pass_descriptors;
+use crate::evict::inhibit;
+use crate::proc;
+use crate::trace::memory::calls::{has, may_inspect};
+use crate::trace::{Handled, Tracer, Unhandled};
+
+/// The file systems that are known to pin the buffers of direct I/O, and to mark them dirty after a read. Any other is assumed not to.
+const PINNING: &[&str] = &[
+    "bcachefs", "btrfs", "devtmpfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "vfat",
+    "xfs",
+];
+/// These pin from Linux 6.9.
+const FUSE: &[&str] = &["fuse", "fuseblk", "virtiofs"];
+/// The least time between two looks at all of the task's descriptors.
+const SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// Eviction goes on after this many scans in a row have found nothing. One scan can miss a descriptor that is being
+/// passed from one process to another.
+const CLEAN_SCANS: u8 = 2;
+
+/// A file's device and inode numbers.
+type FileId = (u64, u64);
+
+/// Why a page could be written without a pin.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Risk {
+    /// A descriptor could arrive unseen.
+    Arrival,
+    /// A direct read could begin, or may be under way.
+    Read,
+}
+
+/// The scans that notice when the risk is over, or has come by a way that is not watched.
+#[derive(Default)]
+pub(in crate::trace) struct Scans {
+    /// The scan under way, which says what it found and how long it took.
+    running: Option<JoinHandle<(Option<Risk>, Duration)>>,
+    due: Option<Instant>,
+    clean_in_a_row: u8,
+    /// How often the bar had been set when those scans began.
+    times_set: u64,
+    /// The files that may be open outside the task through the same descriptor, which can get `O_DIRECT` from there.
+    shared: HashSet<FileId>,
+    may_have_read: bool,
+    /// Whether the task has made an AIO context or a ring. No scan can show that their reads have ended.
+    pub has_aio: bool,
+    /// A ring can also open and receive descriptors.
+    pub has_ring: bool,
+    /// Whether a process that no scan can see into may have such a descriptor.
+    has_hidden: bool,
+}
+
+impl Tracer {
+    /// Stops eviction if the descriptor, which has or is about to get `O_DIRECT`, is on such a file system.
+    pub(in crate::trace) fn check_direct_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
+        if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.inhibit_and_await_evictions(Risk::Read) }
+    }
+
+    /// The same for a descriptor that has just been opened, perhaps without that flag.
+    pub(in crate::trace) fn check_opened_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
+        if is_direct(id, &fd.to_string()) { self.check_direct_descriptor(id, fd) } else { self.check_hidden(id) }
+    }
+
+    /// The same for every descriptor of a thread that may have just got some from outside the task.
+    pub(in crate::trace) fn check_foreign_descriptors(&mut self, id: Tracee) -> Handled {
+        let devices = inhibit::unpinned_devices();
+        let shared = descriptors(id).filter(|_| !devices.is_empty()).filter_map(|fd| readable_file(id, &fd));
+        self.direct_scans.shared.extend(shared.filter(|(device, _)| devices.contains(device)));
+        self.check_all_descriptors(id)
+    }
+
+    /// The same for descriptors that may have been opened unseen.
+    pub(in crate::trace) fn check_all_descriptors(&mut self, id: Tracee) -> Handled {
+        match self.search().in_process(id) {
+            Some(risk) => self.inhibit_and_await_evictions(risk),
+            None => self.check_hidden(id),
+        }
+    }
+
+    /// Deals with the entry to a call that makes a Unix socket.
+    pub(in crate::trace) fn check_new_socket(&mut self) -> Handled {
+        if self.pager.inhibitor.has_late_mount() { self.inhibit_and_await_evictions(Risk::Arrival) } else { Ok(()) }
+    }
+
+    /// Takes note that the task is about to make a ring.
+    pub(in crate::trace) fn check_new_ring(&mut self) -> Handled {
+        self.direct_scans.has_ring = true;
+        self.check_new_socket()
+    }
+
+    /// Assumes the worst of a paged process that forbids inspection, on a host that has such a file system.
+    fn check_hidden(&mut self, id: Tracee) -> Handled {
+        let may_be_mounted = self.watches_arrivals || self.pager.inhibitor.has_late_mount();
+        if !may_be_mounted || self.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
+            return Ok(());
+        }
+        self.direct_scans.has_hidden = true;
+        self.inhibit_and_await_evictions(Risk::Read)
+    }
+
+    fn inhibit_and_await_evictions(&mut self, risk: Risk) -> Handled {
+        self.pager.inhibitor.set();
+        self.direct_scans.may_have_read |= risk == Risk::Read;
+        if self.images.values().any(|image| image.space.table().counts().moving > 0) {
+            Err(Unhandled::Wait)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn search(&self) -> Search {
+        let late_devices = if self.pager.inhibitor.has_late_mount() { inhibit::unpinned_devices() } else { Vec::new() };
+        Search { shared: self.direct_scans.shared.clone(), late_devices }
+    }
+
+    /// Starts or collects a scan. It runs on a thread of its own, since a task may have a million descriptors.
+    pub(in crate::trace) fn scan_descriptors(&mut self) {
+        let (scans, times_set) = (&mut self.direct_scans, self.pager.inhibitor.times_set());
+        if let Some(scan) = scans.running.take_if(|scan| scan.is_finished()) {
+            let (found, took) = scan.join().unwrap_or((Some(Risk::Read), Duration::ZERO));
+            scans.due = Some(Instant::now() + SCAN_INTERVAL.max(200 * took));
+            self.follow_scan(found);
+        } else if scans.running.is_none()
+            && (times_set > 0 || self.pager.budget.has_evicted())
+            && scans.due.is_none_or(|due| due <= Instant::now())
+        {
+            if std::mem::replace(&mut scans.times_set, times_set) != times_set {
+                scans.clean_in_a_row = 0;
+            }
+            let may_be_reading = times_set > 0 && scans.may_have_read;
+            let leaders = self.program_threads().filter(|(_, thread)| thread.leads_process);
+            let (processes, search): (Vec<Tracee>, _) = (leaders.map(|(id, _)| *id).collect(), self.search());
+            let scan = move || {
+                let began = Instant::now();
+                let reading = |id| (may_be_reading && waits_in_read(id)).then_some(Risk::Read);
+                let found = processes.into_iter().filter_map(|id| search.in_process(id).max(reading(id))).max();
+                (found, began.elapsed())
+            };
+            self.direct_scans.due = Some(Instant::now() + SCAN_INTERVAL);
+            self.direct_scans.running = std::thread::Builder::new().name("descriptors".into()).spawn(scan).ok();
+        }
+    }
+
+    fn follow_scan(&mut self, found: Option<Risk>) {
+        let (scans, inhibitor) = (&mut self.direct_scans, &self.pager.inhibitor);
+        // A ring may have opened such a file and closed it again between two scans.
+        scans.may_have_read |= scans.has_ring && inhibitor.has_late_mount();
+        let lasts = scans.has_hidden || (scans.may_have_read && (scans.has_aio || scans.has_ring));
+        let Some(risk) = found.or((lasts && inhibitor.times_set() > 0).then_some(Risk::Read)) else {
+            scans.clean_in_a_row = scans.clean_in_a_row.saturating_add(1);
+            if scans.clean_in_a_row > CLEAN_SCANS && inhibitor.clear(scans.times_set) {
+                (scans.may_have_read, scans.times_set, scans.clean_in_a_row) = (false, 0, 0);
+            }
+            return;
+        };
+        // Nothing here depends on the end of the evictions that are under way.
+        let _ = self.inhibit_and_await_evictions(risk);
+        if self.pager.budget.pinned() > 0 {
+            self.say_once(risk.explanation().into(), "its memory stays local, past the cap, since ");
+        }
+    }
+}
+
+impl Risk {
+    fn explanation(self) -> &'static str {
+        match self {
+            Self::Arrival => {
+                "a network file system was mounted after it began, and it has a Unix socket by which a descriptor for \
+                 direct I/O could arrive; start the task again"
+            }
+            Self::Read => {
+                "a direct read on a network file system could be lost; do without O_DIRECT there, and have the program \
+                 open such files itself"
+            }
+        }
+    }
+}
+
+/// What makes a descriptor a risk, besides its own flags.
+struct Search {
+    shared: HashSet<FileId>,
+    /// Such file systems as were mounted after the task began.
+    late_devices: Vec<u64>,
+}
+
+impl Search {
+    fn in_process(&self, id: Tracee) -> Option<Risk> {
+        descriptors(id).filter_map(|fd| self.in_descriptor(id, &fd)).max()
+    }
+
+    fn in_descriptor(&self, id: Tracee, fd: &str) -> Option<Risk> {
+        let is_late = !self.late_devices.is_empty();
+        let is_shared = |file: FileId| self.shared.contains(&file) || self.late_devices.contains(&file.0);
+        if (is_direct(id, fd) && !pins_buffers(id, fd))
+            || ((is_late || !self.shared.is_empty()) && readable_file(id, fd).is_some_and(is_shared))
+        {
+            return Some(Risk::Read);
+        }
+        let link = is_late.then(|| fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok())??;
+        (link.to_str()?.starts_with("socket:") && may_pass_descriptors(id, fd.parse().ok()?)).then_some(Risk::Arrival)
+    }
+}
+
+fn descriptors(id: Tracee) -> impl Iterator<Item = String> {
+    let entries = fs::read_dir(format!("/proc/{}/fdinfo", id.0)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().into_string().ok())
+}
+
+/// The regular file that a descriptor can read.
+fn readable_file(id: Tracee, fd: &str) -> Option<FileId> {
+    descriptor_field(id, fd, "flags:", 8).filter(|flags| !has(*flags, libc::O_WRONLY | libc::O_PATH))?;
+    let wanted = StatxFlags::TYPE | StatxFlags::INO;
+    let file = statx(CWD, format!("/proc/{}/fd/{fd}", id.0), AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+    let is_regular = FileType::from_raw_mode(file.stx_mode.into()) == FileType::RegularFile;
+    is_regular.then(|| (makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino))
+}
+
+/// Whether a thread of the process waits for storage in a read, whose descriptor another thread may have closed.
+fn waits_in_read(process: Tracee) -> bool {
+    const READS: [i64; 5] = [libc::SYS_read, libc::SYS_readv, libc::SYS_pread64, libc::SYS_preadv, libc::SYS_preadv2];
+    let call = |id| proc::read(id, "syscall").ok()?.split(' ').next()?.parse().ok();
+    proc::threads(process)
+        .into_iter()
+        .any(|id| proc::state(id) == Some('D') && call(id).is_some_and(|it| READS.contains(&it)))
+}
+
+/// A number in a descriptor's `fdinfo`, which the kernel answers without asking the file system.
+fn descriptor_field(id: Tracee, fd: &str, label: &str, radix: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{}/fdinfo/{fd}", id.0)).ok()?;
+    u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(label))?.trim(), radix).ok()
+}
+
+fn is_direct(id: Tracee, fd: &str) -> bool {
+    descriptor_field(id, fd, "flags:", 8).is_some_and(|flags| has(flags, libc::O_DIRECT))
+}
+
+fn pins_buffers(id: Tracee, fd: &str) -> bool {
+    // On a pipe the flag only keeps packets apart. A descriptor that is not open does no I/O.
+    match fs::read_link(format!("/proc/{}/fd/{fd}", id.0)) {
+        Ok(path) if path.is_relative() => return true,
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return true,
+        _ => {}
+    }
+    let Some(kind) = file_system_of(id, fd) else { return false };
+    PINNING.contains(&&*kind) || (FUSE.contains(&&*kind) && kernel::is_at_least((6, 9)))
+}
+
+/// The type of the file system that a descriptor is on, if that is mounted where its process can see it.
+pub(in crate::trace) fn file_system_of(id: Tracee, fd: &str) -> Option<String> {
+    let mount = descriptor_field(id, fd, "mnt_id:", 10)?;
+    let mounts = fs::read(format!("/proc/{}/mountinfo", id.0)).ok()?;
+    file_system(&String::from_utf8_lossy(&mounts), mount).map(String::from)
+}
+
+/// The type of a mount's file system, without its subtype.
+fn file_system(mount_info: &str, mount: u64) -> Option<&str> {
+    let line = mount_info.lines().find(|line| line.split(' ').next().and_then(|id| id.parse().ok()) == Some(mount))?;
+    inhibit::file_system(line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::file_system;
+
+    #[test]
+    fn a_mount_is_found_by_its_whole_number() {
+        let mounts = "31 1 8:1 / / rw shared:1 - ext4 /dev/vda rw\n\
+                      3 31 0:50 / /a\\040-\\040b rw - nfs4 server:/ rw\n\
+                      310 31 0:51 / /c rw master:2 - fuse.sshfs host: rw\n";
+        let found = [31, 3, 310, 1].map(|mount| file_system(mounts, mount));
+        assert_eq!(found, [Some("ext4"), Some("nfs4"), Some("fuse"), None]);
+    }
+}

@@ -1,0 +1,50 @@
+//! Keeping the tracer from waiting for a FUSE server that is in the task, and so may be waiting for the tracer.
+//!
+//! The kernel waits for such a server under two locks that the tracer needs. It holds an address space's lock while it
+//! writes back a shared mapping, and a process's exec lock while an exec closes files.
+
+use std::fs;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+
+use super::direct::file_system_of;
+use crate::proc;
+use crate::trace::entry::int;
+use crate::trace::memory::calls::has;
+use crate::trace::{Handled, Tracer};
+
+impl Tracer {
+    /// Deals with a writable shared mapping of a file. It fails, as it does where a FUSE server forbids caching, if the
+    /// file is on FUSE and the task has a server.
+    pub(in crate::trace) fn enter_shared_mmap(&mut self, id: Tracee, call: Registers) -> Handled {
+        let is_on_fuse = || file_system_of(id, &int(call.r8).to_string()).is_some_and(|kind| kind.starts_with("fuse"));
+        let mut processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
+        if !has(call.r10, libc::MAP_ANONYMOUS) && is_on_fuse() && processes.any(|(id, _)| serves_fuse(*id)) {
+            drop(processes);
+            return self.answer(id, call, -libc::ENODEV);
+        }
+        drop(processes);
+        self.resume(id, fatewire_sys::ptrace::Resume::Run(0))
+    }
+
+    /// Takes note that a thread is about to begin an exec. The note lasts until its next stop.
+    pub(in crate::trace) fn note_exec(&mut self, id: Tracee) {
+        let leader = if self.thread(id).leads_process { id } else { proc::process_of(id) };
+        self.execing.insert(id, leader);
+    }
+
+    /// Whether this id may be that of a thread inside an exec. Its `stat`, `io` and `syscall` must then not be read.
+    pub(in crate::trace) fn is_execing(&self, id: Tracee) -> bool {
+        self.execing.iter().any(|(thread, leader)| [*thread, *leader].contains(&id))
+    }
+
+    /// Whether the thread is dying, or may be leaving its address space by an exec.
+    pub(in crate::trace) fn is_leaving(&self, id: Tracee) -> bool {
+        self.is_execing(id) || proc::is_dying(id)
+    }
+}
+
+fn serves_fuse(id: Tracee) -> bool {
+    let entries = fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(|fd| proc::is_fuse_device(id, fd))
+}

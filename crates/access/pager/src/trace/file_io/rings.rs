@@ -1,0 +1,111 @@
+//! The tenant's io_urings, whose requests no seccomp filter sees.
+//!
+//! Advice that came through a ring could change memory behind the pager's back. So each ring starts disabled, and is
+//! enabled only after `IORING_OP_MADVISE` has been forbidden on it. That request then fails with `EACCES`.
+//!
+//! Any other ring is kept away from paged memory. A program that inherits one stays local, `pidfd_getfd` is refused for
+//! rings, and the kernel passes none through a socket.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+use fatewire_sys::ring;
+
+use crate::memory::space::Space;
+use crate::proc;
+use crate::trace::attach::inject::take_descriptor;
+use crate::trace::entry::int;
+use crate::trace::memory::calls::{Call, may_inspect, refuse, span};
+use crate::trace::{Handled, Tracer, Unhandled};
+
+/// Where `io_uring_params` has its flags.
+const FLAGS_OFFSET: u64 = 8;
+const SETUP_DISABLED: u64 = 1 << 6;
+const SETUP_IN_OWN_MEMORY: u64 = 1 << 14;
+const SETUP_WITHOUT_DESCRIPTOR: u64 = 1 << 15;
+
+impl Tracer {
+    pub(in crate::trace) fn enter_ring_setup(
+        &mut self,
+        id: Tracee,
+        space: &Arc<Space>,
+        registers: &Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        self.check_new_ring()?;
+        let address = registers.rsi.saturating_add(FLAGS_OFFSET);
+        self.bring_in(id, Arc::clone(space), span(address, 8))?;
+        let flags = id.read_word(address);
+        if flags.as_ref().is_ok_and(|flags| flags & SETUP_IN_OWN_MEMORY != 0) {
+            self.stop_reclaiming(id, space)?;
+        }
+        let error = match flags {
+            Ok(flags) if flags & SETUP_WITHOUT_DESCRIPTOR != 0 => libc::EINVAL,
+            // The program will enable the ring itself, with a call that stops.
+            Ok(flags) if flags & SETUP_DISABLED != 0 => return Ok(None),
+            Ok(flags) if id.swap_word(address, flags | SETUP_DISABLED).is_ok() => {
+                return Ok(Some(Call::SetUpRing { flags }));
+            }
+            _ if may_inspect(id) => libc::EFAULT,
+            _ => libc::EPERM,
+        };
+        refuse(id, registers, error).map(|()| None)
+    }
+
+    /// Puts the program's flags back, and has the thread enable the ring. Only the thread can do that, since a ring
+    /// may belong to whoever enabled it.
+    pub(in crate::trace) fn exit_ring_setup(&mut self, id: Tracee, registers: Registers, flags: u64) -> Handled {
+        id.swap_word(registers.rsi + FLAGS_OFFSET, flags)?;
+        if registers.rax.cast_signed() >= 0 && self.restrict(id, registers.rax) {
+            return self.enable_ring(id, registers);
+        }
+        self.release(id);
+        self.go_on(id, false)
+    }
+
+    pub(in crate::trace) fn enter_ring_register(&mut self, id: Tracee, registers: &Registers) -> Handled {
+        if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
+            if let Some(image) = self.image(id) {
+                image.has_registered.store(true, SeqCst);
+                let space = Arc::clone(&image.space);
+                self.stop_reclaiming(id, &space)?;
+            }
+        } else if registers.rsi != u64::from(ring::ENABLE) || !self.restrict(id, registers.rdi) {
+            refuse(id, registers, libc::EBADFD)?;
+        }
+        Ok(())
+    }
+
+    /// Fails for a ring that is enabled already, or that has restrictions of its own.
+    fn restrict(&self, id: Tracee, fd: u64) -> bool {
+        let arrivals = if self.watches_arrivals { ring::ARRIVALS } else { &[] };
+        take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, arrivals].concat())).is_ok()
+    }
+
+    /// A ring writes to the pages that it has pinned without marking them dirty, so reclaiming one could lose a write.
+    fn stop_reclaiming(&mut self, id: Tracee, space: &Space) -> Handled {
+        space.must_move_pages.store(true, SeqCst);
+        self.pause_eviction(id, space)
+    }
+}
+
+/// Deals with the entry to `pidfd_getfd`. The descriptor that it gives may be open for direct I/O.
+pub(in crate::trace) fn enter_taking_descriptor(id: Tracee, call: &Registers) -> Result<Option<Call>, Unhandled> {
+    let described = proc::read(id, &format!("fdinfo/{}", int(call.rdi))).unwrap_or_default();
+    let owner = proc::word_after(&described, "Pid:").unwrap_or_default();
+    if is_ring(format!("/proc/{owner}/fd/{}", int(call.rsi))) {
+        return refuse(id, call, libc::EPERM).map(|()| None);
+    }
+    Ok(Some(Call::Receive))
+}
+
+/// Whether the process has a descriptor of any ring.
+pub(in crate::trace) fn has_ring(id: Tracee) -> bool {
+    fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten().any(|entry| is_ring(entry.path()))
+}
+
+fn is_ring(link: impl AsRef<Path>) -> bool {
+    fs::read_link(link).is_ok_and(|name| name.as_os_str() == "anon_inode:[io_uring]")
+}

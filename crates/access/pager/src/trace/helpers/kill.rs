@@ -1,0 +1,61 @@
+//! Keeping the tenant's `kill` away from the pager's helper processes.
+//!
+//! A helper blocks every signal, and the tracer discards its SIGSTOP. So only SIGKILL could harm it. But `kill(-1)`
+//! with any signal would also tell that it exists.
+
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use foldhash::HashSet;
+
+use crate::proc;
+use crate::trace::blocking::signals::again;
+use crate::trace::entry::int;
+use crate::trace::{Handled, Tracer};
+
+/// A `kill(-1, SIGKILL)` that its thread is making for one process at a time. The kernel still checks each permission.
+#[derive(Default)]
+pub struct Broadcast {
+    /// The processes that have been found, by their ids in the caller's namespace.
+    found: HashSet<u32>,
+    /// Those that are still to be killed.
+    left: Vec<u32>,
+}
+
+impl Tracer {
+    pub(in crate::trace) fn enter_kill(&mut self, id: Tracee) -> Handled {
+        let registers = id.registers()?;
+        let (target, signal) = (int(registers.rdi), int(registers.rsi));
+        let caller = proc::PidView::of(id);
+        let broadcast = self.thread(id).broadcast.take();
+        if target != -1 {
+            // A helper leads a process group of its own.
+            let is_target =
+                |helper: &Tracee| self.is_helper(*helper) && caller.id_of(*helper) == Some(target.unsigned_abs());
+            if self.threads.keys().any(is_target) {
+                return self.answer(id, registers, -libc::ESRCH);
+            }
+        } else if signal == libc::SIGKILL {
+            return self.kill_next(id, registers, &caller, broadcast.unwrap_or_default());
+        } else if self.others(&caller).next().is_none() {
+            return self.answer(id, registers, -libc::ESRCH);
+        }
+        self.resume(id, Resume::Run(0))
+    }
+
+    fn kill_next(&mut self, id: Tracee, call: Registers, caller: &proc::PidView, mut state: Box<Broadcast>) -> Handled {
+        // A process may have forked just before it was killed, so the search goes on until it finds nothing new.
+        if state.left.is_empty() {
+            state.left = self.others(caller).filter(|pid| state.found.insert(*pid)).collect();
+        }
+        let Some(pid) = state.left.pop() else {
+            return self.answer(id, call, if state.found.is_empty() { -libc::ESRCH } else { 0 });
+        };
+        self.thread(id).broadcast = Some(state);
+        self.substitute(id, Registers { rdi: pid.into(), ..call }, again(call))
+    }
+
+    /// The processes that `kill(-1)` is meant for.
+    fn others(&self, caller: &proc::PidView) -> impl Iterator<Item = u32> {
+        let visible = proc::processes().filter(|id| !self.is_helper(*id)).filter_map(|id| caller.id_of(id));
+        visible.filter(|pid| *pid != 1 && Some(*pid) != caller.own_id())
+    }
+}

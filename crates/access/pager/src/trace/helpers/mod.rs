@@ -1,0 +1,266 @@
+//! Hiding the pager's helper processes, evictors and their launchers, from the tenant's waits and from SIGCHLD.
+//!
+//! An evictor is an orphan. If a subreaper or the first process of a pid namespace is among the tenant's processes, the
+//! kernel makes the evictor its child. The tracer then keeps three rules:
+//!
+//! - A wait that only helpers could satisfy fails with `ECHILD`.
+//! - A helper stays stopped at its exit until none of its parent's threads is inside a wait.
+//! - The parent's next wait first reaps that helper, and then starts again.
+
+pub mod kill;
+pub mod reapers;
+
+use std::collections::VecDeque;
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use foldhash::{HashMap, HashSet};
+
+use super::blocking::signals::again;
+use super::memory::calls::has;
+use super::{Handled, Phase, Tracer, Unhandled};
+use crate::proc;
+
+/// How many SIGCHLDs from helpers are remembered. One that merged with another is never delivered, and ages out.
+const SIGNALS_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Helpers {
+    /// The helpers that are, or may become, children of the tenant's processes.
+    children: HashMap<Tracee, HelperState>,
+    /// Those of them that are evictors.
+    evictors: HashSet<Tracee>,
+    /// The evictor of each launcher that has yet to exit.
+    launched: HashMap<Tracee, Tracee>,
+    /// The threads whose last stop was the entry to a wait. If a thread had a helper for a child then, this has the
+    /// wait's options, and the thread stops again when the wait returns.
+    waiters: HashMap<Tracee, Option<u64>>,
+    /// The tenant's processes that were made with another exit signal than SIGCHLD, and have not execed.
+    clone_children: HashSet<Tracee>,
+    /// For each helper that has ended, its parent and the id by which the parent knows it.
+    signals: VecDeque<(Tracee, u32)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HelperState {
+    Running,
+    Exiting,
+    Zombie,
+}
+
+impl Helpers {
+    /// Takes note of a process of the tenant's that has yet to run.
+    pub fn add_process(&mut self, id: Tracee) {
+        if proc::is_clone_child(id) {
+            self.clone_children.insert(id);
+        } else {
+            self.clone_children.remove(&id);
+        }
+    }
+
+    pub fn is_evictor(&self, id: Tracee) -> bool {
+        self.evictors.contains(&id) && self.children.contains_key(&id)
+    }
+
+    pub fn add_launcher(&mut self, launcher: Tracee) {
+        self.children.insert(launcher, HelperState::Running);
+    }
+
+    pub fn add_evictor(&mut self, evictor: Tracee, launcher: Tracee) {
+        self.children.insert(evictor, HelperState::Running);
+        self.evictors.retain(|id| self.children.contains_key(id));
+        self.evictors.insert(evictor);
+        self.launched.insert(launcher, evictor);
+    }
+}
+
+impl Tracer {
+    pub(super) fn is_helper(&self, id: Tracee) -> bool {
+        match self.threads.get(&id) {
+            Some(thread) => matches!(thread.phase, Phase::Evictor(_) | Phase::Launcher),
+            None => self.helpers.children.contains_key(&id),
+        }
+    }
+
+    /// Takes note of a stop of any thread, before it is dealt with.
+    pub(super) fn watch_helpers(&mut self, id: Tracee, stop: Stop) -> Handled {
+        let has_waited = self.helpers.waiters.remove(&id).flatten().is_some();
+        let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
+        if stop == Stop::Exec {
+            self.helpers.clone_children.remove(&id);
+        }
+        match self.helpers.children.get(&id) {
+            // A new thread has been given the id of a helper that was reaped.
+            Some(HelperState::Zombie) => drop(self.helpers.children.remove(&id)),
+            Some(_) if stop == Stop::Exiting => {
+                self.helpers.children.insert(id, HelperState::Exiting);
+                if self.interrupt_waits_of_parent(id) {
+                    return Err(Unhandled::Wait);
+                }
+                if let Some(reaper) = self.adopter(id).filter(|_| self.helpers.is_evictor(id)) {
+                    self.pause_reaper(reaper, id)?;
+                }
+            }
+            Some(_) if has_ended => self.note_end_of_helper(id),
+            _ => {}
+        }
+        if has_waited || has_ended {
+            // The kernel would leave these threads asleep for as long as the helpers live.
+            for (waiter, options) in &self.helpers.waiters {
+                if options.is_some_and(|options| !self.has_own_child(&children(*waiter, options), options)) {
+                    let _ = waiter.interrupt();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the waits of a helper's parent start again, and says whether any may still be under way.
+    fn interrupt_waits_of_parent(&self, helper: Tracee) -> bool {
+        let Some(parent) = self.adopter(helper) else { return false };
+        let is_its_thread = |id: &&Tracee| {
+            **id == parent
+                || (self.threads.get(id).is_some_and(|thread| !thread.leads_process)
+                    && proc::is_thread_of(**id, parent))
+        };
+        // The first process of a pid namespace does not report its end until every helper in it has gone.
+        let waiters = self.helpers.waiters.keys().filter(is_its_thread).filter(|id| !self.is_leaving(**id));
+        waiters.filter(|id| id.interrupt().is_ok()).count() > 0
+    }
+
+    /// The helper's parent, if that is a process of the tenant.
+    fn adopter(&self, helper: Tracee) -> Option<Tracee> {
+        proc::parent(helper).filter(|parent| self.threads.contains_key(parent))
+    }
+
+    fn note_end_of_helper(&mut self, id: Tracee) {
+        if let Some(evictor) = self.helpers.launched.remove(&id) {
+            if self.adopter(evictor).is_some() {
+                self.interrupt_waits_of_parent(evictor);
+            } else {
+                self.helpers.children.remove(&evictor);
+            }
+        } else if let (Some(parent), Some(known_as)) = (self.adopter(id), proc::namespace_ids(id).pop()) {
+            self.helpers.signals.truncate(SIGNALS_MAX - 1);
+            self.helpers.signals.push_front((parent, known_as));
+        }
+        self.helpers.children.insert(id, HelperState::Zombie);
+        self.forget_reaped_helpers();
+    }
+
+    pub(super) fn forget_reaped_helpers(&mut self) {
+        self.helpers.children.retain(|id, state| *state != HelperState::Zombie || proc::state(*id) == Some('Z'));
+    }
+
+    /// Whether a wait with these options could return one of these children that is not a helper.
+    fn has_own_child(&self, children: &[Tracee], options: u64) -> bool {
+        // Adoption turns a clone child into an ordinary one.
+        let is_clone = |child: &Tracee| {
+            self.helpers.clone_children.contains(child) && (self.is_execing(*child) || proc::is_clone_child(*child))
+        };
+        let is_eligible =
+            |child: &Tracee| has(options, libc::__WALL) || is_clone(child) == has(options, libc::__WCLONE);
+        children.iter().any(|child| !self.is_helper(*child) && is_eligible(child))
+    }
+
+    /// Deals with the entry to `wait4` or `waitid`.
+    pub(super) fn enter_wait(&mut self, id: Tracee) -> Handled {
+        if self.helpers.children.is_empty() {
+            self.helpers.waiters.insert(id, None);
+            return self.resume(id, Resume::Run(0));
+        }
+        let registers = id.registers()?;
+        let (options, target) = read_wait(&registers);
+        let children = children(id, options);
+        let helpers: Vec<_> = children.iter().copied().filter(|child| self.is_helper(*child)).collect();
+        let first_that_is = |state| helpers.iter().find(|helper| self.helpers.children.get(helper) == Some(&state));
+        if first_that_is(HelperState::Exiting).is_some() {
+            return Err(Unhandled::Wait);
+        }
+        if let Some(zombie) = first_that_is(HelperState::Zombie) {
+            // The stub reaps its own launcher, whose status it needs.
+            if self.is_launching(id) {
+                return Err(Unhandled::Wait);
+            }
+            if let Some(known_as) = proc::namespace_ids(*zombie).pop() {
+                return self.substitute(id, reaping(registers, known_as), again(registers));
+            }
+        }
+        let is_hopeless = match target {
+            Target::Any => !helpers.is_empty() && !self.has_own_child(&children, options),
+            Target::Process(pid) => helpers.iter().any(|helper| proc::namespace_ids(*helper).pop() == Some(pid)),
+            Target::Other => false,
+        };
+        if is_hopeless {
+            return self.answer(id, registers, -libc::ECHILD);
+        }
+        let is_followed = target == Target::Any && !helpers.is_empty();
+        self.helpers.waiters.insert(id, is_followed.then_some(options));
+        self.resume(id, if is_followed { Resume::UntilCallExit } else { Resume::Run(0) })
+    }
+
+    /// Whether the SIGCHLD that a thread is about to get tells only of a helper.
+    pub(super) fn is_signal_from_helper(&mut self, id: Tracee) -> bool {
+        // The signal of a child that has ended or stopped may have merged with this one.
+        self.was_sent_by_helper(id) && !self.has_own_child_in(id, &['Z', 'T', 't'])
+    }
+
+    /// Whether that signal names a helper. It says so only once.
+    pub(super) fn was_sent_by_helper(&mut self, id: Tracee) -> bool {
+        let is_this = |(parent, sender): &(Tracee, u32)| {
+            id.signal_sender().ok() == Some(*sender) && proc::is_thread_of(id, *parent)
+        };
+        let Some(index) = self.helpers.signals.iter().position(is_this) else { return false };
+        self.helpers.signals.remove(index).is_some()
+    }
+
+    /// Whether the thread's process has a child, other than a helper, in one of these states. A stop that only the
+    /// tracer knows of does not count.
+    pub(super) fn has_own_child_in(&self, id: Tracee, states: &[char]) -> bool {
+        let is_so = |child: &Tracee| {
+            proc::state(*child)
+                .is_some_and(|state| states.contains(&state) && (state != 't' || child.is_stopped_by_job_control()))
+        };
+        children(id, 0).iter().any(|child| !self.is_helper(*child) && is_so(child))
+    }
+}
+
+/// Which children a wait is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Target {
+    Any,
+    Process(u32),
+    /// A process group or a pidfd. A helper has a session of its own.
+    Other,
+}
+
+fn is_wait4(registers: &Registers) -> bool {
+    registers.orig_rax.cast_signed() == libc::SYS_wait4
+}
+
+/// A wait's options and target.
+fn read_wait(registers: &Registers) -> (u64, Target) {
+    let [first, second] = [registers.rdi, registers.rsi].map(super::entry::int);
+    match (is_wait4(registers), first) {
+        (true, -1) => (registers.rdx, Target::Any),
+        (true, 1..) => (registers.rdx, Target::Process(first.cast_unsigned())),
+        (true, _) => (registers.rdx, Target::Other),
+        (false, _) if first.cast_unsigned() == libc::P_ALL => (registers.r10, Target::Any),
+        (false, _) if first.cast_unsigned() == libc::P_PID => (registers.r10, Target::Process(second.cast_unsigned())),
+        (false, _) => (registers.r10, Target::Other),
+    }
+}
+
+/// Turns a wait into one that reaps this child. It stays the same call, which the tenant's own filter allows.
+fn reaping(wait: Registers, child: u32) -> Registers {
+    let options = |more: i32| u64::from((libc::__WALL | libc::WNOHANG | more).cast_unsigned());
+    if is_wait4(&wait) {
+        Registers { rdi: child.into(), rsi: 0, rdx: options(0), r10: 0, ..wait }
+    } else {
+        Registers { rdi: libc::P_PID.into(), rsi: child.into(), rdx: 0, r10: options(libc::WEXITED), r8: 0, ..wait }
+    }
+}
+
+/// The children among which a thread's wait looks.
+fn children(id: Tracee, options: u64) -> Vec<Tracee> {
+    proc::children(id, !has(options, libc::__WNOTHREAD))
+}

@@ -1,0 +1,129 @@
+//! Taking back the SIGCHLD that an evictor's end sends to a reaper of the tenant's.
+//!
+//! The reaper may read it with `signalfd` or `sigwait`, which the tracer does not see. So all of the reaper's threads
+//! stay stopped while the evictor ends. One of them then runs with only SIGCHLD unblocked, which stops it again at once
+//! for that signal, before any of its own code has run.
+
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Resume, Stop, Tracee};
+
+use crate::proc;
+use crate::trace::blocking::signals::again;
+use crate::trace::{Handled, Phase, Tracer, Unhandled};
+
+/// The longest that a reaper is held. The evictor's end may have to free all of a process's memory.
+const PAUSE_MAX: Duration = Duration::from_secs(5);
+
+/// A reaper that is held for the end of one evictor.
+pub struct ReaperPause {
+    evictor: Tracee,
+    reaper: Tracee,
+    threads: Vec<Tracee>,
+    since: Instant,
+    stage: Stage,
+    /// Whether a child of its own has ended meanwhile, so that the two signals may have merged.
+    has_news: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The evictor has yet to end.
+    Ending,
+    /// The signal has been sent. This thread, once one is chosen, is let on to a stop at which it can take signals.
+    Sent(Option<Tracee>),
+    /// This thread is about to take the signal, and then gets this mask back.
+    Taking(Tracee, u64),
+}
+
+impl Tracer {
+    /// Waits until no thread of the reaper can read a signal, so that the evictor may leave its exit stop.
+    pub(in crate::trace) fn pause_reaper(&mut self, reaper: Tracee, evictor: Tracee) -> Handled {
+        self.reaper_pause.take_if(|pause| pause.since.elapsed() > PAUSE_MAX && pause.evictor != evictor);
+        if self.dying || self.is_leaving(reaper) {
+            return Ok(());
+        }
+        let pause = self.reaper_pause.get_or_insert_with(|| {
+            let threads = proc::threads(reaper).into_iter().filter(|id| id.interrupt().is_ok()).collect();
+            ReaperPause { evictor, reaper, threads, since: Instant::now(), stage: Stage::Ending, has_news: false }
+        });
+        let is_awake = |id: &Tracee| matches!(proc::state(*id), Some('R' | 'S'));
+        if pause.evictor != evictor || (pause.since.elapsed() < PAUSE_MAX && pause.threads.iter().any(is_awake)) {
+            return Err(Unhandled::Wait);
+        }
+        Ok(())
+    }
+
+    /// Looks at a stop of any thread while a reaper is held, and says whether it has dealt with that stop.
+    pub(in crate::trace) fn follow_reaper(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
+        let Some(pause) = &mut self.reaper_pause else { return Ok(false) };
+        let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
+        if has_ended && id == pause.evictor {
+            pause.stage = Stage::Sent(None);
+        } else if has_ended && proc::parent(id) == Some(pause.reaper) {
+            pause.has_news |= !self.helpers.is_evictor(id);
+        }
+        if !pause.threads.contains(&id) {
+            return Ok(false);
+        }
+        let is_gone = has_ended || matches!(stop, Stop::Exiting | Stop::Exec);
+        match pause.stage {
+            // A thread that was interrupted while it was stopped stops once more, before it looks at signals.
+            Stage::Taking(taker, _)
+                if taker == id && stop == Stop::Paused && proc::is_pending_for_process(id, libc::SIGCHLD) =>
+            {
+                return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+            }
+            Stage::Taking(taker, mask) if taker == id => {
+                let has_news = self.reaper_pause.take().is_some_and(|pause| pause.has_news);
+                return if has_ended { Ok(false) } else { self.take_signal(id, stop, mask, has_news) };
+            }
+            Stage::Taking(..) if !is_gone => return Err(Unhandled::Wait),
+            _ if is_gone => pause.threads.retain(|thread| *thread != id),
+            _ if self.dying || pause.since.elapsed() > PAUSE_MAX => pause.threads.clear(),
+            Stage::Sent(chosen) if chosen.is_none_or(|chosen| chosen == id || !pause.threads.contains(&chosen)) => {
+                pause.stage = Stage::Sent(Some(id));
+                return self.approach_signal(id, stop);
+            }
+            _ => return Err(Unhandled::Wait),
+        }
+        self.reaper_pause.take_if(|pause| pause.threads.is_empty());
+        Ok(false)
+    }
+
+    fn approach_signal(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
+        let is_finishing = self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Finishing(_)));
+        let is_free = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
+        if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
+            self.reaper_pause = None;
+        } else if stop != Stop::Paused {
+            id.interrupt()?;
+            // A call that is being made again could read the signal before the interrupt stops it, so it starts later.
+            let call = id.registers()?;
+            if is_finishing && stop == Stop::CallExit && call.rax.cast_signed() == -i64::from(libc::ENOSYS) {
+                id.set_registers(&again(call))?;
+                return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+            }
+        } else if is_free {
+            let mask = id.swap_signal_mask(!(1 << (libc::SIGCHLD - 1)))?;
+            self.reaper_pause.iter_mut().for_each(|pause| pause.stage = Stage::Taking(id, mask));
+            return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+        }
+        Ok(false)
+    }
+
+    /// Drops the signal if it tells only of the evictor. Otherwise the kernel queues it again, if it is blocked.
+    fn take_signal(&mut self, id: Tracee, stop: Stop, mask: u64, has_news: bool) -> Result<bool, Unhandled> {
+        id.swap_signal_mask(mask)?;
+        if stop != Stop::Signal(libc::SIGCHLD) {
+            return Ok(false);
+        }
+        let is_dropped = self.was_sent_by_helper(id) && !has_news && !self.has_own_child_in(id, &['T', 't']);
+        if !is_dropped && mask >> (libc::SIGCHLD - 1) & 1 == 0 {
+            return Ok(false);
+        }
+        // The thread's interrupted call is dealt with at the stop that this brings.
+        id.interrupt()?;
+        Ok(id.resume(Resume::Run(if is_dropped { 0 } else { libc::SIGCHLD })).map(|()| true)?)
+    }
+}

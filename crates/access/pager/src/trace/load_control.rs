@@ -1,0 +1,80 @@
+//! Load control: when very many threads wait for pages, most are stopped and then let go a few at a time.
+//!
+//! The kernel searches all the waiters at each fill. And a thread that waits behind thousands loses the pages that it
+//! was given before, so each needs several times as many faults.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Resume, Tracee};
+use foldhash::HashSet;
+
+use super::{Phase, Tracer};
+use crate::memory::space::WAITERS_MAX;
+use crate::proc;
+use crate::threads::lock;
+
+/// How many waiters keep the servers busy.
+const WAITERS_ENOUGH: usize = WAITERS_MAX / 4;
+/// How often the waiters are counted. At least one thread is let go each time, so that none starves.
+const TICK: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct LoadControl {
+    /// The threads that have been interrupted, and have yet to stop.
+    asked: HashSet<Tracee>,
+    /// The threads that are stopped, in the order in which they go on.
+    queue: VecDeque<Tracee>,
+    /// The same as a set, without those that have been killed since.
+    stopped: HashSet<Tracee>,
+    counted: Option<Instant>,
+}
+
+impl LoadControl {
+    /// Takes note of a stop, and says whether the thread had been asked for it.
+    pub fn was_asked(&mut self, id: Tracee) -> bool {
+        self.stopped.remove(&id);
+        self.asked.remove(&id)
+    }
+
+    pub fn add_stopped(&mut self, id: Tracee) {
+        self.stopped.insert(id);
+        self.queue.push_back(id);
+    }
+}
+
+impl Tracer {
+    /// Stops threads or lets them go, and returns how long that stays right.
+    pub(super) fn control_load(&mut self) -> Duration {
+        if self.load_control.counted.is_some_and(|counted| counted.elapsed() < TICK) {
+            return TICK;
+        }
+        let mut waiters = 0;
+        for image in self.images.values().filter(|image| image.users > WAITERS_MAX) {
+            let faulters = std::mem::take(&mut *lock(&image.space.faulters));
+            if faulters.is_empty() && self.load_control.queue.is_empty() {
+                continue;
+            }
+            let path = format!("/proc/self/fdinfo/{}", image.space.uffd.as_fd().as_raw_fd());
+            let counts = std::fs::read_to_string(path).unwrap_or_default();
+            let count: usize = proc::word_after(&counts, "total:").and_then(|count| count.parse().ok()).unwrap_or(0);
+            waiters += count;
+            let is_running = |id: &Tracee| self.threads.get(id).is_some_and(|it| matches!(it.phase, Phase::Running));
+            for id in faulters.into_iter().map(Tracee).filter(|id| count > WAITERS_MAX && is_running(id)) {
+                if !self.load_control.stopped.contains(&id) && self.load_control.asked.insert(id) {
+                    // It fails only for a thread that has gone.
+                    let _ = id.interrupt();
+                }
+            }
+        }
+        for _ in 0..(WAITERS_ENOUGH.saturating_sub(waiters) / 2).max(1) {
+            if let Some(id) = self.load_control.queue.pop_front().filter(|id| self.load_control.stopped.remove(id)) {
+                // It fails only for a thread that has been killed.
+                let _ = self.resume(id, Resume::Run(0));
+            }
+        }
+        self.load_control.counted = (waiters > 0 || !self.load_control.queue.is_empty()).then(Instant::now);
+        if self.load_control.counted.is_some() { TICK } else { Duration::MAX }
+    }
+}

@@ -1,0 +1,97 @@
+//! Advice that changes memory, of which the userfaultfd reports nothing.
+//!
+//! It can come by `madvise` or by `process_madvise`. The third route, io_uring, is closed in [`crate::trace::file_io::rings`].
+
+use std::sync::Arc;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+
+use super::calls::{Call, refuse, span};
+use crate::memory::space::Space;
+use crate::memory::table::Unsettled;
+use crate::trace::entry::int;
+use crate::trace::seccomp::filter::MADV_GUARD_INSTALL;
+use crate::trace::{Tracer, Unhandled};
+
+impl Tracer {
+    pub(in crate::trace) fn enter_madvise(
+        &mut self,
+        id: Tracee,
+        space: &Space,
+        registers: &mut Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        let (pages, given) = (span(registers.rdi, registers.rsi), registers.rdx);
+        match int(given) {
+            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => self.enter_discard(id, space, registers),
+            // The kernel could drop the pages at any later time. Discarding them at once is one thing that it allows,
+            // and doing nothing is the other.
+            libc::MADV_FREE => {
+                let table = space.table();
+                if pages.is_empty() || !table.mapped.overlaps(&pages) {
+                    return Ok(None);
+                }
+                let is_all_paged = table.mapped.gaps(&pages).next().is_none();
+                drop(table);
+                if is_all_paged {
+                    let call = self.enter_discard(id, space, registers)?;
+                    registers.rdx = libc::MADV_DONTNEED.cast_unsigned().into();
+                    return Ok(call);
+                }
+                registers.rdx = libc::MADV_COLD.cast_unsigned().into();
+                Ok(Some(Call::Advise { advice: given }))
+            }
+            MADV_GUARD_INSTALL => {
+                self.pause_eviction(id, space)?;
+                let _events = space.exclusive();
+                space.table().unsettle(Unsettled { pages, ..Unsettled::default() });
+                Ok(Some(Call::Guard))
+            }
+            _ => {
+                self.note_hiding_from_forks(id);
+                Ok(None)
+            }
+        }
+    }
+
+    /// The ranges are in memory, where another thread could change them, so only a discard depends on them.
+    pub(in crate::trace) fn enter_process_madvise(
+        &mut self,
+        id: Tracee,
+        space: &Arc<Space>,
+        registers: &mut Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        let given = registers.r10;
+        match int(given) {
+            libc::MADV_FREE => {
+                registers.r10 = libc::MADV_COLD.cast_unsigned().into();
+                return Ok(Some(Call::AdviseProcess { advice: given }));
+            }
+            libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => return self.enter_discards(id, space, registers),
+            MADV_GUARD_INSTALL => refuse(id, registers, libc::EINVAL)?,
+            _ => self.note_hiding_from_forks(id),
+        }
+        Ok(None)
+    }
+
+    fn note_hiding_from_forks(&mut self, id: Tracee) {
+        if let Some(image) = self.image(id) {
+            image.hides_from_forks = true;
+        }
+    }
+}
+
+/// Takes new guard pages out of the table. They have lost their contents, and some kernels let a fill overwrite one.
+pub(in crate::trace) fn exit_guard(space: &Space, registers: &Registers) {
+    let pages = span(registers.rdi, registers.rsi);
+    // `ENOMEM` means that the range has holes, and that the advice was applied to the rest.
+    if [0, -i64::from(libc::ENOMEM)].contains(&registers.rax.cast_signed()) {
+        return space.table().unmap(pages);
+    }
+    // The call may have failed at a locked mapping, after it had dealt with the mappings before that one.
+    let used: Vec<u64> = space.table().used_pages(pages).map(|(page, _)| page).collect();
+    for page in used {
+        if space.observe(page..page + 1)[0].is_guard() {
+            space.table().unmap(page..page + 1);
+        }
+    }
+}

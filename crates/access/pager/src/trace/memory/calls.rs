@@ -1,0 +1,358 @@
+//! The calls that make, move or copy memory. In each address space they run one at a time.
+
+use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use foldhash::HashMap;
+
+use super::advice::exit_guard;
+use super::discard::Discard;
+use super::mappings::{adopt, exit_mremap};
+use crate::abi::PAGE;
+use crate::memory::space::{Space, pages};
+use crate::memory::table::{Entry, State};
+use crate::proc;
+use crate::trace::file_io::arrivals::{enter_receive, may_have_received};
+use crate::trace::file_io::rings::enter_taking_descriptor;
+use crate::trace::{Handled, Image, Phase, Tracer, Unhandled, to};
+
+/// A call between its entry and its exit.
+#[derive(Clone)]
+pub enum Call {
+    /// An `mmap`, with the flags that the tenant gave.
+    Map {
+        flags: u64,
+    },
+    /// A `madvise` that makes holes in shared memory.
+    Remove,
+    Break,
+    Remap {
+        source: Range<u64>,
+        unregistered: bool,
+    },
+    /// A `madvise` whose advice has been replaced, with the advice that the tenant gave.
+    Advise {
+        advice: u64,
+    },
+    /// The same for `process_madvise`.
+    AdviseProcess {
+        advice: u64,
+    },
+    Discard(Discard),
+    /// A `madvise` that installs guard pages.
+    Guard,
+    /// An `io_uring_setup`, with the word of flags that the tenant gave.
+    SetUpRing {
+        flags: u64,
+    },
+    /// A call that may open a file for direct I/O.
+    Open,
+    /// A call that may receive such a descriptor.
+    Receive,
+    /// A call that reads or writes through `/proc/PID/mem`.
+    MemoryFile,
+    /// An `io_submit` whose batch has been shortened, with the count that the tenant gave.
+    Submit {
+        count: u64,
+    },
+    Fork,
+    /// An `execve`, which comes back only if it fails.
+    Exec,
+    /// A clone that shares the address space, with the new thread's exit word.
+    Clone {
+        exit_word: u64,
+    },
+}
+
+pub(in crate::trace) fn has(bits: u64, flag: i32) -> bool {
+    bits & u64::from(flag.cast_unsigned()) != 0
+}
+
+pub(in crate::trace) fn span(address: u64, bytes: u64) -> Range<u64> {
+    pages(address..address.saturating_add(bytes))
+}
+
+/// Makes the call at whose entry the thread is stopped fail with `error`.
+pub(in crate::trace) fn refuse(id: Tracee, registers: &Registers, error: i32) -> Handled {
+    Ok(id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(-error).cast_unsigned(), ..*registers })?)
+}
+
+impl Call {
+    /// Whether the space's other threads must wait with their traced calls until this one ends.
+    fn is_exclusive(&self) -> bool {
+        !matches!(self, Self::Clone { .. } | Self::Exec | Self::Open | Self::Receive | Self::MemoryFile)
+    }
+}
+
+impl Tracer {
+    pub(in crate::trace) fn enter_call(&mut self, id: Tracee) -> Handled {
+        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
+        if image.owner.is_some_and(|owner| owner != id) {
+            return Err(Unhandled::Wait);
+        }
+        let space = Arc::clone(&image.space);
+        let mut registers = id.registers()?;
+        let given = (registers.rdi, registers.rdx, registers.r10);
+        let call = match registers.orig_rax.cast_signed() {
+            libc::SYS_mmap => self.enter_mmap(id, &space, &mut registers)?,
+            libc::SYS_brk => Some(Call::Break),
+            libc::SYS_mremap => Some(self.enter_mremap(id, &space, &registers)?),
+            // An eviction that was ordered for an earlier mapping at these addresses would take an unwritable one.
+            libc::SYS_mprotect | libc::SYS_pkey_mprotect => {
+                self.pause_eviction(id, &space)?;
+                space.caught_up().map(|_| None).ok_or(Unhandled::Wait)?
+            }
+            libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers)?,
+            libc::SYS_process_madvise => self.enter_process_madvise(id, &space, &mut registers)?,
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => Some(Call::Open),
+            libc::SYS_pidfd_getfd => enter_taking_descriptor(id, &registers)?,
+            libc::SYS_recvmsg | libc::SYS_recvmmsg => enter_receive(id, &registers),
+            libc::SYS_fcntl => self.check_direct_descriptor(id, registers.rdi).map(|()| None)?,
+            libc::SYS_lseek | libc::SYS_pread64 | libc::SYS_pwrite64 => self.enter_memory_file(id, &registers)?,
+            libc::SYS_preadv | libc::SYS_pwritev | libc::SYS_preadv2 | libc::SYS_pwritev2 => {
+                self.enter_memory_file(id, &registers)?
+            }
+            libc::SYS_io_uring_setup => self.enter_ring_setup(id, &space, &registers)?,
+            libc::SYS_fork => self.enter_fork(id, &space)?,
+            libc::SYS_clone => {
+                // A thread that escaped the tracer would have its memory calls refused.
+                registers.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
+                let exit_word = if has(registers.rdi, libc::CLONE_CHILD_CLEARTID) { registers.r10 } else { 0 };
+                if has(registers.rdi, libc::CLONE_VM) {
+                    Some(Call::Clone { exit_word })
+                } else {
+                    self.enter_fork(id, &space)?
+                }
+            }
+            libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
+            libc::SYS_execve | libc::SYS_execveat => self.prepare_exit(id, &space).map(|()| Some(Call::Exec))?,
+            libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
+            libc::SYS_mlockall => {
+                if let Some(image) = self.image(id) {
+                    image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
+                }
+                None
+            }
+            libc::SYS_io_uring_register => self.enter_ring_register(id, &registers).map(|()| None)?,
+            libc::SYS_set_tid_address => {
+                self.set_exit_word(id, registers.rdi);
+                None
+            }
+            libc::SYS_exit => self.prepare_exit(id, &space).map(|()| None)?,
+            _ => None,
+        };
+        if (registers.rdi, registers.rdx, registers.r10) != given {
+            id.set_registers(&registers)?;
+        }
+        let Some(call) = call else {
+            self.release(id);
+            return self.resume(id, Resume::Run(0));
+        };
+        if call.is_exclusive() {
+            self.own(id);
+        }
+        self.thread(id).phase = Phase::Calling(call);
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    pub(in crate::trace) fn enter_fork(&mut self, id: Tracee, space: &Arc<Space>) -> Result<Option<Call>, Unhandled> {
+        self.pause_eviction(id, space)?;
+        self.pause_shared_eviction(id)?;
+        let is_full = self.is_full();
+        if is_full && !self.prepare_unpaged_fork(id, space)? {
+            return Ok(None);
+        }
+        // Only the child's mappings say which pages the fork wiped. If they cannot be read, none may be remote.
+        if self.image(id).is_some_and(|image| image.hides_from_forks) && !may_inspect(id) {
+            self.fetch_everything(space)?;
+        }
+        space.exclusive().leaves_child_unpaged = is_full;
+        if self.image(id).is_some_and(|image| image.users > 1) {
+            space.exclusive().forker = Some(id);
+        }
+        Ok(Some(Call::Fork))
+    }
+
+    pub(in crate::trace) fn exit_call(&mut self, id: Tracee) -> Handled {
+        let Phase::Calling(call) = &self.thread(id).phase else { return self.resume(id, Resume::Run(0)) };
+        let call = call.clone();
+        if let Call::Submit { count } = call {
+            return self.exit_submit(id, count);
+        }
+        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
+        let space = Arc::clone(&image.space);
+        let mut registers = id.registers()?;
+        let given = (registers.rdx, registers.r10);
+        let result = (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax);
+
+        match (&call, result) {
+            (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
+            (Call::Remove, _) => return self.exit_removal(id, &registers),
+            (Call::Receive, _) => {
+                if result.is_some() && may_have_received(id, &registers) {
+                    self.check_foreign_descriptors(id)?;
+                }
+                self.release(id);
+                // A call that has been cut short is finished at the stop that this brings.
+                id.interrupt()?;
+                return self.resume(id, Resume::Run(0));
+            }
+            (Call::Open, Some(fd)) => self.check_opened_descriptor(id, fd)?,
+            _ => {}
+        }
+        let Some(image) = self.image(id) else { return Ok(()) };
+        // A fork that failed will report nothing, so other threads' events must no longer be held back for it.
+        if let Call::Fork = call {
+            space.exclusive().forker = None;
+        }
+        // An unmapping by another thread may have made room for this call, and its event must not be applied later.
+        let events = space.caught_up().ok_or(Unhandled::Wait)?;
+        let new = match (&call, result) {
+            (Call::Map { .. }, Some(address)) => span(address, registers.rsi),
+            (Call::Break, Some(end)) => image.heap_end.div_ceil(PAGE)..end.div_ceil(PAGE),
+            _ => 0..0,
+        };
+        // The evictor may be about to touch a page of the former mapping here, and must not find it registered and missing.
+        if is_evicting(&space, new.clone()) {
+            return Err(Unhandled::Wait);
+        }
+        match (call, result) {
+            (Call::Map { flags }, _) => {
+                registers.r10 = flags;
+                image.locks_new_mappings |= has(flags, libc::MAP_LOCKED);
+            }
+            (Call::Break, Some(end)) => image.heap_end = end,
+            (Call::Discard(discard), _) => discard.finish(id, &space, &mut registers),
+            (Call::Remap { source, unregistered }, _) => {
+                exit_mremap(&space, source, result.map(|address| span(address, registers.rdx)), unregistered);
+            }
+            (Call::Advise { advice }, _) => registers.rdx = advice,
+            (Call::AdviseProcess { advice }, _) => registers.r10 = advice,
+            (Call::Guard, _) => exit_guard(&space, &registers),
+            _ => {}
+        }
+        let has_grown = !new.is_empty();
+        adopt(image, new);
+        drop(events);
+        if (registers.rdx, registers.r10) != given {
+            id.set_registers(&registers)?;
+        }
+        self.release(id);
+        let relocations = if has_grown { self.relocations_to_copy(id) } else { Vec::new() };
+        if relocations.is_empty() { self.go_on(id, false) } else { self.copy_relocations(id, registers, relocations) }
+    }
+
+    /// Makes an image of the address space that this thread's fork has copied.
+    pub(in crate::trace) fn adopt_forked_space(&mut self, id: Tracee) -> Option<u32> {
+        let parent = self.image(id)?;
+        let (heap_end, hides_from_forks) = (parent.heap_end, parent.hides_from_forks);
+        let space = parent.space.exclusive().forked_space.take()?;
+        let image = self.add_image(space, heap_end);
+        image.hides_from_forks = hides_from_forks;
+        Some(image.space.place)
+    }
+
+    /// Deals with a new thread's first stop.
+    pub(in crate::trace) fn admit(&mut self, id: Tracee, stop: Stop, forked: bool) -> Handled {
+        let group_stopped = matches!(stop, Stop::GroupStop(_));
+        self.thread(id).phase = Phase::Running;
+        let Some(image) = self.image(id).filter(|_| forked) else {
+            return self.resume(id, if group_stopped { Resume::Listen } else { Resume::Run(0) });
+        };
+        if image.hides_from_forks && (may_inspect(id) || image.space.table().has_remote_pages(0..u64::MAX / PAGE)) {
+            let mappings = proc::inherited_mappings(id).map_err(to("read a child's mappings"))?;
+            let (_events, mut table) = (image.space.exclusive(), image.space.table());
+            let mut covered = 0;
+            for (range, wiped) in mappings.into_iter().map(|(range, wiped)| (pages(range), wiped)) {
+                table.unmap(covered..range.start);
+                covered = range.end;
+                if wiped {
+                    table.discard(range);
+                }
+            }
+        }
+        open_page_map(id, &image.space);
+        self.go_on(id, group_stopped)
+    }
+
+    /// Waits until no page of the space is being evicted, and lets none be until [`Tracer::release`].
+    pub(in crate::trace) fn pause_eviction(&mut self, id: Tracee, space: &Space) -> Handled {
+        self.own(id);
+        let mut table = space.table();
+        table.overcommit.paused.get_or_insert_with(Instant::now);
+        if table.counts().moving == 0 { Ok(()) } else { Err(Unhandled::Wait) }
+    }
+
+    pub(in crate::trace) fn own(&mut self, id: Tracee) {
+        if let Some(image) = self.image(id) {
+            image.owner = Some(id);
+        }
+    }
+
+    /// Ends the thread's call, and lets the space's other threads make theirs.
+    pub(in crate::trace) fn release(&mut self, id: Tracee) {
+        let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
+        self.accesses.remove(&id);
+        self.release_shared(id);
+        self.thread(id).peeked = HashMap::default();
+        let Some(image) = self.image(id) else { return };
+        if image.owner.take_if(|owner| *owner == id).is_none() {
+            return;
+        }
+        let mut table = image.space.table();
+        (table.overcommit.paused, table.unsettled) = (None, None);
+        drop(table);
+        if let Phase::Calling(Call::Fork) = was {
+            let mut events = image.space.exclusive();
+            events.forker = None;
+            events.forked_shared_uffd = None;
+            // A fork can still fail after its copy has been reported.
+            let unused = events.forked_space.take();
+            drop(events);
+            unused.inspect(|space| self.pager.remove_space(space));
+        }
+    }
+
+    /// The thread has been killed, perhaps in the middle of a call.
+    pub(in crate::trace) fn abandon_call(&mut self, id: Tracee) {
+        let Some(thread) = self.threads.get(&id) else { return };
+        let is_lost =
+            |image: &Image| image.space.table().unsettled.as_ref().is_some_and(|call| call.risks_unreported_move);
+        // Where its pages went is not known, so no other process that shares them may run on.
+        if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image)
+            && self.images.get(&place).is_some_and(is_lost)
+        {
+            for (other, thread) in &self.threads {
+                if *other != id && thread.image == Some(place) && (self.is_execing(*other) || !proc::is_dying(*other)) {
+                    let _ = other.signal_process(libc::SIGKILL);
+                }
+            }
+            return;
+        }
+        self.release(id);
+    }
+}
+
+/// Whether the evictor has yet to answer for any of these pages.
+pub(in crate::trace) fn is_evicting(space: &Space, pages: Range<u64>) -> bool {
+    let table = space.table();
+    let is_claimed = |(_, entry): (u64, Entry)| matches!(entry.state(), State::Moving | State::Dropped);
+    !pages.is_empty() && table.counts().moving > 0 && table.used_pages(pages).any(is_claimed)
+}
+
+pub(in crate::trace) fn may_inspect(id: Tracee) -> bool {
+    File::open(format!("/proc/{}/smaps", id.0)).is_ok()
+}
+
+pub(in crate::trace) fn open_page_map(id: Tracee, space: &Space) {
+    if let Ok(file) = File::open(format!("/proc/{}/pagemap", id.0)) {
+        let _ = space.page_map.set(file);
+    }
+}
+
+pub(in crate::trace) fn is_present(space: &Space, page: u64) -> bool {
+    space.observe(page..page + 1)[0].is_present()
+}

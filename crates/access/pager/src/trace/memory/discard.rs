@@ -1,0 +1,133 @@
+//! Discards: `MADV_DONTNEED`, by `madvise` or `process_madvise`.
+//!
+//! The userfaultfd could report them, but it would report each page that the evictor frees in the same way.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+
+use super::calls::{Call, is_evicting, refuse, span};
+use crate::abi::PAGE;
+use crate::memory::space::{Space, pages};
+use crate::memory::table::{CHUNK_PAGES, Unsettled};
+use crate::proc;
+use crate::trace::entry::int;
+use crate::trace::{Tracer, Unhandled};
+
+/// The kernel refuses a longer vector.
+const RANGES_MAX: u64 = 1024;
+const RANGE_BYTES: u64 = 16;
+
+/// A discard between its entry and its exit.
+#[derive(Clone)]
+pub struct Discard {
+    /// The address and the length of each range.
+    ranges: Vec<[u64; 2]>,
+    /// The advice that the tenant gave, which the tracer may have replaced.
+    advice: u64,
+    is_vector: bool,
+}
+
+impl Tracer {
+    pub(in crate::trace) fn enter_discard(
+        &mut self,
+        id: Tracee,
+        space: &Space,
+        call: &Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        self.begin_discard(
+            id,
+            space,
+            Discard { ranges: vec![[call.rdi, call.rsi]], advice: call.rdx, is_vector: false },
+        )
+    }
+
+    /// Deals with the entry of a `process_madvise`. The kernel allows a discard only of the caller's own memory.
+    pub(in crate::trace) fn enter_discards(
+        &mut self,
+        id: Tracee,
+        space: &Arc<Space>,
+        call: &Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        let (vector, count) = (call.rsi, call.rdx & u64::from(u32::MAX));
+        if count > RANGES_MAX {
+            return Ok(None);
+        }
+        self.bring_in(id, Arc::clone(space), span(vector, count * RANGE_BYTES))?;
+        let word = |offset: u64| id.read_word(vector.saturating_add(offset)).ok();
+        let ranges = (0..count).map(|index| Some([word(index * RANGE_BYTES)?, word(index * RANGE_BYTES + 8)?]));
+        match ranges.collect() {
+            Some(ranges) => self.begin_discard(id, space, Discard { ranges, advice: call.r10, is_vector: true }),
+            None => refuse(id, call, libc::EFAULT).map(|()| None),
+        }
+    }
+
+    /// Keeps evictions and remote contents away from the pages until the call ends.
+    fn begin_discard(&mut self, id: Tracee, space: &Space, discard: Discard) -> Result<Option<Call>, Unhandled> {
+        let spans = discard.ranges.iter().map(|[address, bytes]| span(*address, *bytes));
+        let all = spans.filter(|pages| !pages.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let Some(pages) = all else { return Ok(None) };
+        self.own(id);
+        let events = space.exclusive();
+        space.table().unsettle(Unsettled { pages: pages.clone(), ..Unsettled::default() });
+        drop(events);
+        if is_evicting(space, pages) { Err(Unhandled::Wait) } else { Ok(Some(Call::Discard(discard))) }
+    }
+}
+
+impl Discard {
+    /// Takes out of the table what the call has discarded, and gives the tenant its advice back.
+    pub(in crate::trace) fn finish(self, id: Tracee, space: &Space, registers: &mut Registers) {
+        *(if self.is_vector { &mut registers.r10 } else { &mut registers.rdx }) = self.advice;
+        let result = registers.rax.cast_signed();
+        let mut bytes_done = if self.is_vector || result < 0 { result.max(0).cast_unsigned() } else { u64::MAX };
+        for [address, bytes] in self.ranges {
+            let range = span(address, bytes);
+            if let Some(left) = bytes_done.checked_sub(bytes) {
+                bytes_done = left;
+                forget(space, range);
+                continue;
+            }
+            // The call ended at this range. `ENOMEM` means that it has holes, and that the rest of it was discarded.
+            // A vector that has done earlier ranges does not give its error.
+            let end = match result {
+                _ if !address.is_multiple_of(PAGE) || address.checked_add(bytes).is_none() => None,
+                _ if result == -i64::from(libc::ENOMEM) => Some(range.end),
+                _ if [libc::EINVAL, libc::EPERM].contains(&int(registers.rax.wrapping_neg())) && result < 0 => {
+                    first_refusal(id, &range, self.advice)
+                }
+                1.. => first_refusal(id, &range, self.advice).or(Some(range.end)),
+                _ => None,
+            };
+            return forget(space, range.start..end.unwrap_or(range.start));
+        }
+    }
+}
+
+/// The page at which the kernel stops a discard of these pages, having dealt with those before it.
+fn first_refusal(id: Tracee, range: &Range<u64>, advice: u64) -> Option<u64> {
+    let spares_locked = int(advice) != libc::MADV_DONTNEED_LOCKED;
+    let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
+    let refusing = mappings.find(|(mapping, flags)| {
+        let has = |flag| flags.split(' ').any(|other| other == flag);
+        let refuses = (has("lo") && spares_locked) || has("pf") || (has("sl") && !has("wr") && !has("sh"));
+        refuses && mapping.start < range.end && range.start < mapping.end
+    });
+    refusing.map(|(mapping, _)| mapping.start.max(range.start))
+}
+
+/// Makes these pages read as zeros, but for those that another thread has touched again since the kernel dropped them.
+fn forget(space: &Space, range: Range<u64>) {
+    let is_local = |(page, entry): (u64, crate::memory::table::Entry)| entry.is_local().then_some(page);
+    let local: Vec<u64> = space.table().used_pages(range.clone()).filter_map(is_local).collect();
+    let mut start = range.start;
+    for pages in local.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
+        let pages = pages[0]..pages[pages.len() - 1] + 1;
+        for (page, _) in pages.clone().zip(space.observe(pages)).filter(|(_, seen)| seen.is_present()) {
+            space.table().discard(start..page);
+            start = page + 1;
+        }
+    }
+    space.table().discard(start..range.end);
+}

@@ -1,0 +1,148 @@
+//! The pages that are kept local for a thread, because the kernel or the tracer will touch them and cannot wait.
+//!
+//! The kernel does not wait for a userfaultfd when it writes to a futex, or in a thread that is exiting.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+
+use super::calls::{is_present, span};
+use crate::abi::PAGE;
+use crate::memory::space::Space;
+use crate::memory::table::State;
+use crate::shmem::Hold;
+use crate::trace::{Handled, Tracer, Unhandled};
+
+/// The most robust mutexes that are brought in for an exiting thread, which is the kernel's own limit.
+const ROBUST_LIST_MAX: usize = 2048;
+/// The longest wait for a page that may never come, such as a guard page, or one whose evictor has been killed.
+const WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// The bits of the second argument of `futex` that name the operation.
+pub const FUTEX_OPERATION: u32 = 0x7F;
+/// The operations in which the kernel writes to a futex, each with that futex's address.
+pub const FUTEX_WRITES: [(i32, Argument); 7] = [
+    (libc::FUTEX_LOCK_PI, |call| call.rdi),
+    (libc::FUTEX_LOCK_PI2, |call| call.rdi),
+    (libc::FUTEX_TRYLOCK_PI, |call| call.rdi),
+    (libc::FUTEX_UNLOCK_PI, |call| call.rdi),
+    (libc::FUTEX_WAKE_OP, |call| call.r8),
+    (libc::FUTEX_WAIT_REQUEUE_PI, |call| call.r8),
+    (libc::FUTEX_CMP_REQUEUE_PI, |call| call.r8),
+];
+type Argument = fn(&Registers) -> u64;
+
+impl Tracer {
+    /// Deals with the entry of a call if it writes to a futex. The page stays until the thread needs another, which
+    /// saves a second stop when the call returns.
+    pub(in crate::trace) fn enter_futex(&mut self, id: Tracee) -> Option<Handled> {
+        let call = id.registers().ok().filter(|call| call.orig_rax.cast_signed() == libc::SYS_futex)?;
+        let is_asked = |operation: i32| call.rsi & u64::from(FUTEX_OPERATION) == u64::from(operation.cast_unsigned());
+        let page = FUTEX_WRITES.iter().find(|(operation, _)| is_asked(*operation))?.1(&call) / PAGE;
+        let space = Arc::clone(&self.image(id)?.space);
+        self.keep_only(id, Some(page));
+        match self.keep(id, &space, page) {
+            Err(unhandled) => return Some(Err(unhandled)),
+            Ok(false) if self.is_patient(id) => {
+                self.pager.request(&space, page);
+                return Some(Err(Unhandled::Wait));
+            }
+            Ok(_) => self.thread(id).waits_since = None,
+        }
+        Some(self.resume(id, Resume::Run(0)))
+    }
+
+    /// Lets a thread go from its exit stop, once the kernel can wake its joiner and the waiters for its mutexes.
+    pub(in crate::trace) fn finish_exit(&mut self, id: Tracee) -> Handled {
+        if let Some(thread) = self.threads.get_mut(&id) {
+            thread.parked = None;
+        }
+        // A task that is being killed may have lost its pages, and must not wait for them.
+        let space = self.image(id).map(|image| Arc::clone(&image.space)).filter(|_| !self.dying);
+        if space.is_some_and(|space| self.prepare_exit(id, &space).is_err()) && (self.frozen || self.is_patient(id)) {
+            return Err(Unhandled::Wait);
+        }
+        Ok(id.resume(Resume::Run(0))?)
+    }
+
+    fn is_patient(&mut self, id: Tracee) -> bool {
+        self.thread(id).waits_since.get_or_insert_with(Instant::now).elapsed() < WAIT_MAX
+    }
+
+    /// Brings in what the kernel touches when a thread exits or begins another program.
+    pub(in crate::trace) fn prepare_exit(&mut self, id: Tracee, space: &Arc<Space>) -> Handled {
+        let exit_word = self.thread(id).exit_word;
+        self.keep(id, space, exit_word / PAGE)?;
+        let head = id.robust_list().unwrap_or(0);
+        let Some(lock_offset) = self.read_kept(id, space, head.saturating_add(8))? else { return Ok(()) };
+        // The lowest bit of a link marks a mutex with priority inheritance.
+        let lock_page = |link: u64| (link & !1).wrapping_add(lock_offset) / PAGE;
+        if let Some(pending @ 1..) = self.read_kept(id, space, head.saturating_add(16))? {
+            self.keep(id, space, lock_page(pending))?;
+        }
+        let mut link = head;
+        for _ in 0..ROBUST_LIST_MAX {
+            match self.read_kept(id, space, link)?.map(|next| next & !1) {
+                Some(next) if next != head => link = next,
+                _ => break,
+            }
+            self.keep(id, space, lock_page(link))?;
+        }
+        Ok(())
+    }
+
+    /// Reads a word of the tenant's without blocking, and keeps its page local. `None` if it cannot be read.
+    pub(in crate::trace) fn read_kept(
+        &mut self,
+        id: Tracee,
+        space: &Arc<Space>,
+        address: u64,
+    ) -> Result<Option<u64>, Unhandled> {
+        for page in span(address, 8) {
+            if !self.keep(id, space, page)? {
+                return Ok(Some(0));
+            }
+            // Reading would wait for a file system, whose server may be a process that the tracer has stopped.
+            if !is_present(space, page) && self.windows(id, page..page + 1)?.is_empty() {
+                return Ok(None);
+            }
+        }
+        Ok(id.read_word(address).ok())
+    }
+
+    /// Keeps a page local, and waits until its contents are. Returns false if the tenant has never touched it.
+    fn keep(&mut self, id: Tracee, space: &Arc<Space>, page: u64) -> Result<bool, Unhandled> {
+        self.hold_shared_of(id, space, page..page + 1, Hold::pages)?;
+        let mut table = space.table();
+        let kept = &mut self.thread(id).kept;
+        if !kept.contains(&page) {
+            kept.push(page);
+            table.keep(page);
+        }
+        let entry = table.get(page);
+        match entry.state() {
+            State::Resident | State::Pinned => Ok(true),
+            State::Absent if entry.slot.is_some() => {
+                self.pager.request(space, page);
+                Err(Unhandled::Wait)
+            }
+            State::Absent => Ok(!table.mapped.contains(&page) || is_present(space, page)),
+            _ => Err(Unhandled::Wait),
+        }
+    }
+
+    pub(in crate::trace) fn keep_only_exit_word(&mut self, id: Tracee) {
+        self.keep_only(id, None);
+    }
+
+    /// Lets go of every page but that of the exit word and `also`.
+    fn keep_only(&mut self, id: Tracee, also: Option<u64>) {
+        self.release_shared(id);
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
+        let (mut table, thread) = (space.table(), self.thread(id));
+        let pages: Vec<u64> = std::iter::once(thread.exit_word / PAGE).chain(also).collect();
+        pages.iter().for_each(|page| table.keep(*page));
+        std::mem::replace(&mut thread.kept, pages).into_iter().for_each(|page| table.let_go(page));
+    }
+}

@@ -1,0 +1,144 @@
+//! The calls that make or move private anonymous mappings: `mmap`, `brk` and `mremap`.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+
+use super::calls::{Call, has, is_present, span};
+use crate::memory::space::{Space, addresses};
+use crate::memory::table::{State, Unsettled};
+use crate::proc;
+use crate::trace::{Image, Tracer, Unhandled};
+
+const PAGES_PER_LOOK: usize = 4096;
+
+impl Tracer {
+    pub(in crate::trace) fn enter_mmap(
+        &mut self,
+        id: Tracee,
+        space: &Space,
+        registers: &mut Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        let flags = registers.r10;
+        if !has(flags, libc::MAP_ANONYMOUS) && !proc::is_zero_device(id, registers.r8) {
+            return Ok(None);
+        }
+        // Such a mapping grows with no call and no event, so the table could not follow it. It stays local.
+        if has(flags, libc::MAP_GROWSDOWN) {
+            space.has_unregistered.store(true, SeqCst);
+            return self.pause_eviction(id, space).map(|()| None);
+        }
+        // It would be filled before it could be registered, however large it is.
+        registers.r10 &= !u64::from(libc::MAP_POPULATE.cast_unsigned());
+        // The kernel would register a mapping of the device, and then refuse to fill it.
+        registers.r10 |= u64::from(libc::MAP_ANONYMOUS.cast_unsigned());
+        Ok(Some(Call::Map { flags }))
+    }
+
+    /// The table learns of a move from its event. This only keeps the pager away from the pages until then.
+    pub(in crate::trace) fn enter_mremap(
+        &mut self,
+        id: Tracee,
+        space: &Space,
+        registers: &Registers,
+    ) -> Result<Call, Unhandled> {
+        let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
+        self.pause_eviction(id, space)?;
+        self.pause_shared_eviction(id)?;
+        let is_shared = self.image(id).is_some_and(|image| image.users > 1) && self.processes_sharing(id) > 1;
+        // A move of shared memory is reported to the other userfaultfd, and has no place in this table.
+        let is_object = !self.windows(id, source.start..source.start + 1)?.is_empty();
+        let _events = space.caught_up().ok_or(Unhandled::Wait)?;
+        let mut table = space.table();
+        let moves_remote_pages = table.has_remote_pages(source.clone());
+        let is_fixed = has(registers.r10, libc::MREMAP_FIXED);
+        table.unsettle(Unsettled {
+            pages: if is_fixed {
+                span(registers.r8, registers.rdx)
+            } else {
+                source.end.min(in_place.end)..in_place.end
+            },
+            risks_unreported_move: is_shared && (moves_remote_pages || is_fixed),
+            length_after_move: if is_object { 0 } else { in_place.end - in_place.start },
+        });
+        // The kernel fills the growth of a locked mapping before it reports the move, and until then no fault can be
+        // answered. Such a mapping is wholly local, so it can do without the pager for the length of the call.
+        let unregistered = in_place.end > source.end
+            && !moves_remote_pages
+            && !source.is_empty()
+            && table.mapped.gaps(&source).next().is_none()
+            && space.uffd.unregister(addresses(source.clone())).is_ok();
+        Ok(Call::Remap { source, unregistered })
+    }
+
+    /// How many processes use the thread's address space.
+    fn processes_sharing(&self, id: Tracee) -> usize {
+        let place = self.threads[&id].image;
+        self.threads.values().filter(|thread| thread.image == place && thread.leads_process).count()
+    }
+}
+
+/// Records what an `mremap` did without an event. `target` is the mapping that it returned, if it succeeded.
+pub(in crate::trace) fn exit_mremap(space: &Space, source: Range<u64>, target: Option<Range<u64>>, unregistered: bool) {
+    let target = target.unwrap_or(source.clone());
+    let growth = (target.start + (source.end - source.start)).min(target.end)..target.end;
+    let mut table = space.table();
+    if unregistered && target.start != source.start {
+        table.relocate(source.clone(), target.start);
+        table.unmap(source.clone());
+    }
+    drop(table);
+    if target.start == source.start && !growth.is_empty() {
+        for pages in space.registered(growth.clone()) {
+            space.table().map(pages);
+        }
+    }
+    if unregistered && register(space, target.clone()) {
+        pin_filled(space, growth);
+    } else if unregistered {
+        space.table().unmap(target);
+    }
+}
+
+/// Begins to page a new mapping.
+pub(in crate::trace) fn adopt(image: &Image, pages: Range<u64>) {
+    if !pages.is_empty() && register(&image.space, pages.clone()) {
+        image.space.table().map(pages.clone());
+        if image.locks_new_mappings {
+            pin_filled(&image.space, pages);
+        }
+    }
+}
+
+/// Begins to page a mapping that a small process has made, with the pages that it has touched.
+pub(in crate::trace) fn adopt_used(space: &Space, pages: Range<u64>, may_be_used: bool) {
+    if !register(space, pages.clone()) {
+        return;
+    }
+    space.table().map(pages.clone());
+    for first in pages.clone().step_by(PAGES_PER_LOOK).take_while(|_| may_be_used) {
+        let seen = space.observe(first..pages.end.min(first + PAGES_PER_LOOK as u64));
+        let mut table = space.table();
+        // A small process has no guard pages, so what looks like one is in swap.
+        for (page, _) in (first..).zip(seen).filter(|(_, seen)| seen.is_present() || seen.is_guard()) {
+            table.set(page, State::Resident);
+        }
+    }
+}
+
+/// Registration fails if another thread has replaced the mapping already, or for a kind that cannot be paged.
+fn register(space: &Space, pages: Range<u64>) -> bool {
+    let is_registered = space.uffd.register(addresses(pages)).is_ok();
+    if !is_registered {
+        space.has_unregistered.store(true, SeqCst);
+    }
+    is_registered
+}
+
+/// Records the pages that the kernel filled before they were registered, because their mapping is locked.
+fn pin_filled(space: &Space, pages: Range<u64>) {
+    for page in pages.take_while(|page| is_present(space, *page)) {
+        space.table().set(page, State::Pinned);
+    }
+}

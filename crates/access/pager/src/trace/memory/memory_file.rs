@@ -1,0 +1,105 @@
+//! Reads and writes through `/proc/PID/mem`, for which the kernel does not wait for a missing page.
+//!
+//! The filter cannot see a descriptor's file. It stops the calls whose offsets are as large as addresses, and
+//! practically no other file has such offsets.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+
+use super::calls::{Call, span};
+use crate::abi::PAGE;
+use crate::memory::space::Space;
+use crate::memory::table::State;
+use crate::shmem::Hold;
+use crate::trace::{Handled, Tracer, Unhandled};
+
+/// The most that is brought in for one call. A longer call may return a short count, as any `read` may.
+const BYTES_MAX: u64 = 16 << 20;
+/// How much is brought in for a call whose registers do not give a length.
+const BYTES_GUESSED: u64 = 16 * PAGE;
+
+impl Tracer {
+    /// Brings in the pages that the call is about to touch, and keeps them local until it ends.
+    pub(in crate::trace) fn enter_memory_file(
+        &mut self,
+        id: Tracee,
+        registers: &Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        let Some(space) = self.space_behind(id, registers.rdi) else { return Ok(None) };
+        let pages = match registers.orig_rax.cast_signed() {
+            libc::SYS_lseek => span(registers.rsi, BYTES_GUESSED),
+            libc::SYS_pread64 | libc::SYS_pwrite64 => span(registers.r10, registers.rdx.min(BYTES_MAX)),
+            _ => span(registers.r10, BYTES_GUESSED),
+        };
+        self.bring_in(id, space, pages).map(|()| Some(Call::MemoryFile))
+    }
+
+    /// Waits until these pages are local, and keeps them so until the thread's call ends.
+    pub(in crate::trace) fn bring_in(&mut self, id: Tracee, space: Arc<Space>, pages: Range<u64>) -> Handled {
+        self.hold_shared_of(id, &space, pages.clone(), Hold::pages)?;
+        let access = match self.accesses.remove(&id) {
+            Some(access) if Arc::ptr_eq(&access.space, &space) && access.pages == pages => access,
+            _ => Access::begin(space, pages),
+        };
+        let is_ready = access.request_missing_pages(self);
+        self.accesses.insert(id, access);
+        if is_ready { Ok(()) } else { Err(Unhandled::Wait) }
+    }
+
+    /// The address space that a descriptor shows, if it is a `mem` file.
+    fn space_behind(&mut self, id: Tracee, fd: u64) -> Option<Arc<Space>> {
+        let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok()?;
+        let owner = Tracee(path.parent()?.file_name()?.to_str()?.parse().ok()?);
+        // In a pid namespace the number means nothing here, and most programs open their own memory.
+        let owner = if self.threads.contains_key(&owner) { owner } else { id };
+        self.image(owner).filter(|_| path.ends_with("mem")).map(|image| Arc::clone(&image.space))
+    }
+}
+
+/// Pages that are kept local for as long as this value lives.
+pub(in crate::trace) struct Access {
+    space: Arc<Space>,
+    pages: Range<u64>,
+}
+
+impl Access {
+    fn begin(space: Arc<Space>, pages: Range<u64>) -> Self {
+        let mut table = space.table();
+        for page in pages.clone() {
+            table.keep(page);
+        }
+        drop(table);
+        Self { space, pages }
+    }
+
+    /// Returns true if no page is missing.
+    fn request_missing_pages(&self, tracer: &Tracer) -> bool {
+        let mut is_ready = true;
+        for (page, seen) in self.pages.clone().zip(self.space.observe(self.pages.clone())) {
+            let table = self.space.table();
+            let entry = table.get(page);
+            if entry.is_local() && (seen.is_present() || self.space.page_map.get().is_none()) {
+                continue;
+            }
+            if entry.is_blank() && (seen.is_present() || !table.mapped.contains(&page)) {
+                continue;
+            }
+            is_ready = false;
+            if entry.state() == State::Absent || entry.is_local() {
+                tracer.pager.request(&self.space, page);
+            }
+        }
+        is_ready
+    }
+}
+
+impl Drop for Access {
+    fn drop(&mut self) {
+        let mut table = self.space.table();
+        for page in self.pages.clone() {
+            table.let_go(page);
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Following the system calls that create, move, discard or directly access private memory.
+
+pub mod advice;
+pub mod calls;
+pub mod discard;
+pub mod kept;
+pub mod mappings;
+pub mod memory_file;
+pub mod relocations;
+pub mod starvation;

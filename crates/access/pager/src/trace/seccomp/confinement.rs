@@ -1,0 +1,141 @@
+//! The tenant's own seccomp filters, which also bind the stub.
+//!
+//! A filter may kill for a call, so the stub cannot simply try. The tracer reads each filter as it is installed, and
+//! runs it on the calls that the stub would make.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use zerocopy::IntoBytes;
+
+use super::filter::ARCHITECTURE_X86_64;
+use super::stub_calls::{self, Call};
+use crate::abi::UNTRACED;
+use crate::proc;
+use crate::trace::attach::unpaged::Obstacle;
+use crate::trace::blocking::signals::again;
+use crate::trace::entry::int;
+use crate::trace::seccomp::bpf;
+use crate::trace::{Handled, Phase, Tracer};
+
+/// What a thread's filters keep the stub from doing.
+#[derive(Clone, Copy, Default)]
+pub struct Confinement {
+    is_unknown: bool,
+    /// The first call that is forbidden, of those that attach to a new program.
+    attach: Option<&'static str>,
+    /// The same of those that an evictor needs.
+    evict: Option<&'static str>,
+    /// Whether an evictor could only move pages, and not have the kernel reclaim them.
+    pub forbids_reclaiming: bool,
+    /// Whether the stub could not put copies in the place of relocated pages.
+    pub forbids_copying: bool,
+}
+
+impl Confinement {
+    pub fn against_attaching(self) -> Option<Obstacle> {
+        self.attach.map(Obstacle::Forbidden).or(self.is_unknown.then_some(Obstacle::UnknownFilter))
+    }
+
+    pub fn against_evicting(self) -> Option<Obstacle> {
+        self.evict.map(Obstacle::Forbidden).or(self.is_unknown.then_some(Obstacle::UnknownFilter))
+    }
+
+    fn of(filter: &[bpf::Instruction]) -> Self {
+        let allows = |call: &Call| matches!(verdict(filter, call), libc::SECCOMP_RET_ALLOW | libc::SECCOMP_RET_LOG);
+        let first_forbidden = |calls: &[Call]| calls.iter().find(|call| !allows(call)).map(|call| call.0);
+        let optional = &stub_calls::MAKE_EXECUTABLE;
+        let is_fatal = !allows(optional) && verdict(filter, optional) != libc::SECCOMP_RET_ERRNO;
+        let evict = first_forbidden(stub_calls::EVICT).or(is_fatal.then_some(optional.0));
+        let forbids_reclaiming = first_forbidden(stub_calls::RECLAIM).is_some();
+        let forbids_copying = first_forbidden(stub_calls::COPY).is_some();
+        Self {
+            is_unknown: false,
+            attach: first_forbidden(stub_calls::ATTACH),
+            evict,
+            forbids_reclaiming,
+            forbids_copying,
+        }
+    }
+
+    fn and(self, other: Self) -> Self {
+        let is_unknown = self.is_unknown || other.is_unknown;
+        let forbids_reclaiming = self.forbids_reclaiming || other.forbids_reclaiming;
+        Self {
+            is_unknown,
+            attach: self.attach.or(other.attach),
+            evict: self.evict.or(other.evict),
+            forbids_reclaiming,
+            forbids_copying: self.forbids_copying || other.forbids_copying || is_unknown,
+        }
+    }
+}
+
+fn verdict(filter: &[bpf::Instruction], &(_, number, given): &Call) -> u32 {
+    // This is laid out as `seccomp_data`.
+    let call = u64::from(ARCHITECTURE_X86_64) << 32 | number.cast_unsigned();
+    let mut data = [call, stub_calls::ADDRESS, 0, 0, 0, 0, 0, UNTRACED.into()];
+    data[2..2 + given.len()].copy_from_slice(given);
+    bpf::run(filter, data.as_bytes()).unwrap_or(libc::SECCOMP_RET_KILL_THREAD) & libc::SECCOMP_RET_ACTION_FULL
+}
+
+pub(in crate::trace) fn installs_filter(call: &Registers) -> bool {
+    if call.orig_rax.cast_signed() == libc::SYS_prctl {
+        int(call.rdi) == libc::PR_SET_SECCOMP
+    } else {
+        int(call.rdi).cast_unsigned() == libc::SECCOMP_SET_MODE_FILTER
+    }
+}
+
+/// Reads a filter that the kernel has just copied, so that its pages are present.
+fn read_filter(id: Tracee, address: u64) -> Option<Vec<bpf::Instruction>> {
+    let memory = File::open(format!("/proc/{}/mem", id.0)).ok()?;
+    // This is laid out as `sock_fprog`.
+    let mut program = [0_u64; 2];
+    memory.read_exact_at(program.as_mut_bytes(), address).ok()?;
+    let mut filter = vec![0; usize::try_from(program[0] & u64::from(u16::MAX)).ok()?];
+    memory.read_exact_at(filter.as_mut_bytes(), program[1]).ok()?;
+    Some(filter)
+}
+
+impl Tracer {
+    pub(in crate::trace) fn enter_seccomp(&mut self, id: Tracee) -> Handled {
+        // The filter may forbid all that starting an evictor takes.
+        if self.may_start_evictor(id)? {
+            return self.start_evictor(id, again(id.registers()?), false);
+        }
+        if let Some(image) = self.image(id) {
+            let space = Arc::clone(&image.space);
+            self.pause_eviction(id, &space)?;
+        }
+        self.thread(id).phase = Phase::Confining;
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    pub(in crate::trace) fn follow_seccomp(&mut self, id: Tracee, stop: Stop) -> Handled {
+        if stop != Stop::CallExit {
+            return self.resume(id, Resume::UntilCallExit);
+        }
+        let call = id.registers()?;
+        if call.rax.cast_signed() >= 0 {
+            let is_for_all =
+                call.orig_rax.cast_signed() == libc::SYS_seccomp && call.rsi & libc::SECCOMP_FILTER_FLAG_TSYNC != 0;
+            self.confine(id, read_filter(id, call.rdx).as_deref(), is_for_all);
+        }
+        self.release(id);
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Records a new filter, or one that is not known, for a thread or for all the threads of its process.
+    pub(in crate::trace) fn confine(&mut self, id: Tracee, filter: Option<&[bpf::Instruction]>, is_for_all: bool) {
+        let new = filter.map_or(Confinement { is_unknown: true, ..Confinement::default() }, Confinement::of);
+        let all = self.thread(id).confinement.and(new);
+        for bound in if is_for_all { proc::threads(id) } else { vec![id] } {
+            if let Some(thread) = self.threads.get_mut(&bound) {
+                thread.confinement = all;
+            }
+        }
+    }
+}

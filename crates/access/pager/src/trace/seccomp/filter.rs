@@ -1,0 +1,194 @@
+//! The seccomp filter, which picks the few calls that the tracer must see.
+
+use fatewire_sys::child::Instruction;
+
+use crate::abi::UNTRACED;
+use crate::trace::memory::kept::{FUTEX_OPERATION, FUTEX_WRITES};
+use crate::trace::shmem::FUTEX2_CALLS;
+
+pub const MADV_GUARD_INSTALL: i32 = 102;
+pub const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
+pub const X32_CALLS: u32 = 0x4000_0000;
+/// The data in this filter's verdicts, which tells its stops from those that a tenant's filter asks for.
+pub const TAG: u32 = 0xFA7E;
+
+// Offsets in `seccomp_data`.
+const NUMBER: u32 = 0;
+const ARCHITECTURE: u32 = 4;
+const fn argument(index: u32) -> u32 {
+    16 + 8 * index
+}
+
+/// A condition on the 32 bits at an offset: these of them equal this value, or do not.
+#[derive(Clone, Copy)]
+enum Test {
+    Is(u32, i32, i32),
+    IsNot(u32, i32, i32),
+}
+
+/// A call stops if it passes all the tests of any of its rows.
+const TRACED: &[(i64, &[Test])] = {
+    use Test::{Is, IsNot};
+    use libc::*;
+    const REGISTER_BUFFERS: i32 = 0;
+    const ENABLE_RINGS: i32 = 12;
+    const REGISTER_BUFFERS2: i32 = 15;
+    const REGISTER_PBUF_RING: i32 = 22;
+    const KIND: i32 = MAP_TYPE | MAP_DENYWRITE | MAP_HUGETLB;
+    /// In the upper half of an offset, the bits that make it 64 TiB or more. Nearly every address has one.
+    const ADDRESS: i32 = 0x7FFF_C000;
+    &[
+        // Only the dynamic linker sets MAP_DENYWRITE, and only on files. Another file might be /dev/zero.
+        (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
+        (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE)]),
+        (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED), IsNot(argument(2), PROT_WRITE, 0)]),
+        (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED | MAP_ANONYMOUS)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_REMOVE)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_COLLAPSE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_REMOVE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_COLLAPSE)]),
+        (SYS_mlock, &[]),
+        (SYS_mlock2, &[]),
+        (SYS_remap_file_pages, &[]),
+        (SYS_shmat, &[]),
+        (SYS_shmdt, &[]),
+        (SYS_shmctl, &[Is(argument(1), -1, IPC_RMID)]),
+        (SYS_memfd_create, &[]),
+        (FUTEX2_CALLS[0], &[]),
+        (FUTEX2_CALLS[1], &[]),
+        (FUTEX2_CALLS[2], &[]),
+        (FUTEX2_CALLS[3], &[]),
+        (SYS_brk, &[IsNot(argument(0), -1, 0)]),
+        (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
+        (SYS_mremap, &[]),
+        (SYS_mprotect, &[Is(argument(2), PROT_WRITE, 0)]),
+        // Another key can make a page unwritable too.
+        (SYS_pkey_mprotect, &[]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED_LOCKED)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTNEED)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTNEED_LOCKED)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_FREE)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_WIPEONFORK)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTFORK)]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_GUARD_INSTALL)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_FREE)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_WIPEONFORK)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_DONTFORK)]),
+        (SYS_process_madvise, &[Is(argument(3), -1, MADV_GUARD_INSTALL)]),
+        (SYS_open, &[Is(argument(1), O_DIRECT, O_DIRECT)]),
+        (SYS_openat, &[Is(argument(2), O_DIRECT, O_DIRECT)]),
+        (SYS_open_by_handle_at, &[Is(argument(2), O_DIRECT, O_DIRECT)]),
+        (SYS_openat2, &[]),
+        (SYS_pidfd_getfd, &[]),
+        (SYS_fcntl, &[Is(argument(1), -1, F_SETFL), Is(argument(2), O_DIRECT, O_DIRECT)]),
+        (SYS_lseek, &[IsNot(argument(1) + 4, ADDRESS, 0), Is(argument(2), -1, SEEK_SET)]),
+        (SYS_pread64, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_pwrite64, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_preadv, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_pwritev, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
+        (SYS_preadv2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
+        (SYS_pwritev2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
+        (SYS_io_setup, &[]),
+        (SYS_io_uring_setup, &[]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, ENABLE_RINGS)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_BUFFERS2)]),
+        (SYS_io_uring_register, &[Is(argument(1), i32::MAX, REGISTER_PBUF_RING)]),
+        (SYS_mlockall, &[]),
+        (SYS_fork, &[]),
+        (SYS_vfork, &[]),
+        (SYS_clone, &[]),
+        (SYS_clone3, &[]),
+        (SYS_set_tid_address, &[]),
+        (SYS_execve, &[]),
+        (SYS_execveat, &[]),
+        (SYS_exit, &[]),
+        (SYS_seccomp, &[Is(argument(0), -1, SECCOMP_SET_MODE_FILTER.cast_signed())]),
+        (SYS_prctl, &[Is(argument(0), -1, PR_SET_SECCOMP)]),
+        (SYS_prctl, &[Is(argument(0), -1, PR_SET_CHILD_SUBREAPER), IsNot(argument(1), -1, 0)]),
+        (SYS_unshare, &[Is(argument(0), CLONE_NEWPID, CLONE_NEWPID)]),
+        (SYS_wait4, &[]),
+        (SYS_waitid, &[]),
+        (SYS_kill, &[Is(argument(0), -1, -1)]),
+        (SYS_kill, &[Is(argument(1), -1, SIGKILL)]),
+    ]
+};
+
+/// These stop too if descriptors are watched as they arrive.
+const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
+
+/// These stop in their place otherwise, since a file system that is mounted later makes a Unix socket a risk.
+const UNIX_SOCKETS: &[(i64, &[Test])] = {
+    const IS_UNIX: &[Test] = &[Test::Is(argument(0), -1, libc::AF_UNIX)];
+    &[(libc::SYS_socket, IS_UNIX), (libc::SYS_socketpair, IS_UNIX)]
+};
+
+/// These stop too if the task has mapped files.
+const SUBMITTING: &[(i64, &[Test])] = &[
+    (libc::SYS_io_submit, &[]),
+    (libc::SYS_io_uring_enter, &[]),
+    (libc::SYS_sendfile, &[]),
+    (libc::SYS_splice, &[]),
+    (libc::SYS_copy_file_range, &[]),
+];
+
+const LOAD: u16 = 0x20;
+const AND: u16 = 0x54;
+const IF_EQUAL: u16 = 0x15;
+const IF_AT_LEAST: u16 = 0x35;
+const IF_ANY_SET: u16 = 0x45;
+const RETURN: u16 = 0x06;
+
+fn step(code: u16, k: u32) -> Instruction {
+    branch(code, k, 0, 0)
+}
+
+fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instruction {
+    let near = |skip| u8::try_from(skip).expect("a row is a few instructions long");
+    Instruction { code, k, jt: near(skip_if_so), jf: near(skip_if_not) }
+}
+
+/// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
+pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
+    let unknown = step(RETURN, libc::SECCOMP_RET_TRACE | TAG);
+    let mut program = vec![
+        // The 32-bit calls have other numbers, and would get past the rows. So they all stop.
+        step(LOAD, ARCHITECTURE),
+        branch(IF_EQUAL, ARCHITECTURE_X86_64, 1, 0),
+        unknown,
+        step(LOAD, NUMBER),
+        branch(IF_AT_LEAST, X32_CALLS, 0, 1),
+        unknown,
+    ];
+    // Waits and wakes are among the most frequent calls, so they get their verdict first.
+    let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
+    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 5), step(LOAD, argument(2))]);
+    program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 3, 0));
+    let unless_private = branch(IF_ANY_SET, libc::FUTEX_PRIVATE_FLAG.cast_unsigned(), 0, FUTEX_WRITES.len() + 2);
+    program.extend([step(LOAD, argument(1)), unless_private, step(AND, FUTEX_OPERATION)]);
+    for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {
+        program.push(branch(IF_EQUAL, operation.cast_unsigned(), FUTEX_WRITES.len() - index, 0));
+    }
+    program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE | TAG)]);
+    let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
+    let arrivals = if watches_arrivals { RECEIVING } else { UNIX_SOCKETS };
+    let optional = arrivals.iter().chain(SUBMITTING.iter().filter(|_| has_maps));
+    for (number, tests) in TRACED.iter().chain(optional) {
+        let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
+        let number = u32::try_from(*number).expect("call numbers are small");
+        program.extend([step(LOAD, NUMBER), branch(IF_EQUAL, number, 0, left(0))]);
+        for (index, test) in tests.iter().chain([&not_the_stubs]).enumerate() {
+            let (Test::Is(offset, bits, value) | Test::IsNot(offset, bits, value)) = *test;
+            let (so, not) = if matches!(test, Test::Is(..)) { (0, left(index + 1)) } else { (left(index + 1), 0) };
+            program.extend([
+                step(LOAD, offset),
+                step(AND, bits.cast_unsigned()),
+                branch(IF_EQUAL, value.cast_unsigned(), so, not),
+            ]);
+        }
+        program.push(step(RETURN, libc::SECCOMP_RET_TRACE | TAG));
+    }
+    program.push(step(RETURN, libc::SECCOMP_RET_ALLOW));
+    program
+}

@@ -1,0 +1,6 @@
+//! The pager's own seccomp filter, and the checks on filters that the program installs.
+
+pub mod bpf;
+pub mod confinement;
+pub mod filter;
+pub mod stub_calls;

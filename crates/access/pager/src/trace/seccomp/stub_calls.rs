@@ -1,0 +1,93 @@
+//! The system calls that the code in `stub/` makes, for checking against a tenant's seccomp filter.
+
+use crate::abi::{PAGE, UNTRACED, area};
+
+/// A call's name, its number, and its first arguments.
+pub type Call = (&'static str, i64, &'static [u64]);
+
+/// Stands for any pointer.
+pub const ADDRESS: u64 = 0x7F00_0000_0000;
+const NONE: u64 = u64::MAX;
+const OWN_THREAD: u64 = (-10_000_i64).cast_unsigned();
+
+const TRAP: Call = ("mremap", libc::SYS_mremap, &[0, 0, 0, NONE, 0, 0]);
+const SOCKETPAIR: Call = ("socketpair", libc::SYS_socketpair, &[1, 1, 0, ADDRESS]);
+const CLOSE: Call = ("close", libc::SYS_close, &[3]);
+const MAKE_WRITABLE: Call = ("mprotect", libc::SYS_mprotect, &[ADDRESS, area::BUFFER_BYTES, 3]);
+
+/// Those that attach to a new program.
+pub const ATTACH: &[Call] = &[
+    ("io_uring_setup", libc::SYS_io_uring_setup, &[1, ADDRESS]),
+    ("mmap", libc::SYS_mmap, &[0, area::BYTES, 5, 0x822, NONE, 0]),
+    ("mmap", libc::SYS_mmap, &[0, PAGE, 0, 0x801, 3, 0]),
+    ("ioctl", libc::SYS_ioctl, &[3, 0xAA00, 0o2_004_000]),
+    ("recvmsg", libc::SYS_recvmsg, &[3, ADDRESS]),
+    ("sendmsg", libc::SYS_sendmsg, &[3, ADDRESS]),
+    MAKE_WRITABLE,
+    SOCKETPAIR,
+    CLOSE,
+    TRAP,
+];
+
+/// Those that start an evictor, and those that it makes.
+pub const EVICT: &[Call] = &[
+    ("userfaultfd", libc::SYS_userfaultfd, &[1]),
+    ("clone", libc::SYS_clone, &[0x4100, ADDRESS]),
+    ("clone", libc::SYS_clone, &[0x100, ADDRESS]),
+    ("wait4", libc::SYS_wait4, &[2, ADDRESS, 0x4000_0000]),
+    ("close_range", libc::SYS_close_range, &[0, 0xFFFF_FFFF]),
+    ("setsid", libc::SYS_setsid, &[]),
+    ("chdir", libc::SYS_chdir, &[ADDRESS]),
+    ("seccomp", libc::SYS_seccomp, &[2, 0, ADDRESS]),
+    ("seccomp", libc::SYS_seccomp, &[1, 4, ADDRESS]),
+    ("prctl", libc::SYS_prctl, &[15, ADDRESS]),
+    ("prctl", libc::SYS_prctl, &[38, 1]),
+    ("ioctl", libc::SYS_ioctl, &[1, 0xC018_AA3F, ADDRESS]),
+    ("ioctl", libc::SYS_ioctl, &[1, 0xC020_AA00, ADDRESS]),
+    ("ioctl", libc::SYS_ioctl, &[1, 0xC028_AA05, ADDRESS]),
+    ("mmap", libc::SYS_mmap, &[ADDRESS, PAGE, 0, 0x932, NONE, 0]),
+    ("mmap", libc::SYS_mmap, &[ADDRESS, area::BUFFER_BYTES, 3, 0x832, NONE, 0]),
+    ("mremap", libc::SYS_mremap, &[ADDRESS, PAGE, PAGE, 7, ADDRESS]),
+    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 4]),
+    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 18]),
+    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 20]),
+    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 23]),
+    ("pkey_mprotect", libc::SYS_pkey_mprotect, &[ADDRESS, PAGE, 3]),
+    ("munlock", libc::SYS_munlock, &[ADDRESS, PAGE]),
+    ("getrlimit", libc::SYS_getrlimit, &[2, ADDRESS]),
+    ("setrlimit", libc::SYS_setrlimit, &[2, ADDRESS]),
+    ("nanosleep", libc::SYS_nanosleep, &[ADDRESS]),
+    ("read", libc::SYS_read, &[0, ADDRESS, 1]),
+    ("write", libc::SYS_write, &[0, ADDRESS, 1]),
+    ("exit_group", libc::SYS_exit_group, &[]),
+    MAKE_WRITABLE,
+    SOCKETPAIR,
+    CLOSE,
+    TRAP,
+];
+
+/// Those with which an evictor has the kernel reclaim pages, and starts threads. It can do without them.
+pub const RECLAIM: &[Call] = &[
+    ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 8, 0]),
+    ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 23, 0]),
+    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 21]),
+    ("futex", libc::SYS_futex, &[ADDRESS, 133, UNTRACED as u64, 0, ADDRESS, 0x1000_0801]),
+    ("pipe2", libc::SYS_pipe2, &[ADDRESS, 0]),
+    ("fcntl", libc::SYS_fcntl, &[3, 1031, PAGE]),
+    ("vmsplice", libc::SYS_vmsplice, &[3, ADDRESS, 1, 2]),
+    ("sendmsg", libc::SYS_sendmsg, &[0, ADDRESS]),
+    ("close", libc::SYS_close, &[2]),
+    ("clone", libc::SYS_clone, &[crate::abi::THREAD_FLAGS, ADDRESS]),
+];
+
+/// Those that put a copy in the place of relocated pages.
+pub const COPY: &[Call] = &[
+    ("mmap", libc::SYS_mmap, &[0, PAGE, 3, 0x8822, NONE, 0]),
+    ("mprotect", libc::SYS_mprotect, &[ADDRESS, PAGE, 1]),
+    ("mremap", libc::SYS_mremap, &[ADDRESS, PAGE, PAGE, 3, ADDRESS]),
+    ("munmap", libc::SYS_munmap, &[ADDRESS, PAGE]),
+    TRAP,
+];
+
+/// The call with which an evictor takes executable pages. It may fail, as it does under rules against writable code.
+pub const MAKE_EXECUTABLE: Call = ("mprotect", libc::SYS_mprotect, &[ADDRESS, area::BUFFER_BYTES, 7]);

@@ -1,0 +1,314 @@
+//! The calls that make or change shared memory, and the rules under which it stays local. See [`crate::shmem`].
+
+mod adoption;
+mod futexes;
+mod review;
+mod segments;
+mod survey;
+
+use std::fs;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fatewire_sys::maps::Maps;
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use foldhash::HashMap;
+
+pub(super) use self::futexes::FUTEX2_CALLS;
+use super::entry::int;
+use super::memory::calls::{Call, has, may_inspect, span};
+use super::{Handled, Phase, Tracer, Unhandled, to};
+use crate::abi::PAGE;
+use crate::memory::space::{Space, pages};
+use crate::proc;
+use crate::shmem::{Hold, Object, Window};
+
+/// A smaller mapping is not worth two descriptors and a table.
+const PAGED_BYTES_MIN: u64 = 256 << 10;
+const EVERYTHING: Range<u64> = 0..u64::MAX;
+
+/// Why shared memory stays local.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Reason {
+    #[error("it is in mappings of under 256 KiB")]
+    Small,
+    #[error("it is in System V segments, which stay local while a process outside the task could attach them")]
+    SystemV,
+    #[error("it is in memfds, which stay local while they are sealed or have a descriptor open")]
+    Memfd,
+    #[error("the program has locked it")]
+    Locked,
+    #[error("the host allows huge pages in it (/sys/kernel/mm/transparent_hugepage/shmem_enabled)")]
+    HugePages,
+    #[error("the program has called {0}")]
+    Call(&'static str),
+    #[error("the task has --map")]
+    MappedVolume,
+    #[error("a process that is not paged, or that forbids inspection, maps it")]
+    UnpagedProcess,
+    #[error("a process has opened its file in /proc, or holds on to the memory of one that has ended")]
+    Outsider,
+    #[error("checking it for pins needs a kernel with NUMA support, and CAP_SYS_NICE and CAP_SYS_ADMIN")]
+    NoPinCheck,
+    #[error("paging it needs Linux 6.11")]
+    OldKernel,
+    #[error("the pager could not follow it: {0}")]
+    Failed(String),
+}
+
+/// What the tracer knows of the task's shared memory.
+#[derive(Default)]
+pub struct Shared {
+    /// Why no shared memory of the task's may be evicted any more.
+    inhibitor: Option<Reason>,
+    /// Why a mapping of a size worth paging was last left alone.
+    refusal: Option<Reason>,
+    /// Why these objects stay local, by their files.
+    reasons: HashMap<(u64, u64), Reason>,
+    /// What is held for each thread's call, and for its last call on a shared futex.
+    holds: HashMap<Tracee, Vec<(u64, Hold)>>,
+    futexes: HashMap<Tracee, futexes::Held>,
+    jobs: HashMap<Tracee, adoption::Job>,
+    candidates: Vec<adoption::Candidate>,
+    /// Whether the task has asked for huge pages, which any of its memfds may then have.
+    has_collapsed: bool,
+    segments: Vec<segments::Segment>,
+    has_replaced_segment: bool,
+    review: review::Review,
+}
+
+impl Tracer {
+    /// Deals with the entry of a call if it concerns only shared memory.
+    pub(super) fn enter_shared_call(&mut self, id: Tracee, number: i64) -> Option<Handled> {
+        let is_candidate = [libc::SYS_mmap, libc::SYS_madvise, libc::SYS_process_madvise].contains(&number);
+        let entered = match number {
+            libc::SYS_futex => return self.enter_shared_futex(id),
+            libc::SYS_shmat => return Some(self.enter_segment_attachment(id)),
+            libc::SYS_shmdt => return Some(self.enter_segment_detachment(id)),
+            libc::SYS_shmctl => return Some(self.enter_segment_removal(id)),
+            libc::SYS_memfd_create => {
+                self.shared.review.begin();
+                Ok(())
+            }
+            libc::SYS_mlock | libc::SYS_mlock2 | libc::SYS_remap_file_pages => self.enter_keeping_call(id),
+            _ if FUTEX2_CALLS.contains(&number) => self.inhibitor_shared(Reason::Call("futex_waitv or one of its kin")),
+            _ if is_candidate => return self.enter_by_arguments(id, &id.registers().ok()?),
+            // These calls have more to them.
+            libc::SYS_io_uring_setup => return self.inhibitor_shared(Reason::Call("io_uring_setup")).err().map(Err),
+            libc::SYS_fork | libc::SYS_clone if self.maps_objects(id) && !may_inspect(id) => {
+                let is_fork = number == libc::SYS_fork || !has(id.registers().ok()?.rdi, libc::CLONE_VM);
+                return is_fork.then(|| self.share_with_unpaged_child(id))?.err().map(Err);
+            }
+            libc::SYS_mlockall => return self.keep_shared(id, EVERYTHING, &Reason::Locked).err().map(Err),
+            _ => return None,
+        };
+        Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
+    }
+
+    fn enter_by_arguments(&mut self, id: Tracee, call: &Registers) -> Option<Handled> {
+        let number = call.orig_rax.cast_signed();
+        let entered = match (number, int(if number == libc::SYS_madvise { call.rdx } else { call.r10 })) {
+            (libc::SYS_mmap, flags) if flags & libc::MAP_SHARED != 0 => return self.enter_shared_memory(id, *call),
+            (libc::SYS_mmap, _) => return None,
+            (libc::SYS_madvise, libc::MADV_REMOVE) => return Some(self.enter_removal(id, call)),
+            (libc::SYS_madvise, libc::MADV_COLLAPSE) => {
+                self.shared.has_collapsed = true;
+                self.enter_keeping_call(id)
+            }
+            // Its ranges are in memory. It fails as it did before Linux 6.13.
+            (_, libc::MADV_REMOVE) if self.maps_objects(id) => return Some(self.answer(id, *call, -libc::EINVAL)),
+            (_, libc::MADV_REMOVE) => Ok(()),
+            (_, libc::MADV_COLLAPSE) => self.inhibitor_shared(Reason::Call("process_madvise with MADV_COLLAPSE")),
+            _ => return None,
+        };
+        Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
+    }
+
+    /// Waits while another thread of this one's address space is in a traced call.
+    fn lock_channel(&mut self, id: Tracee) -> Handled {
+        let is_taken = self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id));
+        if is_taken { Err(Unhandled::Wait) } else { Ok(()) }
+    }
+
+    /// Takes over a forked child's userfaultfd for shared memory, and opens its mappings if it may have inherited an object.
+    pub(super) fn inherit_shared(&mut self, parent: Tracee, child: Tracee, place: u32) -> Handled {
+        let uffd = self.image(parent).and_then(|image| image.space.exclusive().forked_shared_uffd.take());
+        if let Some(uffd) = uffd {
+            self.pager.add_shared_uffd(&self.images[&place].space, uffd).map_err(to("anchor a userfaultfd"))?;
+        }
+        if self.maps_objects(parent) {
+            match Maps::open(child.0) {
+                Ok(maps) => drop(self.images[&place].space.maps.set(maps)),
+                Err(_) if proc::is_dying(child) || self.has_nothing_to_page(parent) => {}
+                Err(error) => return Err(Unhandled::Fatal(crate::Failure::step("read a child's mappings")(error))),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether all the shared memory that the thread maps is local for good.
+    fn has_nothing_to_page(&mut self, id: Tracee) -> bool {
+        let Ok(windows) = self.windows(id, EVERYTHING) else { return false };
+        let is_kept = |it: &Window| self.shared.reasons.contains_key(&it.object.file) && it.object.remote_pages() == 0;
+        self.shared.candidates.clear();
+        windows.iter().all(is_kept)
+    }
+
+    /// Whether the thread's address space may map an object, or a memfd that could become one.
+    fn maps_objects(&mut self, id: Tracee) -> bool {
+        let is_any = self.pager.objects.is_any() || !self.shared.candidates.is_empty();
+        is_any && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
+    }
+
+    /// What these pages of the thread's address space show of the objects.
+    pub(super) fn windows(&mut self, id: Tracee, pages: Range<u64>) -> Result<Vec<Window>, Unhandled> {
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(Vec::new()) };
+        self.pager.objects.within(&space, pages).map_err(to("read a program's mappings"))
+    }
+
+    /// Deals with `MADV_REMOVE`. Pages neither come nor go until it ends, so that the table can follow it.
+    fn enter_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
+        if !self.maps_objects(id) {
+            return self.resume(id, Resume::Run(0));
+        }
+        self.lock_channel(id)?;
+        self.own(id);
+        self.hold_shared(id, span(call.rdi, call.rsi), Hold::for_removal)?;
+        self.thread(id).phase = Phase::Calling(Call::Remove);
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    pub(super) fn exit_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
+        let range = span(call.rdi, call.rsi);
+        // `ENOMEM` means that the range has gaps, and that the rest of it was removed.
+        let end = if [0, -libc::ENOMEM].contains(&int(call.rax)) {
+            range.end
+        } else if !call.rdi.is_multiple_of(PAGE) || call.rdi.checked_add(call.rsi).is_none() {
+            range.start
+        } else {
+            first_unremovable(id, &range).unwrap_or(range.start)
+        };
+        for (first, hold) in self.shared.holds.get(&id).into_iter().flatten() {
+            hold.note_removed(end.saturating_sub(*first));
+        }
+        self.release(id);
+        self.resume(id, Resume::Run(0))
+    }
+
+    /// Holds the shared memory behind these pages until the thread's call ends, and waits until it is ready.
+    pub(super) fn hold_shared(
+        &mut self,
+        id: Tracee,
+        pages: Range<u64>,
+        hold: impl Fn(Arc<Object>, Range<u64>) -> Hold,
+    ) -> Handled {
+        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        self.hold_shared_of(id, &space, pages, hold)
+    }
+
+    /// The same for the pages of any address space.
+    pub(super) fn hold_shared_of(
+        &mut self,
+        id: Tracee,
+        space: &Arc<Space>,
+        pages: Range<u64>,
+        hold: impl Fn(Arc<Object>, Range<u64>) -> Hold,
+    ) -> Handled {
+        let mut is_ready = true;
+        for Window { object, pages, first } in self.pager.objects.within(space, pages).unwrap_or_default() {
+            let holds = self.shared.holds.entry(id).or_default();
+            let wanted = hold(object, pages);
+            let index = holds.iter().position(|(at, held)| *at == first && held.covers(&wanted)).unwrap_or_else(|| {
+                holds.push((first, wanted));
+                holds.len() - 1
+            });
+            is_ready &= holds[index].1.is_ready(space);
+        }
+        if is_ready { Ok(()) } else { Err(Unhandled::Wait) }
+    }
+
+    /// Waits until none of the shared memory that the thread maps is being evicted, and lets none be until its call ends.
+    pub(super) fn pause_shared_eviction(&mut self, id: Tracee) -> Handled {
+        self.hold_shared(id, EVERYTHING, |object, _| Hold::for_remapping(object))
+    }
+
+    /// Brings back all the shared memory that the thread maps, and holds it until the thread's call ends.
+    pub(super) fn hold_all_shared(&mut self, id: Tracee) -> Handled {
+        self.hold_shared(id, EVERYTHING, |object, _| Hold::whole(object))
+    }
+
+    /// How many of those pages are remote.
+    pub(super) fn remote_shared_pages(&mut self, id: Tracee) -> usize {
+        let mut objects: Vec<_> = self.windows(id, EVERYTHING).into_iter().flatten().map(|it| it.object).collect();
+        objects.sort_by_key(|object| object.file);
+        objects.dedup_by_key(|object| object.file);
+        objects.iter().map(|object| object.remote_pages()).sum()
+    }
+
+    pub(super) fn release_shared(&mut self, id: Tracee) {
+        self.shared.holds.remove(&id);
+    }
+
+    /// Makes the thread's shared memory local for good, before it forks a child whose faults nobody would hear.
+    pub(super) fn share_with_unpaged_child(&mut self, id: Tracee) -> Handled {
+        self.shared.candidates.clear();
+        self.keep_shared(id, EVERYTHING, &Reason::UnpagedProcess)?;
+        self.hold_all_shared(id)
+    }
+
+    /// Deals with a call after which the objects at its addresses must not be evicted.
+    fn enter_keeping_call(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let pages = span(call.rdi, call.rsi);
+        match call.orig_rax.cast_signed() {
+            libc::SYS_madvise => self.keep_shared(id, pages, &Reason::Call("madvise with MADV_COLLAPSE")),
+            // It replaces the mapping with one that is not registered.
+            libc::SYS_remap_file_pages => {
+                self.keep_shared(id, pages.clone(), &Reason::Call("remap_file_pages"))?;
+                self.hold_shared(id, pages, |object, _| Hold::whole(object))?;
+                self.release_shared(id);
+                Ok(())
+            }
+            _ => self.keep_shared(id, pages, &Reason::Locked),
+        }
+    }
+
+    /// Evicts no more of the objects behind these pages, and waits for the evictions that are under way.
+    fn keep_shared(&mut self, id: Tracee, pages: Range<u64>, reason: &Reason) -> Handled {
+        let objects = self.windows(id, pages)?.into_iter().map(|window| window.object).collect();
+        self.keep_objects(objects, reason)
+    }
+
+    /// The same for all of the task's shared memory, now and later.
+    pub(super) fn inhibitor_shared(&mut self, reason: Reason) -> Handled {
+        let reason = self.shared.inhibitor.get_or_insert(reason).clone();
+        self.keep_objects(self.pager.objects.all(), &reason)
+    }
+
+    fn keep_objects(&mut self, objects: Vec<Arc<Object>>, reason: &Reason) -> Handled {
+        let mut is_settled = true;
+        for object in objects {
+            self.shared.reasons.entry(object.file).or_insert_with(|| reason.clone());
+            is_settled &= object.keep_local();
+        }
+        if is_settled { Ok(()) } else { Err(Unhandled::Wait) }
+    }
+}
+
+/// The page at which the kernel stops a removal of these pages, having dealt with those before it.
+fn first_unremovable(id: Tracee, range: &Range<u64>) -> Option<u64> {
+    let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
+    let refusing = mappings.find(|(mapping, flags)| {
+        let has = |flag| flags.split(' ').any(|other| other == flag);
+        (has("lo") || !has("sh") || !has("mw")) && mapping.start < range.end && range.start < mapping.end
+    });
+    refusing.map(|(mapping, _)| mapping.start.max(range.start))
+}
+
+/// Whether the kernel may back shared memory with large pages. Making a hole in one zeroes that part in place.
+fn allows_huge_pages() -> bool {
+    const FOLDER: &str = "/sys/kernel/mm/transparent_hugepage";
+    let sizes = fs::read_dir(FOLDER).into_iter().flatten().flatten().map(|entry| entry.path());
+    let settings = sizes.chain([FOLDER.into()]).filter_map(|it| fs::read_to_string(it.join("shmem_enabled")).ok());
+    settings.into_iter().any(|setting| !["[never]", "[deny]", "[inherit]"].iter().any(|off| setting.contains(off)))
+}
