@@ -24,8 +24,8 @@ fn detach<'a>(options: &'a str, script: &'a str) -> Vec<&'a str> {
 
 /// The running task of this name, once it has printed this many lines.
 #[track_caller]
-fn nth_life(cluster: &Cluster, name: &str, lives: usize) -> TaskStatus {
-    wait_until("the task to print", || cluster.ok(&["logs", name]).matches("alive").count() == lives);
+fn nth_start(cluster: &Cluster, name: &str, starts: usize) -> TaskStatus {
+    wait_until("the task to print", || cluster.ok(&["logs", name]).matches("alive").count() == starts);
     cluster.wait_task(name, |task| task.state == TaskHealth::Running && task.pid.is_some())
 }
 
@@ -35,7 +35,7 @@ fn a_detached_task_has_its_callers_surroundings_and_keeps_its_output() {
     let script = "trap 'echo bye; exit 4' TERM; echo \"$GREETING\" $PWD; echo alive >&2; sleep 1000 & wait";
     let started = output(cluster.command(&detach("--name job", script)).env("GREETING", "a  $b")).ok();
     assert_eq!(started, "job\n");
-    let pid = nth_life(&cluster, "job", 1).pid.unwrap();
+    let pid = nth_start(&cluster, "job", 1).pid.unwrap();
     cluster.run(&detach("--name job", "true")).refused("pick another name");
 
     cluster.ok(&["stop", "job"]);
@@ -71,18 +71,18 @@ fn a_class_restarts_its_task_elsewhere_after_each_kind_of_failure_until_it_is_st
     let script = "echo alive; exec sleep 1000";
     cluster.ok(&detach("--name once --on r0-proc0", script));
     cluster.ok(&detach("--name web --on r0-proc0 --fate service", script));
-    let mut life = nth_life(&cluster, "web", 1);
+    let mut current = nth_start(&cluster, "web", 1);
     let failures: [&dyn Fn(&TaskStatus); 4] = [
         &|task| cluster.kill(&task.processor),
         &|task| signal(task.pid.unwrap(), Signal::KILL),
         &|task| cluster.kill_all(&task.blades),
         &|task| drop(cluster.ok(&["restart", &task.processor])),
     ];
-    for (lives, failure) in (2..).zip(failures) {
-        failure(&life);
-        let next = nth_life(&cluster, "web", lives);
-        assert!(next.id != life.id && next.processor != life.processor, "{life:?} became {next:?}");
-        life = next;
+    for (starts, failure) in (2..).zip(failures) {
+        failure(&current);
+        let next = nth_start(&cluster, "web", starts);
+        assert!(next.id != current.id && next.processor != current.processor, "{current:?} became {next:?}");
+        current = next;
     }
     assert!(cluster.ok(&["logs", "web"]).contains("its processor blade r0-proc0 died"));
 
@@ -147,7 +147,7 @@ fn a_task_moves_to_another_host_as_its_tenants_user_and_only_if_there_is_one() {
     let script = "echo alive as $(id -un); exec sleep 1000";
     a.run(&detach("--on b-r0-proc0", script)).refused("has no user");
     a.ok(&detach("--name web --fate service", script));
-    assert_eq!(nth_life(a, "web", 1).processor, "a-r0-proc0");
+    assert_eq!(nth_start(a, "web", 1).processor, "a-r0-proc0");
 
     let config = fatewire_config::Config::load(a.dir()).unwrap();
     a.kill_all(&config.local().map(|part| &part.name).collect::<Vec<_>>());

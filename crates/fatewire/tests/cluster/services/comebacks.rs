@@ -1,6 +1,6 @@
 //! Services and mounts are restarted in the right order, and only once their old processes have gone.
 
-use super::{apply_restarting_class, detach, nth_life};
+use super::{apply_restarting_class, detach, nth_start};
 use crate::harness::{Cluster, FATEWIRE, output, process_state, signal, wait_until};
 use fatewire_control_state::status::{PartHealth, TaskHealth, TaskStatus};
 use rustix::process::Signal;
@@ -43,20 +43,20 @@ fn a_restart_waits_until_the_old_processes_have_gone() {
     // its failure notice.
     let script = "trap '' TERM; exec setsid -w flock -n port sh -c 'echo alive; exec sleep 1000 >/dev/null 2>&1'";
     cluster.ok(&detach("--name web --fate slow", script));
-    let mut life = nth_life(&cluster, "web", 1);
+    let mut current = nth_start(&cluster, "web", 1);
     let failures: [&dyn Fn(&str); 3] =
         [&|part| cluster.kill(part), &|part| drop(cluster.ok(&["declare-dead", part])), &|part| cluster.pause(part)];
-    for (lives, failure) in (2..).zip(failures) {
-        let old = life;
+    for (starts, failure) in (2..).zip(failures) {
+        let old = current;
         failure(&old.processor);
-        life = nth_life(&cluster, "web", lives);
+        current = nth_start(&cluster, "web", starts);
         assert_eq!(process_state(old.pid.unwrap()), None);
-        if lives == 4 {
+        if starts == 4 {
             cluster.resume(&old.processor);
             cluster.wait_part(&old.processor, PartHealth::Live);
         }
     }
-    assert_eq!(nth_life(&cluster, "web", 4).id, life.id, "the processor blade that came back disturbed it");
+    assert_eq!(nth_start(&cluster, "web", 4).id, current.id, "the processor blade that came back disturbed it");
     cluster.run(&["stop", "web", "--timeout", "1ms"]).refused("was killed");
 }
 
@@ -77,19 +77,19 @@ fn a_class_restarts_on_a_non_zero_exit_and_a_restart_that_cannot_start_keeps_try
     std::os::unix::fs::symlink("/bin/sh", &link).unwrap();
     // The name becomes free only if the first attempt is not restarted.
     wait_until("the name to be free", || cluster.run(&[&start[..], &["a"], &program].concat()).status.success());
-    let pid = nth_life(&cluster, "web", 1).pid.unwrap();
+    let pid = nth_start(&cluster, "web", 1).pid.unwrap();
     fs::remove_file(&link).unwrap();
     signal(pid, Signal::KILL);
     wait_until("two failed starts", || cluster.ok(&["logs", "web"]).matches("cannot run").count() >= 2);
     std::os::unix::fs::symlink("/bin/sh", &link).unwrap();
-    nth_life(&cluster, "web", 2);
+    nth_start(&cluster, "web", 2);
 }
 
 #[test]
 fn a_mount_comes_back_and_then_its_user() {
     let (_unmount, cluster) = with_mount("service");
     cluster.ok(&detach("--name writer --fate service --on r0-proc1", WRITER));
-    nth_life(&cluster, "writer", 1);
+    nth_start(&cluster, "writer", 1);
     let failures: [&dyn Fn(&TaskStatus); 5] = [
         &|mount| signal(mount.pid.unwrap(), Signal::KILL),
         &|mount| drop(cluster.ok(&["restart", &mount.processor])),
@@ -100,15 +100,15 @@ fn a_mount_comes_back_and_then_its_user() {
             cluster.ok(&["up", "--detach"]);
         },
     ];
-    for (lives, failure) in (2..).zip(failures) {
+    for (starts, failure) in (2..).zip(failures) {
         let mount = cluster.wait_task("mount", |task| task.state == TaskHealth::Running && task.pid.is_some());
         assert!(victims(&cluster, &mount.processor).contains("writer"));
         failure(&mount);
-        nth_life(&cluster, "writer", lives);
-        assert_eq!(fs::read_to_string(cluster.scratch("mnt/lives")).unwrap().lines().count(), lives);
-        if lives == 2 {
+        nth_start(&cluster, "writer", starts);
+        assert_eq!(fs::read_to_string(cluster.scratch("mnt/lives")).unwrap().lines().count(), starts);
+        if starts == 2 {
             assert!(cluster.ok(&["why", "writer"]).contains("uses the file system of task mount"));
-        } else if lives == 5 {
+        } else if starts == 5 {
             cluster.resume(&mount.processor);
         }
     }
@@ -129,7 +129,7 @@ fn only_the_users_of_a_mount_die_with_it_and_they_wait_until_it_is_back() {
     ];
     for (name, class, script) in tasks {
         cluster.ok(&detach(&format!("--name {name} {class} --on r0-proc1"), script));
-        nth_life(&cluster, name, 1);
+        nth_start(&cluster, name, 1);
     }
     let forecast = victims(&cluster, "r0-proc0");
     assert_eq!(tasks.map(|(name, ..)| forecast.contains(name)), [true, true, false, false], "{forecast}");
@@ -145,7 +145,7 @@ fn only_the_users_of_a_mount_die_with_it_and_they_wait_until_it_is_back() {
 
     drop(unmount);
     cluster.ok(&["volume", "mount", "data", "mnt"]);
-    nth_life(&cluster, "writer", 2);
+    nth_start(&cluster, "writer", 2);
     assert_eq!(cluster.status().racks[0].services_down, []);
 }
 
